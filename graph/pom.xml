@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.abreast</groupId>
+    <artifactId>abreast</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>abreast-graph</artifactId>
+  <description>The multi-version, off-heap graph, and the rules by which commits change it.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,27 @@
+package dev.abreast.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes that apply in order, all or none, if every guard holds.
+ *
+ * @param deadlineMillis the Unix time after which the commit is refused, or {@link #NO_DEADLINE}
+ */
+public record Commit(
+    List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis) {
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  public Commit(List<Guard> guards, List<Change> changes) {
+    this(guards, changes, null, NO_DEADLINE);
+  }
+
+  /** A commit with no guards. */
+  public static Commit of(Change... changes) {
+    return new Commit(List.of(), List.of(changes));
+  }
+
+  public Commit withRetryKey(RetryKey key) {
+    return new Commit(guards, changes, key, deadlineMillis);
+  }
+}

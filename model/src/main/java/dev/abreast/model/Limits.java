@@ -1,0 +1,21 @@
+package dev.abreast.model;
+
+/** The sizes past which input is refused. */
+public final class Limits {
+  public static final int REQUEST_BYTES = 16 << 20;
+  public static final int PUSH_BYTES = 64 << 20;
+
+  /** Counts the edges that a delete or an unlink removes. */
+  public static final int CHANGES_IN_COMMIT = 1_000_000;
+
+  public static final int MEMBERS_IN_GROUP = 64;
+  public static final int ROWS_IN_MEMBER = 100_000;
+
+  /** The UTF-8 length of a label, an edge type, a property name or a writer. */
+  public static final int NAME_BYTES = 256;
+
+  /** The UTF-8 length of a vertex id or an edge key. */
+  public static final int ID_BYTES = 1024;
+
+  private Limits() {}
+}

@@ -1,0 +1,4 @@
+package dev.abreast.model;
+
+/** The answer to a commit. */
+public sealed interface Outcome permits Committed, Failure {}
