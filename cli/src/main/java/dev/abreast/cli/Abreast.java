@@ -1,0 +1,48 @@
+package dev.abreast.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. */
+@Command(
+    name = "abreast",
+    description = "A replicated graph store whose clients watch groups of live Cypher queries.",
+    version = "abreast 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    footerHeading = "%nExamples:%n",
+    subcommands = {
+      // One on each line.
+      ClusterCommand.class,
+      TokenCommand.class,
+    })
+public final class Abreast {
+  private Abreast() {}
+
+  public static void main(String[] args) {
+    // Data is UTF-8 whatever the locale says.
+    System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+    System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    CommandLine command =
+        new CommandLine(new Abreast())
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler(Exit::onBadUsage)
+            .setExecutionExceptionHandler(Exit::onFailure);
+    command
+        .getCommandSpec()
+        .usageMessage()
+        .exitCodeListHeading("%nExit codes:%n")
+        .exitCodeList(Exit.meanings())
+        .footer("  abreast demo", "  abreast cluster --dir data", "  abreast query --help");
+    System.exit(command.execute(args));
+  }
+}

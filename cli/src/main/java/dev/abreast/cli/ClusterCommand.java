@@ -1,0 +1,85 @@
+package dev.abreast.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.abreast.cli.LocalCluster.Layout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = {
+      "Runs a cluster on this machine, one process a node, until it is interrupted.",
+      "Once all nodes are ready it writes DIR/cluster.json. On an existing DIR it reopens the data."
+    },
+    footer = {
+      "  abreast cluster --dir data",
+      "  abreast cluster --dir data --replicas 2 -- --allow-origin http://localhost:8000"
+    })
+final class ClusterCommand implements Callable<Integer> {
+  private static final Layout DEFAULT = new Layout(3, 0, 7400);
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Holds each node's data and log.")
+  private Path folder;
+
+  @Option(
+      names = "--voters",
+      paramLabel = "N",
+      description = "Nodes that keep the log (default: 3).")
+  private @Nullable Integer voters;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Nodes that only serve (default: 0).")
+  private @Nullable Integer replicas;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The first node's port; each takes 3 (default: 7400).")
+  private @Nullable Integer port;
+
+  @Parameters(
+      paramLabel = "NODE_OPTION",
+      description = "After --, options for every 'abreast node'.")
+  private List<String> nodeOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path saved = folder.resolve("layout.json");
+    boolean exists = Files.exists(saved);
+    Layout before = exists ? Json.MAPPER.readValue(saved, Layout.class) : DEFAULT;
+    Layout layout =
+        new Layout(
+            requireNonNullElse(voters, before.voters()),
+            requireNonNullElse(replicas, before.replicas()),
+            requireNonNullElse(port, before.port()));
+    if (exists && (layout.voters() != before.voters() || layout.port() != before.port())) {
+      throw new IllegalArgumentException(
+          "%s was made with --voters %d --port %d, and its voters know each other by those ports"
+              .formatted(folder, before.voters(), before.port()));
+    }
+    LocalCluster cluster = Foreground.closeOnExit(new LocalCluster(folder, layout, nodeOptions));
+    cluster.start();
+    Json.MAPPER.writeValue(saved, layout);
+    Table table = new Table(List.of("node", "url", "pid", "log"));
+    for (LocalCluster.Node node : cluster.nodes()) {
+      table.add(node.name(), node.url(), cluster.process(node).pid(), node.log());
+    }
+    System.out.println(table + "The cluster is ready. Ctrl-C stops it.");
+    return Foreground.await();
+  }
+}

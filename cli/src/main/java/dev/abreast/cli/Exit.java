@@ -1,0 +1,101 @@
+package dev.abreast.cli;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns what a command throws into one line on standard error, and an exit code. */
+final class Exit {
+  static final int OK = 0;
+  static final int FAILED = 1;
+  static final int BAD_INPUT = 2;
+  static final int REFUSED = 3;
+  static final int UNAVAILABLE = 4;
+  static final int DENIED = 5;
+
+  private Exit() {}
+
+  static Map<String, String> meanings() {
+    Map<String, String> meanings = new LinkedHashMap<>();
+    meanings.put(" " + OK, "done");
+    meanings.put(" " + FAILED, "a file, a port, a query or a check failed");
+    meanings.put(" " + BAD_INPUT, "the command line, the request or the query is at fault");
+    meanings.put(" " + REFUSED, "refused on the data, such as by a guard");
+    meanings.put(" " + UNAVAILABLE, "the cluster can't answer now; try again");
+    meanings.put(" " + DENIED, "no valid token, or the token lacks the right");
+    return meanings;
+  }
+
+  static int codeFor(ErrorCode code) {
+    return switch (code) {
+      case BAD_REQUEST, BAD_QUERY, UNSUPPORTED, TOO_LARGE, SEQ_REUSED, WRONG_CLUSTER -> BAD_INPUT;
+      case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED, COMPACTED, OUTCOME_FORGOTTEN ->
+          REFUSED;
+      case OVERLOADED, UNAVAILABLE, BEHIND, UNKNOWN_OUTCOME -> UNAVAILABLE;
+      case UNAUTHORIZED, FORBIDDEN -> DENIED;
+      case TOO_EXPENSIVE, QUERY_FAILED, TOO_MANY_ROWS -> FAILED;
+    };
+  }
+
+  static int onBadUsage(ParameterException problem, String[] args) {
+    CommandLine command = problem.getCommandLine();
+    command.getErr().println("abreast: " + problem.getMessage());
+    UnmatchedArgumentException.printSuggestions(problem, command.getErr());
+    if (args.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return BAD_INPUT;
+  }
+
+  static int onFailure(Exception thrown, CommandLine command, ParseResult parsed) throws Exception {
+    Throwable problem = thrown;
+    while ((problem instanceof CompletionException
+            || problem instanceof ExecutionException
+            || problem instanceof UncheckedIOException)
+        && problem.getCause() != null) {
+      problem = problem.getCause();
+    }
+    return switch (problem) {
+      case AbreastException expected -> {
+        command
+            .getErr()
+            .println("abreast: " + expected.code().wireName() + ": " + expected.getMessage());
+        yield codeFor(expected.code());
+      }
+      case IOException failure -> {
+        command.getErr().println("abreast: " + describe(failure));
+        yield FAILED;
+      }
+      case IllegalArgumentException badValue -> {
+        command.getErr().println("abreast: " + badValue.getMessage());
+        yield BAD_INPUT;
+      }
+      default -> throw thrown;
+    };
+  }
+
+  private static String describe(IOException failure) {
+    return switch (failure) {
+      case NoSuchFileException missing -> missing.getFile() + ": no such file or folder";
+      case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+      case FileAlreadyExistsException exists -> exists.getFile() + ": already exists";
+      case CharacterCodingException _ -> "the input is not UTF-8; save it as UTF-8";
+      default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+    };
+  }
+}

@@ -1,0 +1,183 @@
+package dev.abreast.cli;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** One process for each node of a cluster on loopback, under one folder. Safe for any thread. */
+final class LocalCluster implements AutoCloseable {
+  private static final int PORTS_PER_NODE = 3;
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final long STOP_SECONDS = 20;
+
+  /** How many nodes there are, and the first one's port. */
+  record Layout(int voters, int replicas, int port) {
+    Layout {
+      if (voters < 1 || replicas < 0) {
+        throw new IllegalArgumentException("--voters must be 1 or more, and --replicas 0 or more");
+      }
+      if (port < 1 || port + ((long) voters + replicas) * PORTS_PER_NODE > 65_536) {
+        throw new IllegalArgumentException("--port " + port + " leaves no room for 3 ports a node");
+      }
+    }
+
+    String address(int node) {
+      return "127.0.0.1:" + (port + node * PORTS_PER_NODE);
+    }
+  }
+
+  /** A node, whether or not it runs. */
+  record Node(String name, String role, String url, Path data, List<String> command) {
+    Path log() {
+      return data.resolveSibling(name + ".log");
+    }
+  }
+
+  private record Entry(
+      String name, String role, String url, long pid, String data, List<String> command) {}
+
+  private final Path folder;
+  private final FileChannel lock;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<Node, Process> processes = new ConcurrentHashMap<>();
+  private boolean closed;
+
+  /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
+  LocalCluster(Path folder, Layout layout, List<String> nodeOptions) throws IOException {
+    this.folder = Files.createDirectories(folder).toRealPath();
+    lock = FileChannel.open(this.folder.resolve("cluster.lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException(this.folder + " is in use by a cluster that is running");
+    }
+    String voters =
+        IntStream.range(0, layout.voters()).mapToObj(layout::address).collect(joining(","));
+    for (int i = 0; i < layout.voters() + layout.replicas(); i++) {
+      boolean votes = i < layout.voters();
+      String role = votes ? "voter" : "replica";
+      String name = role + "-" + (votes ? i + 1 : i + 1 - layout.voters());
+      Path data = this.folder.resolve(name);
+      List<String> command =
+          new ArrayList<>(List.of(System.getProperty("abreast.launcher"), "node"));
+      command.addAll(List.of("--name", name, "--data", data.toString()));
+      command.addAll(List.of("--listen", layout.address(i), "--voters", voters));
+      command.addAll(nodeOptions);
+      nodes.add(new Node(name, role, "http://" + layout.address(i), data, List.copyOf(command)));
+    }
+  }
+
+  List<Node> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  /** Starts every node, waits until all are ready, and writes {@code cluster.json}. */
+  void start() throws IOException, InterruptedException {
+    Path manifest = folder.resolve("cluster.json");
+    Files.deleteIfExists(manifest);
+    for (Node node : nodes) {
+      launch(node);
+    }
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (Node node : nodes) {
+        while (!isReady(http, node)) {
+          requireAllRunning();
+          Thread.sleep(POLL);
+        }
+      }
+    }
+    // Another program may have answered on a port that one of our nodes failed to bind.
+    requireAllRunning();
+    List<Entry> entries =
+        nodes.stream()
+            .map(n ->
+                new Entry(
+                    n.name(),
+                    n.role(),
+                    n.url(),
+                    process(n).pid(),
+                    n.data().toString(),
+                    n.command()))
+            .toList();
+    Path draft = folder.resolve("cluster.json.new");
+    Files.writeString(draft, Json.PRETTY.writeValueAsString(Map.of("nodes", entries)) + "\n");
+    Files.move(draft, manifest, ATOMIC_MOVE);
+  }
+
+  /** Starts a node that isn't running. Its output is appended to its log. */
+  synchronized void launch(Node node) throws IOException {
+    if (closed) {
+      throw new IOException("the cluster is stopping");
+    }
+    processes.put(
+        node,
+        new ProcessBuilder(node.command())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(node.log().toFile()))
+            .start());
+  }
+
+  /** The process that was last started for a node. */
+  Process process(Node node) {
+    Process process = processes.get(node);
+    if (process == null) {
+      throw new IllegalStateException(node.name() + " was never started");
+    }
+    return process;
+  }
+
+  private void requireAllRunning() throws IOException {
+    for (Node node : nodes) {
+      if (!process(node).isAlive()) {
+        List<String> log = Files.readAllLines(node.log());
+        throw new IOException(
+            "%s stopped before it was ready: %s (see %s)"
+                .formatted(node.name(), log.isEmpty() ? "no output" : log.getLast(), node.log()));
+      }
+    }
+  }
+
+  private static boolean isReady(HttpClient http, Node node) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.url() + "/readyz"))
+            .timeout(Duration.ofSeconds(2))
+            .build();
+    try {
+      return http.send(request, BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException notListeningYet) {
+      return false;
+    }
+  }
+
+  /** Stops the nodes that this object started, and waits for them. */
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    processes.values().forEach(Process::destroy);
+    for (Process process : processes.values()) {
+      process
+          .onExit()
+          .completeOnTimeout(process, STOP_SECONDS, TimeUnit.SECONDS)
+          .join()
+          .destroyForcibly();
+    }
+    lock.close();
+  }
+}

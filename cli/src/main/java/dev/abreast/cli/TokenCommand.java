@@ -1,0 +1,67 @@
+package dev.abreast.cli;
+
+import dev.abreast.server.access.Role;
+import dev.abreast.server.access.Secret;
+import dev.abreast.server.access.Tokens;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "token",
+    description = "Prints a client token (a JWT), or the key with which a backend signs its own.",
+    footer = {
+      "  export ABREAST_TOKEN=$(abreast token --secret-file secret --role write)",
+      "  abreast token --secret-file secret --role read --signing-key > console.key"
+    })
+final class TokenCommand implements Callable<Integer> {
+  @Option(
+      names = "--secret-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster's secret.")
+  private Path secretFile;
+
+  @Option(
+      names = "--role",
+      required = true,
+      paramLabel = "ROLE",
+      description = "read, write or admin.")
+  private Role role;
+
+  @Option(
+      names = "--subject",
+      defaultValue = "abreast",
+      paramLabel = "NAME",
+      description = "Whom the token is for.")
+  private String subject;
+
+  @Option(
+      names = "--seconds",
+      defaultValue = "86400",
+      paramLabel = "N",
+      description = "How long it lasts (default: ${DEFAULT-VALUE}).")
+  private long seconds;
+
+  @Option(
+      names = "--signing-key",
+      description = "Print the HS256 key that signs tokens of this role and no other.")
+  private boolean signingKey;
+
+  @Override
+  public Integer call() throws IOException {
+    if (seconds <= 0) {
+      throw new IllegalArgumentException("--seconds must be positive, not " + seconds);
+    }
+    Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
+    System.out.println(
+        signingKey
+            ? tokens.signingKey(role)
+            : tokens.mint(role, subject, Duration.ofSeconds(seconds)));
+    return Exit.OK;
+  }
+}
