@@ -1,0 +1,46 @@
+package dev.abreast.replication.peer;
+
+import org.jspecify.annotations.Nullable;
+
+/** One connection to another node. Any thread may call it, and no call blocks. */
+public interface Link {
+  /** The longest message. */
+  int MAX_MESSAGE_BYTES = 512 << 20;
+
+  /** A link with this much still unsent when another message is added is closed. */
+  long MAX_QUEUED_BYTES = 256L << 20;
+
+  /**
+   * Sends the parts, joined, as one message, which arrives after this thread's earlier ones or not
+   * at all. Messages wait until the link is open, and are dropped once it is closed. The caller
+   * must not change the arrays afterwards.
+   */
+  void send(byte[]... parts);
+
+  /** Whether both ends have proved themselves, and the link has not closed since. */
+  boolean isOpen();
+
+  /** The bytes given to {@link #send} that the socket has not yet taken. */
+  long queuedBytes();
+
+  /** The bytes read so far, which grow while a long message is still on its way. */
+  long receivedBytes();
+
+  /** The cluster id that the other end had when the link opened, or null if it had none yet. */
+  @Nullable String remoteClusterId();
+
+  /** Closes the link after what the socket can take at once. The listener hears of it later. */
+  void close();
+
+  /** Hears of a link's events, on the network's thread, never from inside a call to the link. */
+  interface Listener {
+    /** Both ends have proved themselves. */
+    default void onOpen(Link link) {}
+
+    /** The next message, in an array that the listener may keep. */
+    void onMessage(Link link, byte[] message);
+
+    /** The last event, which a dial that never opened gets too. */
+    void onClose(Link link, String reason);
+  }
+}

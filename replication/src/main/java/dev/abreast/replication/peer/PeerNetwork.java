@@ -1,0 +1,176 @@
+package dev.abreast.replication.peer;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread that makes and serves links, and runs its user's tasks and timers between their
+ * events. Any thread may call it. What a task throws, and any {@link Error} from a listener, goes
+ * to the thread's uncaught-exception handler; a listener's other exceptions close its link.
+ */
+public final class PeerNetwork implements Executor, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final PeerSecurity security;
+  private final Supplier<@Nullable String> clusterId;
+  private final EventLoopGroup loop;
+  private long nextWarningNanos = System.nanoTime();
+
+  /**
+   * Starts the thread.
+   *
+   * @param clusterId asked as each link opens; null while this node belongs to no cluster. Two ends
+   *     with different ids refuse each other.
+   */
+  public PeerNetwork(
+      String threadName, PeerSecurity security, Supplier<@Nullable String> clusterId) {
+    this.security = security;
+    this.clusterId = clusterId;
+    ThreadFactory threads = new DefaultThreadFactory(threadName, true);
+    loop = new MultiThreadIoEventLoopGroup(1, threads, EpollIoHandler.newFactory());
+  }
+
+  /**
+   * Accepts links at exactly this host and port, and returns once it does.
+   *
+   * @param acceptor gives each link its listener, once the other end has proved itself
+   */
+  public void listen(Address at, Function<Link, Link.Listener> acceptor) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                initializer(socket ->
+                    SocketLink.accepted(this, String.valueOf(socket.remoteAddress()), acceptor)
+                        .attach(socket)))
+            .bind(at.host(), at.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on %s: %s".formatted(at, bound.cause().getMessage()), bound.cause());
+    }
+  }
+
+  /** Returns a link to exactly this host and port at once, and connects it in the background. */
+  public Link dial(Address to, Link.Listener listener) {
+    SocketLink link = SocketLink.dialled(this, to, listener);
+    // Looking up a name may block, which the network's thread must never do.
+    Thread.startVirtualThread(() -> {
+      InetSocketAddress resolved = new InetSocketAddress(to.host(), to.port());
+      execute(() -> connect(link, resolved));
+    });
+    return link;
+  }
+
+  /** Runs the task on the network's thread, or never if the network is closed. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(guarded(task));
+    } catch (RejectedExecutionException e) {
+      LOG.trace("Dropped a task after closing", e);
+    }
+  }
+
+  /** Runs the task on the network's thread after a delay, or never if the network is closed. */
+  public void schedule(long delayNanos, Runnable task) {
+    try {
+      var _ = loop.schedule(guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      LOG.trace("Dropped a timer after closing", e);
+    }
+  }
+
+  /** Closes every link and port, and waits for the thread to end. Not for that thread to call. */
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  PeerSecurity security() {
+    return security;
+  }
+
+  @Nullable String clusterId() {
+    return clusterId.get();
+  }
+
+  /** Logs a refused or faulty link, but rarely: its other end will keep trying. */
+  void warn(String remote, String reason, @Nullable Throwable cause) {
+    long now = System.nanoTime();
+    if (now - nextWarningNanos >= 0) {
+      nextWarningNanos = now + WARNING_GAP_NANOS;
+      LOG.warn("Dropped the link with {}: {}", remote, reason, cause);
+    }
+  }
+
+  static void escalate(Throwable fault) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, fault);
+  }
+
+  private void connect(SocketLink link, InetSocketAddress to) {
+    if (to.isUnresolved()) {
+      link.fail("the name " + to.getHostString() + " is unknown");
+      return;
+    }
+    var _ =
+        new Bootstrap()
+            .group(loop)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .handler(initializer(link::attach))
+            .connect(to)
+            .addListener(connected -> {
+              if (!connected.isSuccess()) {
+                execute(() -> link.fail(String.valueOf(connected.cause().getMessage())));
+              }
+            });
+  }
+
+  private static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel socket) {
+        setUp.accept(socket);
+      }
+    };
+  }
+
+  /** Netty would log what a task throws and go on, with the task's owner in an unknown state. */
+  private static Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error fault) {
+        escalate(fault);
+      }
+    };
+  }
+}

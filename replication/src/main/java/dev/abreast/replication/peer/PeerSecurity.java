@@ -1,0 +1,77 @@
+package dev.abreast.replication.peer;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** What a node proves itself with: the cluster secret and, if links are encrypted, a key pair. */
+public final class PeerSecurity {
+  private static final String MAC = "HmacSHA256";
+
+  private final SecretKeySpec key;
+  private final @Nullable Tls tls;
+
+  private record Tls(SslContext accepting, SslContext dialling) {}
+
+  private PeerSecurity(SecretKeySpec key, @Nullable Tls tls) {
+    this.key = key;
+    this.tls = tls;
+  }
+
+  /** For nodes on loopback that were given no secret: they accept only each other's kind. */
+  public static PeerSecurity none() {
+    return withSecret("abreast: no secret".getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Links are authenticated with this secret, and not encrypted. */
+  public static PeerSecurity withSecret(byte[] secret) {
+    return new PeerSecurity(new SecretKeySpec(secret, MAC), null);
+  }
+
+  /**
+   * The same secret, over TLS 1.3 with this node's PEM certificate chain and PKCS #8 key.
+   *
+   * <p>No authority has to vouch for a peer's certificate. Each proof of the secret covers the
+   * certificate that its sender saw (as in RFC 5929's {@code tls-server-end-point}), so a relay in
+   * the middle, which must show its own, fails the proof.
+   *
+   * @throws IllegalArgumentException if a file does not hold what it should
+   */
+  public PeerSecurity withTls(Path certificateChain, Path privateKey) throws IOException {
+    SslContext accepting =
+        SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
+            .protocols("TLSv1.3")
+            .build();
+    SslContext dialling =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3")
+            .build();
+    return new PeerSecurity(key, new Tls(accepting, dialling));
+  }
+
+  @Nullable SslHandler newTlsHandler(boolean dialling) {
+    return tls == null
+        ? null
+        : (dialling ? tls.dialling() : tls.accepting()).newHandler(ByteBufAllocator.DEFAULT);
+  }
+
+  byte[] sign(byte[]... parts) throws GeneralSecurityException {
+    Mac mac = Mac.getInstance(MAC);
+    mac.init(key);
+    for (byte[] part : parts) {
+      mac.update(part);
+    }
+    return mac.doFinal();
+  }
+}

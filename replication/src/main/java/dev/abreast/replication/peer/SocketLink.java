@@ -1,0 +1,257 @@
+package dev.abreast.replication.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link over a Netty channel. Senders add to a queue, which the network's thread writes out with
+ * one flush for all that it finds. All other state belongs to that thread.
+ */
+// A failed write or close shows as the channel's closing, so their futures say nothing more.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
+  private static final long OPEN_TIMEOUT_MILLIS = 5_000;
+
+  private final PeerNetwork network;
+  private final boolean dialling;
+  private final String remote;
+  private final Function<Link, Listener> listenerOnOpen;
+  private final FrameReader frames = new FrameReader();
+  private final Queue<byte[][]> unsent = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean writeScheduled = new AtomicBoolean();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private volatile boolean open;
+  private volatile boolean closed;
+  private volatile @Nullable String remoteClusterId;
+  private @Nullable Channel channel;
+  private @Nullable Handshake handshake;
+  private @Nullable Listener listener;
+
+  private SocketLink(
+      PeerNetwork network,
+      String remote,
+      @Nullable Listener dialler,
+      Function<Link, Listener> listenerOnOpen) {
+    this.network = network;
+    this.remote = remote;
+    this.dialling = dialler != null;
+    this.listener = dialler;
+    this.listenerOnOpen = listenerOnOpen;
+  }
+
+  static SocketLink dialled(PeerNetwork network, Address to, Listener listener) {
+    return new SocketLink(network, to.toString(), listener, _ -> listener);
+  }
+
+  static SocketLink accepted(PeerNetwork network, String from, Function<Link, Listener> acceptor) {
+    return new SocketLink(network, from, null, acceptor);
+  }
+
+  /** Takes charge of a channel that has just been registered. */
+  void attach(Channel socket) {
+    channel = socket;
+    if (closed) {
+      socket.close();
+      return;
+    }
+    SslHandler tls = network.security().newTlsHandler(dialling);
+    if (tls != null) {
+      socket.pipeline().addLast(tls);
+    }
+    socket.pipeline().addLast(this);
+    Runnable giveUp =
+        () -> {
+          if (!open) {
+            fail("it did not answer in " + OPEN_TIMEOUT_MILLIS + " ms");
+          }
+        };
+    socket.eventLoop().schedule(giveUp, OPEN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void send(byte[]... parts) {
+    if (closed) {
+      return;
+    }
+    long length = length(parts);
+    if (length > MAX_MESSAGE_BYTES || queuedBytes.getAndAdd(length) > MAX_QUEUED_BYTES) {
+      // Nothing may follow a message that was dropped.
+      closed = true;
+      network.execute(() -> fail("too much was waiting to be sent to it"));
+      return;
+    }
+    unsent.add(parts);
+    if (!writeScheduled.getAndSet(true)) {
+      network.execute(this::writeUnsent);
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open && !closed;
+  }
+
+  @Override
+  public long queuedBytes() {
+    return queuedBytes.get();
+  }
+
+  @Override
+  public long receivedBytes() {
+    return receivedBytes.get();
+  }
+
+  @Override
+  public @Nullable String remoteClusterId() {
+    return remoteClusterId;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    network.execute(() -> fail("this node closed the link"));
+  }
+
+  @Override
+  public String toString() {
+    return remote;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) throws GeneralSecurityException {
+    if (context.pipeline().get(SslHandler.class) == null) {
+      greet(context, new byte[0]);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws GeneralSecurityException, IOException {
+    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+      Certificate[] chain =
+          dialling ? session.getPeerCertificates() : session.getLocalCertificates();
+      greet(context, chain[0].getEncoded());
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read)
+      throws GeneralSecurityException, IOException {
+    ByteBuf input = (ByteBuf) read;
+    try {
+      receivedBytes.addAndGet(input.readableBytes());
+      while (!closed) {
+        byte[] message = frames.read(input, open ? MAX_MESSAGE_BYTES : Handshake.MAX_MESSAGE_BYTES);
+        if (message == null) {
+          return;
+        }
+        receive(message);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    boolean spurned = !open && handshake != null && handshake.awaitsProof();
+    fail(spurned ? "it hung up on this node's proof of the cluster secret" : "it closed the link");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (cause instanceof Error) {
+      PeerNetwork.escalate(cause);
+    } else if (!(cause instanceof IOException) || cause instanceof ProtocolException) {
+      network.warn(remote, reason, open ? cause : null);
+    }
+    fail(reason);
+  }
+
+  /** Closes the link and tells its listener, unless that has been done. */
+  void fail(String reason) {
+    closed = true;
+    unsent.clear();
+    if (channel != null) {
+      channel.close();
+    }
+    Listener told = listener;
+    listener = null;
+    if (told != null) {
+      told.onClose(this, reason);
+    }
+  }
+
+  private void greet(ChannelHandlerContext context, byte[] certificate)
+      throws GeneralSecurityException {
+    handshake =
+        new Handshake(
+            network.security(),
+            dialling,
+            network.clusterId(),
+            certificate,
+            message -> context.writeAndFlush(frame(message)));
+  }
+
+  private void receive(byte[] message) throws GeneralSecurityException {
+    if (open) {
+      Objects.requireNonNull(listener).onMessage(this, message);
+    } else if (Objects.requireNonNull(handshake).receive(message)) {
+      remoteClusterId = handshake.remoteClusterId();
+      open = true;
+      listener = listenerOnOpen.apply(this);
+      listener.onOpen(this);
+      writeUnsent();
+    }
+  }
+
+  private void writeUnsent() {
+    writeScheduled.set(false);
+    if (!open || channel == null) {
+      return;
+    }
+    for (byte[][] parts = unsent.poll(); parts != null; parts = unsent.poll()) {
+      long length = length(parts);
+      channel.write(frame(parts)).addListener(_ -> queuedBytes.addAndGet(-length));
+    }
+    channel.flush();
+  }
+
+  private ByteBuf frame(byte[]... parts) {
+    int length = (int) length(parts);
+    ByteBuf frame = Objects.requireNonNull(channel).alloc().ioBuffer(Integer.BYTES + length);
+    frame.writeInt(length);
+    for (byte[] part : parts) {
+      frame.writeBytes(part);
+    }
+    return frame;
+  }
+
+  private static long length(byte[][] parts) {
+    long length = 0;
+    for (byte[] part : parts) {
+      length += part.length;
+    }
+    return length;
+  }
+}

@@ -1,0 +1,173 @@
+package dev.abreast.replication.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class PeerNetworkTest {
+  private static final PeerSecurity SECRET = PeerSecurity.withSecret("first".getBytes(UTF_8));
+
+  private final List<PeerNetwork> networks = new ArrayList<>();
+  private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+  @TempDir Path folder;
+
+  @AfterEach
+  void closeNetworks() {
+    networks.forEach(PeerNetwork::close);
+  }
+
+  @Test
+  void messagesSentBeforeTheLinkOpensArriveWholeAndInOrder() throws Exception {
+    Link link = dial(SECRET, "a", echo(SECRET, "a"));
+    byte[] large = new byte[5 << 20];
+    new Random(1).nextBytes(large);
+    link.send(new byte[] {1}, new byte[] {2, 3});
+    link.send(large);
+    link.send();
+    assertThat(events.take()).isEqualTo(new byte[] {1, 2, 3});
+    assertThat(events.take()).isEqualTo(large);
+    assertThat(events.take()).isEqualTo(new byte[0]);
+  }
+
+  @Test
+  void aNodeWithNoClusterYetLearnsTheOthersId() throws Exception {
+    Link link = dial(SECRET, null, echo(SECRET, "a"));
+    link.send(new byte[] {1});
+    assertThat(events.take()).isEqualTo(new byte[] {1});
+    assertThat(link.remoteClusterId()).isEqualTo("a");
+  }
+
+  @Test
+  void anotherSecretIsRefused() throws Exception {
+    dial(PeerSecurity.none(), "a", echo(SECRET, "a")).send(new byte[] {1});
+    assertThat(events.take()).asString().contains("cluster secret");
+  }
+
+  @Test
+  void anotherClusterIsRefused() throws Exception {
+    dial(SECRET, "b", echo(SECRET, "a")).send(new byte[] {1});
+    assertThat(events.take()).asString().contains("cluster a", "cluster b");
+  }
+
+  @Test
+  void aDialToNobodyIsReportedClosed() throws Exception {
+    dial(SECRET, "a", freeAddress());
+    assertThat(events.take()).asString().contains("refused");
+  }
+
+  @Test
+  void aClientOfAnotherProtocolIsHungUpOn() throws Exception {
+    Address address = echo(SECRET, "a");
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).hasSize(44);
+    }
+  }
+
+  @Test
+  void tlsWorksBetweenNodesWithUnrelatedCertificates() throws Exception {
+    dial(withTls("one"), "a", echo(withTls("two"), "a")).send(new byte[] {1});
+    assertThat(events.take()).isEqualTo(new byte[] {1});
+  }
+
+  @Test
+  void aNodeWithTlsRefusesOneWithout() throws Exception {
+    dial(SECRET, "a", echo(withTls("one"), "a")).send(new byte[] {1});
+    assertThat(events.take()).isInstanceOf(String.class);
+  }
+
+  @Test
+  void addressesAreCheckedWhenRead() {
+    assertThat(Address.parse("db_1:7400").feed()).isEqualTo(new Address("db_1", 7402));
+    assertThat(Address.parse("[::1]:7400")).hasToString("[::1]:7400");
+    for (String bad : List.of("", "db", ":1", "db:", "db:65534", "http://db:1", "db:1/x")) {
+      assertThatThrownBy(() -> Address.parse(bad)).hasMessageContaining("HOST:PORT");
+    }
+  }
+
+  private Address echo(PeerSecurity security, String clusterId) throws IOException {
+    Address address = freeAddress();
+    network(security, clusterId)
+        .listen(
+            address,
+            _ ->
+                new Link.Listener() {
+                  @Override
+                  public void onMessage(Link link, byte[] message) {
+                    link.send(message);
+                  }
+
+                  @Override
+                  public void onClose(Link link, String reason) {}
+                });
+    return address;
+  }
+
+  private Link dial(PeerSecurity security, String clusterId, Address to) {
+    return network(security, clusterId)
+        .dial(
+            to,
+            new Link.Listener() {
+              @Override
+              public void onMessage(Link link, byte[] message) {
+                events.add(message);
+              }
+
+              @Override
+              public void onClose(Link link, String reason) {
+                events.add(reason);
+              }
+            });
+  }
+
+  private PeerNetwork network(PeerSecurity security, String clusterId) {
+    networks.add(new PeerNetwork("peer-test", security, () -> clusterId));
+    return networks.getLast();
+  }
+
+  private static Address freeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  private PeerSecurity withTls(String name) throws Exception {
+    Path store = folder.resolve(name + ".p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", name, "-dname", "CN=" + name));
+    command.addAll(List.of("-keystore", store.toString(), "-storepass", "for-test"));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    char[] password = "for-test".toCharArray();
+    KeyStore keys = KeyStore.getInstance(store.toFile(), password);
+    return SECRET.withTls(
+        pem(name + ".crt", "CERTIFICATE", keys.getCertificate(name).getEncoded()),
+        pem(name + ".key", "PRIVATE KEY", keys.getKey(name, password).getEncoded()));
+  }
+
+  private Path pem(String file, String kind, byte[] der) throws IOException {
+    return Files.writeString(
+        folder.resolve(file),
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+            .formatted(kind, Base64.getMimeEncoder().encodeToString(der), kind));
+  }
+}
