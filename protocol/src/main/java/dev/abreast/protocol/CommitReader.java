@@ -1,0 +1,239 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Target;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
+/** Reads the guards and changes of a commit, strictly. */
+final class CommitReader {
+  private static final String VERTEX = "a vertex such as [\"Truck\",17]";
+  private static final String EDGE = "an edge such as [[\"Load\",5],\"ON\",[\"Truck\",17]]";
+
+  private CommitReader() {}
+
+  static List<Guard> guards(JsonInput in) {
+    return steps(in, CommitReader::guard);
+  }
+
+  static List<Change> changes(JsonInput in) {
+    return steps(in, CommitReader::change);
+  }
+
+  private static <T> List<T> steps(JsonInput in, Function<JsonInput, T> step) {
+    in.beginList();
+    var steps = new ArrayList<T>();
+    while (in.nextElement()) {
+      if (steps.size() == Limits.CHANGES_IN_COMMIT) {
+        throw in.refuse(
+            ErrorCode.TOO_LARGE, "is past the limit of " + Limits.CHANGES_IN_COMMIT + " a commit");
+      }
+      steps.add(step.apply(in));
+    }
+    return steps;
+  }
+
+  private static Guard guard(JsonInput in) {
+    in.beginObject();
+    Target target = null;
+    boolean exists = false;
+    Map<String, @Nullable Object> with = null;
+    for (String name; (name = in.nextField()) != null; ) {
+      switch (name) {
+        case "exists", "absent" -> {
+          if (target != null) {
+            throw in.bad("is a second condition; a guard has one of exists and absent");
+          }
+          exists = name.equals("exists");
+          target = target(in);
+        }
+        case "with" -> {
+          in.once(with == null);
+          with = in.<@Nullable Object>map(CommitReader::property);
+        }
+        default -> throw in.unknownField("exists, with and absent");
+      }
+    }
+    if (target == null) {
+      throw in.bad("needs \"exists\" or \"absent\"");
+    }
+    if (exists) {
+      return new Guard.Exists(target, with == null ? Map.of() : with);
+    }
+    if (with != null) {
+      throw in.bad("has \"with\", which goes only with \"exists\"");
+    }
+    return new Guard.Absent(target);
+  }
+
+  private static Change change(JsonInput in) {
+    in.beginObject();
+    Change change = null;
+    Map<String, @Nullable Object> set = null;
+    Map<String, Number> add = null;
+    Boolean replace = null;
+    Boolean ifExists = null;
+    for (String name; (name = in.nextField()) != null; ) {
+      switch (name) {
+        case "set" -> {
+          in.once(set == null);
+          set = in.<@Nullable Object>map(CommitReader::property);
+        }
+        case "add" -> {
+          in.once(add == null);
+          add = in.map(CommitReader::amount);
+        }
+        case "replace" -> {
+          in.once(replace == null);
+          replace = in.bool();
+        }
+        case "if_exists" -> {
+          in.once(ifExists == null);
+          ifExists = in.bool();
+        }
+        default -> {
+          Change action = action(in, name);
+          if (change != null) {
+            throw in.bad("is a second action; a change has one of put, delete, link and unlink");
+          }
+          change = action;
+        }
+      }
+    }
+    if (change == null) {
+      throw in.bad("needs one of \"put\", \"delete\", \"link\" and \"unlink\"");
+    }
+    if (set == null && add == null && replace == null && ifExists == null) {
+      return change;
+    }
+    var update =
+        new Update(
+            set == null ? Map.of() : set,
+            add == null ? Map.of() : add,
+            replace != null && replace,
+            ifExists != null && ifExists);
+    return switch (change) {
+      case Change.Put put -> {
+        if (update.set().containsKey("id") || update.add().containsKey("id")) {
+          throw in.bad("changes the property \"id\", which is the vertex's id and cannot be set");
+        }
+        yield new Change.Put(put.vertex(), update);
+      }
+      case Change.Link link -> new Change.Link(link.edge(), update);
+      case Change.Delete _, Change.Unlink _ ->
+          throw in.bad("has set, add, replace or if_exists, which go only with put and link");
+    };
+  }
+
+  private static Change action(JsonInput in, String name) {
+    return switch (name) {
+      case "put" -> new Change.Put(vertex(in), Update.NONE);
+      case "delete" -> new Change.Delete(vertex(in));
+      case "unlink" -> new Change.Unlink(pattern(in));
+      case "link" -> {
+        if (!(pattern(in) instanceof EdgePattern(var from, var type, var to, var key))
+            || from == null
+            || to == null) {
+          throw in.bad("needs both ends; null stands for any only in unlink and in guards");
+        }
+        yield new Change.Link(new EdgeId(from, type, to, key == null ? "" : key), Update.NONE);
+      }
+      default ->
+          throw in.unknownField("put, delete, link, unlink, set, add, replace and if_exists");
+    };
+  }
+
+  private static Target target(JsonInput in) {
+    open(in, VERTEX + " or " + EDGE);
+    return in.token() == JsonToken.VALUE_STRING ? restOfVertex(in) : restOfPattern(in);
+  }
+
+  private static VertexId vertex(JsonInput in) {
+    open(in, VERTEX);
+    return restOfVertex(in);
+  }
+
+  private static EdgePattern pattern(JsonInput in) {
+    open(in, EDGE);
+    return restOfPattern(in);
+  }
+
+  private static VertexId restOfVertex(JsonInput in) {
+    String label = in.name();
+    advance(in, VERTEX);
+    Object id =
+        switch (in.token()) {
+          case VALUE_STRING -> in.within(in.string(), Limits.ID_BYTES);
+          case VALUE_NUMBER_INT, START_OBJECT -> in.integer();
+          default -> throw in.mustBe("a string or an integer");
+        };
+    close(in, VERTEX);
+    return new VertexId(label, id);
+  }
+
+  private static EdgePattern restOfPattern(JsonInput in) {
+    VertexId from = end(in);
+    advance(in, EDGE);
+    String type = in.name();
+    advance(in, EDGE);
+    VertexId to = end(in);
+    String key = null;
+    if (in.nextElement()) {
+      key = in.within(in.string(), Limits.ID_BYTES);
+      close(in, EDGE);
+    }
+    if (from == null && to == null) {
+      throw in.bad("needs a vertex at one end at least");
+    }
+    return new EdgePattern(from, type, to, key);
+  }
+
+  private static @Nullable VertexId end(JsonInput in) {
+    return in.token() == JsonToken.VALUE_NULL ? null : vertex(in);
+  }
+
+  private static void open(JsonInput in, String expected) {
+    in.expect(JsonToken.START_ARRAY, expected);
+    advance(in, expected);
+  }
+
+  private static void advance(JsonInput in, String expected) {
+    if (!in.nextElement()) {
+      throw in.bad("is too short for " + expected);
+    }
+  }
+
+  private static void close(JsonInput in, String expected) {
+    if (in.nextElement()) {
+      throw in.bad("is one element too many for " + expected);
+    }
+  }
+
+  private static @Nullable Object property(JsonInput in) {
+    Object value =
+        switch (in.token()) {
+          case VALUE_NULL -> null;
+          case START_ARRAY -> in.list(list -> list.scalar("a boolean, a number or a string"));
+          default -> in.scalar("a boolean, a number, a string or a list of those");
+        };
+    in.checkName(in.fieldName());
+    return value;
+  }
+
+  private static Number amount(JsonInput in) {
+    Number amount = in.number("a number");
+    in.checkName(in.fieldName());
+    return amount;
+  }
+}

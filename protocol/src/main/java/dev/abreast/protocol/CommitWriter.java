@@ -1,0 +1,106 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Guard;
+import dev.abreast.model.RetryKey;
+import dev.abreast.model.Target;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes the fields of a commit. */
+final class CommitWriter {
+  private CommitWriter() {}
+
+  static void fields(JsonGenerator out, Commit commit) {
+    if (commit.retryKey() instanceof RetryKey(String writer, long seq)) {
+      out.writeStringProperty("writer", writer);
+      JsonOutput.field(out, "seq", seq);
+    }
+    if (commit.deadlineMillis() != Commit.NO_DEADLINE) {
+      JsonOutput.field(out, "deadline", commit.deadlineMillis());
+    }
+    if (!commit.guards().isEmpty()) {
+      out.writeArrayPropertyStart("if");
+      commit.guards().forEach(guard -> guard(out, guard));
+      out.writeEndArray();
+    }
+    changes(out, commit.changes());
+  }
+
+  static void changes(JsonGenerator out, List<Change> changes) {
+    out.writeArrayPropertyStart("do");
+    changes.forEach(change -> change(out, change));
+    out.writeEndArray();
+  }
+
+  private static void guard(JsonGenerator out, Guard guard) {
+    out.writeStartObject();
+    switch (guard) {
+      case Guard.Absent(Target target) -> target(out, "absent", target);
+      case Guard.Exists(Target target, var with) -> {
+        target(out, "exists", target);
+        properties(out, "with", with);
+      }
+    }
+    out.writeEndObject();
+  }
+
+  private static void change(JsonGenerator out, Change change) {
+    out.writeStartObject();
+    switch (change) {
+      case Change.Delete(VertexId vertex) -> target(out, "delete", vertex);
+      case Change.Unlink(EdgePattern edges) -> target(out, "unlink", edges);
+      case Change.Put(VertexId vertex, Update update) -> {
+        target(out, "put", vertex);
+        update(out, update);
+      }
+      case Change.Link(EdgeId edge, Update update) -> {
+        String key = edge.key().isEmpty() ? null : edge.key();
+        target(out, "link", new EdgePattern(edge.from(), edge.type(), edge.to(), key));
+        update(out, update);
+      }
+    }
+    out.writeEndObject();
+  }
+
+  private static void target(JsonGenerator out, String name, Target target) {
+    switch (target) {
+      case VertexId vertex -> JsonOutput.field(out, name, vertex);
+      case EdgePattern edges -> {
+        out.writeArrayPropertyStart(name);
+        ValueJson.write(out, edges.from());
+        out.writeString(edges.type());
+        ValueJson.write(out, edges.to());
+        if (edges.key() != null) {
+          out.writeString(edges.key());
+        }
+        out.writeEndArray();
+      }
+    }
+  }
+
+  private static void update(JsonGenerator out, Update update) {
+    if (update.replace()) {
+      out.writeBooleanProperty("replace", true);
+    }
+    if (update.ifExists()) {
+      out.writeBooleanProperty("if_exists", true);
+    }
+    properties(out, "set", update.set());
+    properties(out, "add", update.add());
+  }
+
+  private static void properties(
+      JsonGenerator out, String name, Map<String, ? extends @Nullable Object> properties) {
+    if (!properties.isEmpty()) {
+      JsonOutput.field(out, name, properties);
+    }
+  }
+}

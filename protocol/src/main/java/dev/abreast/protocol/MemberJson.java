@@ -1,0 +1,130 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The JSON of one member in a result or a push. A {@link PushWriter} splices these together. */
+public final class MemberJson {
+  private MemberJson() {}
+
+  /** {@code {"columns":...,"rows":...}} or {@code {"error":...}}. */
+  public static byte[] encode(MemberResult result) {
+    return JsonOutput.write(out -> write(out, result));
+  }
+
+  /** A whole member, or {@code {"remove":...,"add":...,"count":...}}. */
+  public static byte[] encode(MemberUpdate update) {
+    return switch (update) {
+      case MemberUpdate.Whole(MemberResult result) -> encode(result);
+      case MemberUpdate.Edit edit -> JsonOutput.object(out -> fields(out, edit));
+    };
+  }
+
+  static void write(JsonGenerator out, MemberResult result) {
+    out.writeStartObject();
+    switch (result) {
+      case Rows rows -> {
+        JsonOutput.field(out, "columns", rows.columns());
+        JsonOutput.field(out, "rows", rows.rows());
+      }
+      case Failure failure -> {
+        out.writeObjectPropertyStart("error");
+        out.writeStringProperty("code", failure.code().wireName());
+        out.writeStringProperty("message", failure.message()).writeEndObject();
+      }
+    }
+    out.writeEndObject();
+  }
+
+  private static void fields(JsonGenerator out, MemberUpdate.Edit edit) {
+    if (!edit.remove().isEmpty()) {
+      JsonOutput.field(out, "remove", edit.remove());
+    }
+    if (!edit.add().isEmpty()) {
+      out.writeArrayPropertyStart("add");
+      for (MemberUpdate.Insert insert : edit.add()) {
+        out.writeStartArray().writeNumber(insert.position());
+        ValueJson.write(out, insert.row());
+        out.writeEndArray();
+      }
+      out.writeEndArray();
+    }
+    out.writeNumberProperty("count", edit.count());
+  }
+
+  static MemberUpdate read(JsonInput in) {
+    in.beginObject();
+    List<String> columns = null;
+    List<List<@Nullable Object>> rows = null;
+    List<Integer> remove = List.of();
+    List<MemberUpdate.Insert> add = List.of();
+    Integer count = null;
+    Failure error = null;
+    for (String name; (name = in.nextField()) != null; ) {
+      switch (name) {
+        case "columns" -> columns = in.list(JsonInput::string);
+        case "rows" -> rows = in.list(MemberJson::row);
+        case "remove" -> remove = in.list(MemberJson::position);
+        case "add" -> add = in.list(MemberJson::insert);
+        case "count" -> count = position(in);
+        case "error" -> error = error(in);
+        default -> in.skip();
+      }
+    }
+    if (error != null) {
+      return new MemberUpdate.Whole(error);
+    }
+    if (columns != null && rows != null) {
+      return new MemberUpdate.Whole(new Rows(columns, rows));
+    }
+    if (count == null) {
+      throw in.bad("has none of rows, count and error");
+    }
+    return new MemberUpdate.Edit(remove, add, count);
+  }
+
+  private static List<@Nullable Object> row(JsonInput in) {
+    return in.<@Nullable Object>list(ValueJson::readResult);
+  }
+
+  static int position(JsonInput in) {
+    return Math.clamp(in.natural(), 0, Integer.MAX_VALUE);
+  }
+
+  private static MemberUpdate.Insert insert(JsonInput in) {
+    in.beginList();
+    if (in.nextElement()) {
+      int position = position(in);
+      if (in.nextElement()) {
+        var insert = new MemberUpdate.Insert(position, row(in));
+        if (!in.nextElement()) {
+          return insert;
+        }
+      }
+    }
+    throw in.bad("must be a position and a row");
+  }
+
+  private static Failure error(JsonInput in) {
+    Map<String, @Nullable Object> fields = in.<@Nullable Object>map(ValueJson::readResult);
+    return new Failure(
+        code(String.valueOf(fields.get("code")), ErrorCode.QUERY_FAILED),
+        String.valueOf(fields.get("message")));
+  }
+
+  /** The code with this name, or {@code otherwise} for a code of a later protocol. */
+  static ErrorCode code(String wireName, ErrorCode otherwise) {
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.wireName().equals(wireName)) {
+        return code;
+      }
+    }
+    return otherwise;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How a delta changes one member. */
+public sealed interface MemberUpdate {
+  /**
+   * The member after this update. Rows that stay are the same objects as before.
+   *
+   * @param before the member at the delta's base, or null if it is new
+   * @throws ProtocolViolation if the update does not fit {@code before}
+   */
+  MemberResult applyTo(@Nullable MemberResult before);
+
+  /** Replaces the member. */
+  record Whole(MemberResult result) implements MemberUpdate {
+    @Override
+    public MemberResult applyTo(@Nullable MemberResult before) {
+      return result;
+    }
+  }
+
+  /** A row, and its position among the new rows. */
+  record Insert(int position, List<@Nullable Object> row) {}
+
+  /**
+   * Removes and adds rows.
+   *
+   * @param remove ascending positions in the old rows
+   * @param add ascending by position
+   * @param count the number of rows afterwards
+   */
+  record Edit(List<Integer> remove, List<Insert> add, int count) implements MemberUpdate {
+    @Override
+    public Rows applyTo(@Nullable MemberResult before) {
+      if (!(before instanceof Rows(var columns, var old))) {
+        throw new ProtocolViolation("a delta edits a member that has no rows");
+      }
+      if (count < 0 || old.size() - remove.size() + add.size() != count) {
+        throw new ProtocolViolation(
+            "%d rows, less %d, plus %d, are not %d"
+                .formatted(old.size(), remove.size(), add.size(), count));
+      }
+      var rows = new ArrayList<List<@Nullable Object>>(count);
+      int from = 0;
+      int removed = 0;
+      int added = 0;
+      while (from < old.size() || added < add.size()) {
+        int toRemove = (removed < remove.size() ? remove.get(removed) : old.size()) - from;
+        int toAdd = (added < add.size() ? add.get(added).position() : count) - rows.size();
+        int kept = Math.min(Math.min(toRemove, toAdd), old.size() - from);
+        if (kept > 0) {
+          rows.addAll(old.subList(from, from + kept));
+          from += kept;
+        } else if (toAdd == 0 && added < add.size()) {
+          rows.add(add.get(added++).row());
+        } else if (toRemove == 0 && removed < remove.size() && from < old.size()) {
+          removed++;
+          from++;
+        } else {
+          break;
+        }
+      }
+      if (removed < remove.size() || added < add.size() || rows.size() != count) {
+        throw new ProtocolViolation("a delta's positions do not ascend within the rows");
+      }
+      return new Rows(columns, Collections.unmodifiableList(rows));
+    }
+  }
+}

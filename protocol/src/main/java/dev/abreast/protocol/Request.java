@@ -1,0 +1,82 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A message from a client. Maps of members keep the order in which the client wrote them. */
+public sealed interface Request {
+  /** Chosen by the client and repeated in every answer; {@link Protocol#NO_ID} if there is none. */
+  long id();
+
+  /** Presents a token, first and again before it expires. Its id is optional. */
+  record Auth(long id, String token) implements Request {
+    /** Leaves the token out, so that it cannot reach a log. */
+    @Override
+    public String toString() {
+      return "Auth[id=" + id + "]";
+    }
+  }
+
+  /** Applies a commit. */
+  record Commit(long id, dev.abreast.model.Commit commit) implements Request {}
+
+  /** Reads a group once. */
+  record Query(long id, Map<String, Member> members, Freshness freshness, long waitMillis)
+      implements Request {}
+
+  /**
+   * Starts or resumes a group.
+   *
+   * @param min the least revision of the first push, or {@link Protocol#NONE}
+   * @param after the last revision that the client received, or {@link Protocol#NONE}
+   * @param fingerprint the last fingerprint that the client received; only beside {@code after}
+   */
+  record Subscribe(
+      long id,
+      Map<String, Member> members,
+      long min,
+      long after,
+      @Nullable String fingerprint,
+      long waitMillis)
+      implements Request {
+    /** A new group, as fresh as a read with no minimum. */
+    public Subscribe(long id, Map<String, Member> members) {
+      this(id, members, Protocol.NONE, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS);
+    }
+  }
+
+  /** Asks for a push of a group at {@code min} or later. */
+  record Sync(long id, long min) implements Request {}
+
+  /** Changes a group's members. No name is in both {@code set} and {@code drop}. */
+  record Modify(long id, Map<String, Member> set, List<String> drop) implements Request {}
+
+  /** Ends a group or a change feed. */
+  record Unsubscribe(long id) implements Request {}
+
+  /** Starts a feed of every revision later than {@code after}. */
+  record Changes(long id, long after) implements Request {}
+
+  /** Asks for the plans of some members. */
+  record Explain(long id, Map<String, Member> members) implements Request {}
+
+  /**
+   * A message that the decoder refused. Unless it was a modify, its answer ends the group that has
+   * its id.
+   *
+   * @param op the message's op, where that could be read
+   */
+  record Invalid(long id, @Nullable String op, Failure failure) implements Request {
+    public boolean isModify() {
+      return "modify".equals(op);
+    }
+
+    public Response.Refused answer() {
+      return new Response.Refused(id, failure, isModify() ? op : null, List.of());
+    }
+  }
+}

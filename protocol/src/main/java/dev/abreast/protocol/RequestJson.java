@@ -1,0 +1,197 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonToken;
+
+/**
+ * The JSON of requests, as UTF-8.
+ *
+ * <p>The decoders take the id of the cluster that they serve, and refuse a request that names
+ * another with {@code wrong_cluster}. Where the id is null, because the node has not learned it
+ * yet, a request that names any cluster gets {@code unavailable}.
+ */
+public final class RequestJson {
+  private RequestJson() {}
+
+  /** Reads a WebSocket message. Bad input gives a {@link Request.Invalid}, never an exception. */
+  public static Request decode(byte[] json, int offset, int length, @Nullable String cluster) {
+    try {
+      return read(null, json, offset, length, cluster);
+    } catch (AbreastException e) {
+      return new Salvage().refuse(json, offset, length, e.failure());
+    }
+  }
+
+  /**
+   * Reads the body of {@code POST /v1/commit}, which is also a line of a file of commits.
+   *
+   * @throws AbreastException if it is refused
+   */
+  public static Commit decodeCommit(byte[] json, int offset, int length, @Nullable String cluster) {
+    return ((Request.Commit) read("commit", json, offset, length, cluster)).commit();
+  }
+
+  /**
+   * Reads the body of {@code POST /v1/query}.
+   *
+   * @throws AbreastException if it is refused
+   */
+  public static Request.Query decodeQuery(
+      byte[] json, int offset, int length, @Nullable String cluster) {
+    return (Request.Query) read("query", json, offset, length, cluster);
+  }
+
+  private static Request read(
+      @Nullable String bodyOp, byte[] json, int offset, int length, @Nullable String cluster) {
+    if (length > Limits.REQUEST_BYTES) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d bytes, past the limit of %d".formatted(length, Limits.REQUEST_BYTES));
+    }
+    var reader = new RequestReader(bodyOp);
+    Request request = JsonInput.read(JsonInput.REQUESTS, json, offset, length, reader::read);
+    String named = reader.cluster();
+    if (named == null || named.equals(cluster)) {
+      return request;
+    }
+    if (cluster == null) {
+      throw new AbreastException(ErrorCode.UNAVAILABLE, "this node has not joined a cluster yet");
+    }
+    throw new AbreastException(
+        ErrorCode.WRONG_CLUSTER,
+        "\"cluster\" is \"%s\", but this node is in \"%s\""
+            .formatted(JsonInput.shown(named), cluster));
+  }
+
+  /** Finds the id and op of a refused message, wherever they stand before its first break. */
+  private static final class Salvage {
+    private long id = Protocol.NO_ID;
+    private @Nullable String op;
+
+    Request.Invalid refuse(byte[] json, int offset, int length, Failure failure) {
+      try {
+        JsonInput.read(JsonInput.RESPONSES, json, offset, length, this::scan);
+      } catch (AbreastException broken) {
+        // The client is told of the first fault, which the caller has found.
+      }
+      return new Request.Invalid(id, op, failure);
+    }
+
+    private Salvage scan(JsonInput in) {
+      in.beginObject();
+      for (String name; (name = in.nextField()) != null; ) {
+        if (name.equals("op") && op == null && in.token() == JsonToken.VALUE_STRING) {
+          op = in.string();
+        } else if (name.equals("id") && id == Protocol.NO_ID) {
+          id = ValueJson.readResult(in) instanceof Long number ? number : Protocol.NO_ID;
+        } else {
+          in.skip();
+        }
+      }
+      return this;
+    }
+  }
+
+  /** A WebSocket message for any cluster. */
+  public static byte[] encode(Request request) {
+    return encode(request, null);
+  }
+
+  /** A WebSocket message that only {@code cluster} accepts, if that is given. */
+  public static byte[] encode(Request request, @Nullable String cluster) {
+    return JsonOutput.object(out -> {
+      out.writeStringProperty("op", op(request));
+      JsonOutput.id(out, request.id());
+      if (cluster != null) {
+        out.writeStringProperty("cluster", cluster);
+      }
+      fields(out, request);
+    });
+  }
+
+  /** An HTTP body: the request without its op and id. */
+  public static byte[] encodeBody(Request request) {
+    return JsonOutput.object(out -> fields(out, request));
+  }
+
+  /** The body of {@code POST /v1/commit}, which is also a line of a file of commits. */
+  public static byte[] encodeCommit(Commit commit) {
+    return JsonOutput.object(out -> CommitWriter.fields(out, commit));
+  }
+
+  private static String op(Request request) {
+    return switch (request) {
+      case Request.Auth _ -> "auth";
+      case Request.Commit _ -> "commit";
+      case Request.Query _ -> "query";
+      case Request.Subscribe _ -> "subscribe";
+      case Request.Sync _ -> "sync";
+      case Request.Modify _ -> "modify";
+      case Request.Unsubscribe _ -> "unsubscribe";
+      case Request.Changes _ -> "changes";
+      case Request.Explain _ -> "explain";
+      case Request.Invalid invalid -> throw new AbreastException(invalid.failure());
+    };
+  }
+
+  private static void fields(JsonGenerator out, Request request) {
+    switch (request) {
+      case Request.Auth auth -> out.writeStringProperty("token", auth.token());
+      case Request.Commit commit -> CommitWriter.fields(out, commit.commit());
+      case Request.Query query -> {
+        switch (query.freshness()) {
+          case Freshness.Latest _ -> {}
+          case Freshness.AtLeast(long revision) -> JsonOutput.field(out, "min", revision);
+          case Freshness.Exactly(long revision) -> JsonOutput.field(out, "at", revision);
+        }
+        patience(out, query.waitMillis());
+        members(out, "members", query.members());
+      }
+      case Request.Subscribe subscribe -> {
+        JsonOutput.optional(out, "min", subscribe.min());
+        JsonOutput.optional(out, "after", subscribe.after());
+        if (subscribe.fingerprint() != null) {
+          out.writeStringProperty("fingerprint", subscribe.fingerprint());
+        }
+        patience(out, subscribe.waitMillis());
+        members(out, "members", subscribe.members());
+      }
+      case Request.Sync sync -> JsonOutput.field(out, "min", sync.min());
+      case Request.Modify modify -> {
+        members(out, "set", modify.set());
+        JsonOutput.field(out, "drop", modify.drop());
+      }
+      case Request.Unsubscribe _ -> {}
+      case Request.Changes changes -> JsonOutput.field(out, "after", changes.after());
+      case Request.Explain explain -> members(out, "members", explain.members());
+      case Request.Invalid invalid -> throw new AbreastException(invalid.failure());
+    }
+  }
+
+  private static void patience(JsonGenerator out, long waitMillis) {
+    if (waitMillis != Freshness.DEFAULT_WAIT_MILLIS) {
+      JsonOutput.field(out, "wait_ms", waitMillis);
+    }
+  }
+
+  private static void members(JsonGenerator out, String field, Map<String, Member> members) {
+    out.writeObjectPropertyStart(field);
+    members.forEach((name, member) -> {
+      out.writeObjectPropertyStart(name).writeStringProperty("query", member.query());
+      if (!member.params().isEmpty()) {
+        JsonOutput.field(out, "params", member.params());
+      }
+      out.writeEndObject();
+    });
+    out.writeEndObject();
+  }
+}

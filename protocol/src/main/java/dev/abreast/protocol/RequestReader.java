@@ -1,0 +1,247 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.model.RetryKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one request, strictly. A field means the same under every op, so fields are read in the
+ * order written, and only then checked against the op, which may come last.
+ */
+final class RequestReader {
+  private static final List<String> ENVELOPE = List.of("op", "id", "cluster");
+  private static final String OPS =
+      "commit, query, subscribe, sync, modify, unsubscribe, changes, explain and auth";
+  private static final Map<String, List<String>> FIELDS =
+      Map.of(
+          "commit", List.of("do", "if", "writer", "seq", "deadline"),
+          "query", List.of("members", "min", "at", "wait_ms"),
+          "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms"),
+          "sync", List.of("min"),
+          "modify", List.of("set", "drop"),
+          "unsubscribe", List.of(),
+          "changes", List.of("after"),
+          "explain", List.of("members"),
+          "auth", List.of("token"));
+
+  private final List<String> given = new ArrayList<>();
+  private final boolean isBody;
+  private @Nullable String op;
+  private long id = Protocol.NO_ID;
+  private @Nullable String cluster;
+  private List<Guard> guards = List.of();
+  private List<Change> changes = List.of();
+  private @Nullable String writer;
+  private long seq;
+  private long deadlineMillis = Commit.NO_DEADLINE;
+  private Map<String, Member> members = Map.of();
+  private List<String> drop = List.of();
+  private long min = Protocol.NONE;
+  private long at = Protocol.NONE;
+  private long after = Protocol.NONE;
+  private long waitMillis = Freshness.DEFAULT_WAIT_MILLIS;
+  private @Nullable String fingerprint;
+  private String token = "";
+
+  /** {@code bodyOp} is the op of an HTTP body, which names none itself; null for a message. */
+  RequestReader(@Nullable String bodyOp) {
+    op = bodyOp;
+    isBody = bodyOp != null;
+  }
+
+  /** The cluster that the request names, if any. */
+  @Nullable String cluster() {
+    return cluster;
+  }
+
+  Request read(JsonInput in) {
+    in.beginObject();
+    for (String name; (name = in.nextField()) != null; ) {
+      in.once(!given.contains(name));
+      given.add(name);
+      readField(in, name);
+    }
+    if (op == null) {
+      throw bad("the field \"op\" is missing; the ops are " + OPS);
+    }
+    List<String> allowed = FIELDS.getOrDefault(op, List.of());
+    for (String name : given) {
+      if (!allowed.contains(name) && !ENVELOPE.contains(name)) {
+        throw bad("\"%s\" is not a field of %s; its fields are %s".formatted(name, op, fields()));
+      }
+    }
+    if (!isBody && !op.equals("auth")) {
+      require("id");
+    }
+    return build(op);
+  }
+
+  private void readField(JsonInput in, String name) {
+    if (isBody && (name.equals("op") || name.equals("id"))) {
+      throw in.unknownField(fields());
+    }
+    switch (name) {
+      case "op" -> {
+        op = in.string();
+        if (!FIELDS.containsKey(op)) {
+          throw in.bad("is \"%s\", but the ops are %s".formatted(JsonInput.shown(op), OPS));
+        }
+      }
+      case "id" -> {
+        id = in.integer();
+        if (id == Protocol.NO_ID) {
+          throw in.bad("must be above " + Protocol.NO_ID);
+        }
+      }
+      case "cluster" -> cluster = in.string();
+      case "if" -> guards = CommitReader.guards(in);
+      case "do" -> changes = CommitReader.changes(in);
+      case "writer" -> writer = in.name();
+      case "seq" -> seq = in.natural();
+      case "deadline" -> deadlineMillis = in.natural();
+      case "members", "set" -> members = members(in);
+      case "drop" -> drop = in.list(JsonInput::name);
+      case "min" -> min = in.natural();
+      case "at" -> at = in.natural();
+      case "after" -> after = in.natural();
+      case "wait_ms" -> waitMillis = Math.min(in.natural(), Integer.MAX_VALUE);
+      case "fingerprint" -> fingerprint = in.string();
+      case "token" -> token = in.string();
+      default -> throw in.unknownField(fields());
+    }
+  }
+
+  private String fields() {
+    var names = new ArrayList<>(isBody ? List.of("cluster") : ENVELOPE);
+    if (op == null) {
+      return String.join(", ", names) + " and those of the op";
+    }
+    names.addAll(FIELDS.getOrDefault(op, List.of()));
+    return String.join(", ", names);
+  }
+
+  private Request build(String op) {
+    return switch (op) {
+      case "commit" -> new Request.Commit(id, commit());
+      case "query" -> {
+        require("members");
+        yield new Request.Query(id, members, freshness(), waitMillis);
+      }
+      case "subscribe" -> {
+        require("members");
+        if (fingerprint != null) {
+          require("after");
+        }
+        yield new Request.Subscribe(id, members, min, after, fingerprint, waitMillis);
+      }
+      case "sync" -> {
+        require("min");
+        yield new Request.Sync(id, min);
+      }
+      case "modify" -> modify();
+      case "unsubscribe" -> new Request.Unsubscribe(id);
+      case "changes" -> {
+        require("after");
+        yield new Request.Changes(id, after);
+      }
+      case "explain" -> {
+        require("members");
+        yield new Request.Explain(id, members);
+      }
+      case "auth" -> {
+        require("token");
+        yield new Request.Auth(id, token);
+      }
+      default -> throw new IllegalArgumentException(op);
+    };
+  }
+
+  private Commit commit() {
+    if (guards.isEmpty()) {
+      require("do");
+    }
+    if (writer != null || given.contains("seq")) {
+      require("writer");
+      require("seq");
+    }
+    RetryKey key = writer == null ? null : new RetryKey(writer, seq);
+    return new Commit(guards, changes, key, deadlineMillis);
+  }
+
+  private Freshness freshness() {
+    if (at == Protocol.NONE) {
+      return min == Protocol.NONE ? new Freshness.Latest() : new Freshness.AtLeast(min);
+    }
+    if (min != Protocol.NONE) {
+      throw bad("\"min\" and \"at\" cannot both be given");
+    }
+    return new Freshness.Exactly(at);
+  }
+
+  private Request modify() {
+    if (!given.contains("drop")) {
+      require("set");
+    }
+    for (String name : drop) {
+      if (members.containsKey(name)) {
+        throw bad("the member \"" + name + "\" is in both \"set\" and \"drop\"");
+      }
+    }
+    return new Request.Modify(id, members, drop);
+  }
+
+  private static Map<String, Member> members(JsonInput in) {
+    Map<String, Member> members = in.map(RequestReader::member);
+    if (members.size() > Limits.MEMBERS_IN_GROUP) {
+      throw in.refuse(
+          ErrorCode.TOO_LARGE,
+          "has %d members, past the limit of %d"
+              .formatted(members.size(), Limits.MEMBERS_IN_GROUP));
+    }
+    return members;
+  }
+
+  private static Member member(JsonInput in) {
+    in.beginObject();
+    String query = null;
+    Map<String, @Nullable Object> params = null;
+    for (String name; (name = in.nextField()) != null; ) {
+      switch (name) {
+        case "query" -> {
+          in.once(query == null);
+          query = in.string();
+        }
+        case "params" -> {
+          in.once(params == null);
+          params = in.<@Nullable Object>map(ValueJson::readParameter);
+        }
+        default -> throw in.unknownField("query and params");
+      }
+    }
+    in.checkName(in.fieldName());
+    if (query == null) {
+      throw in.bad("needs \"query\"");
+    }
+    return new Member(query, params == null ? Map.of() : params);
+  }
+
+  private void require(String name) {
+    if (!given.contains(name)) {
+      throw bad("the field \"" + name + "\" is missing");
+    }
+  }
+
+  private static AbreastException bad(String message) {
+    return new AbreastException(ErrorCode.BAD_REQUEST, message);
+  }
+}

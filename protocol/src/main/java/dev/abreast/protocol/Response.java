@@ -1,0 +1,127 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Failure;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Outcome;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A message from a node. With the id {@link Protocol#NO_ID}, the JSON has no {@code id}. */
+public sealed interface Response {
+  /** The id of the request that this answers. */
+  default long id() {
+    return Protocol.NO_ID;
+  }
+
+  /** The answer to the commit with this id. */
+  static Response of(long id, Outcome outcome) {
+    return switch (outcome) {
+      case dev.abreast.model.Committed(long revision, long timeMillis) ->
+          new Committed(id, revision, timeMillis);
+      case Failure failure -> new Refused(id, failure);
+    };
+  }
+
+  /**
+   * The first message on a connection.
+   *
+   * @param nodes URLs of other nodes that have room, best first
+   */
+  record Hello(int protocol, String cluster, String node, long revision, List<String> nodes)
+      implements Response {}
+
+  /** Breaks a silence, to show that the connection works. */
+  record Alive() implements Response {}
+
+  /** A commit is durable. */
+  record Committed(long id, long revision, long timeMillis) implements Response {}
+
+  /** The answer to a query. */
+  record Result(long id, long revision, long timeMillis, Map<String, MemberResult> members)
+      implements Response {}
+
+  /** A group or a change feed has started. */
+  record Subscribed(long id) implements Response {}
+
+  /** A message that brings a whole group to one revision. */
+  sealed interface Push extends Response {
+    long revision();
+
+    long timeMillis();
+
+    /** The earliest revision at which the group may have changed, or {@link Protocol#NONE}. */
+    long first();
+
+    /** The count of accepted modifies if one takes effect here, else {@link Protocol#NONE}. */
+    long version();
+  }
+
+  /** Replaces everything that the client holds of a group. */
+  record Snapshot(
+      long id,
+      long revision,
+      long timeMillis,
+      long first,
+      long version,
+      String fingerprint,
+      Map<String, MemberResult> members)
+      implements Push {}
+
+  /**
+   * Takes a group from {@code base} to {@code revision}. Members left out are unchanged.
+   *
+   * @param fingerprint the group's new fingerprint, beside a {@code version}
+   */
+  record Delta(
+      long id,
+      long revision,
+      long base,
+      long timeMillis,
+      long first,
+      long version,
+      @Nullable String fingerprint,
+      Map<String, MemberUpdate> members)
+      implements Push {}
+
+  /** A group is this far behind the cluster. */
+  record Lagging(long id, long millis) implements Response {}
+
+  /** A group or a change feed has ended, as the client asked. */
+  record Unsubscribed(long id) implements Response {}
+
+  /** The next revisions of a change feed, consecutive and ascending. */
+  record Changed(long id, List<Revision> revisions) implements Response {}
+
+  /** What one commit did, as changes that would do the same again. */
+  record Revision(long revision, long timeMillis, List<Change> changes) {}
+
+  /** The plan of each member, as a value. */
+  record Explained(long id, Map<String, @Nullable Object> plans) implements Response {}
+
+  /**
+   * The {@code error} message.
+   *
+   * @param request {@code "modify"} if it refuses a modify, and the group goes on
+   * @param nodes URLs of other nodes to try
+   */
+  record Refused(long id, Failure failure, @Nullable String request, List<String> nodes)
+      implements Response {
+    public Refused(long id, Failure failure) {
+      this(id, failure, null, List.of());
+    }
+
+    /** Refuses a modify, and leaves its group as it was. */
+    public static Refused modify(long id, Failure failure) {
+      return new Refused(id, failure, "modify", List.of());
+    }
+
+    public boolean isModify() {
+      return "modify".equals(request);
+    }
+  }
+
+  /** A message of a later protocol, which clients ignore. */
+  record Unknown(String op) implements Response {}
+}

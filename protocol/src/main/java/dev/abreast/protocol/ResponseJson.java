@@ -1,0 +1,163 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Failure;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The JSON of responses, as UTF-8. */
+public final class ResponseJson {
+  private ResponseJson() {}
+
+  /**
+   * Reads a WebSocket message.
+   *
+   * @throws ProtocolViolation if it is broken
+   */
+  public static Response decode(byte[] json, int offset, int length) {
+    return read(null, json, offset, length);
+  }
+
+  /**
+   * Reads the body of an HTTP answer: a {@link Response.Committed}, a {@link Response.Result} or a
+   * {@link Response.Refused}.
+   *
+   * @throws ProtocolViolation if it is none of them
+   */
+  public static Response decodeBody(byte[] json) {
+    return read(ResponseReader.BODY, json, 0, json.length);
+  }
+
+  private static Response read(@Nullable String op, byte[] json, int offset, int length) {
+    try {
+      return JsonInput.read(
+          JsonInput.RESPONSES, json, offset, length, new ResponseReader(op)::read);
+    } catch (AbreastException e) {
+      throw new ProtocolViolation("a node's message is unreadable: " + e.getMessage(), e);
+    }
+  }
+
+  /** A WebSocket message. */
+  public static byte[] encode(Response response) {
+    if (response instanceof Response.Push push) {
+      return encodePush(push);
+    }
+    return JsonOutput.object(out -> {
+      out.writeStringProperty("op", op(response));
+      JsonOutput.id(out, response.id());
+      fields(out, response);
+    });
+  }
+
+  /** An HTTP body: the response without its op and id. Pushes have no such form. */
+  public static byte[] encodeBody(Response response) {
+    return JsonOutput.object(out -> fields(out, response));
+  }
+
+  private static byte[] encodePush(Response.Push push) {
+    var writer = new PushWriter();
+    switch (push) {
+      case Response.Snapshot s -> {
+        writer.beginSnapshot(
+            s.id(), s.revision(), s.timeMillis(), s.first(), s.version(), s.fingerprint());
+        s.members()
+            .forEach(
+                (name, rows) -> writer.member(ValueJson.encode(name), MemberJson.encode(rows)));
+      }
+      case Response.Delta d -> {
+        writer.beginDelta(
+            d.id(),
+            d.revision(),
+            d.base(),
+            d.timeMillis(),
+            d.first(),
+            d.version(),
+            d.fingerprint());
+        d.members()
+            .forEach(
+                (name, edit) -> writer.member(ValueJson.encode(name), MemberJson.encode(edit)));
+      }
+    }
+    int length = writer.end();
+    return Arrays.copyOf(writer.bytes(), length);
+  }
+
+  private static String op(Response response) {
+    return switch (response) {
+      case Response.Hello _ -> "hello";
+      case Response.Alive _ -> "alive";
+      case Response.Committed _ -> "committed";
+      case Response.Result _ -> "result";
+      case Response.Subscribed _ -> "subscribed";
+      case Response.Snapshot _ -> "snapshot";
+      case Response.Delta _ -> "delta";
+      case Response.Lagging _ -> "lagging";
+      case Response.Unsubscribed _ -> "unsubscribed";
+      case Response.Changed _ -> "changed";
+      case Response.Explained _ -> "explained";
+      case Response.Refused _ -> "error";
+      case Response.Unknown(String op) -> op;
+    };
+  }
+
+  private static void fields(JsonGenerator out, Response response) {
+    switch (response) {
+      case Response.Hello hello -> {
+        out.writeNumberProperty("protocol", hello.protocol());
+        out.writeStringProperty("cluster", hello.cluster());
+        out.writeStringProperty("node", hello.node());
+        out.writeNumberProperty("revision", hello.revision());
+        hints(out, hello.nodes());
+      }
+      case Response.Committed committed -> stamp(out, committed.revision(), committed.timeMillis());
+      case Response.Result result -> {
+        stamp(out, result.revision(), result.timeMillis());
+        out.writeObjectPropertyStart("members");
+        result.members().forEach((name, member) -> MemberJson.write(out.writeName(name), member));
+        out.writeEndObject();
+      }
+      case Response.Lagging lagging -> out.writeNumberProperty("ms", lagging.millis());
+      case Response.Changed changed -> {
+        out.writeArrayPropertyStart("revisions");
+        for (Response.Revision revision : changed.revisions()) {
+          stamp(out.writeStartObject(), revision.revision(), revision.timeMillis());
+          CommitWriter.changes(out, revision.changes());
+          out.writeEndObject();
+        }
+        out.writeEndArray();
+      }
+      case Response.Explained explained -> JsonOutput.field(out, "plans", explained.plans());
+      case Response.Refused refused -> refusal(out, refused);
+      case Response.Alive _,
+          Response.Subscribed _,
+          Response.Unsubscribed _,
+          Response.Unknown _ -> {}
+      case Response.Push _ -> throw new IllegalArgumentException("a push has no HTTP form");
+    }
+  }
+
+  private static void stamp(JsonGenerator out, long revision, long timeMillis) {
+    out.writeNumberProperty("revision", revision).writeNumberProperty("time", timeMillis);
+  }
+
+  private static void refusal(JsonGenerator out, Response.Refused refused) {
+    Failure failure = refused.failure();
+    if (refused.request() != null) {
+      out.writeStringProperty("request", refused.request());
+    }
+    out.writeStringProperty("code", failure.code().wireName());
+    JsonOutput.optional(out, "index", failure.index());
+    JsonOutput.optional(out, "revision", failure.revision());
+    JsonOutput.optional(out, "retry_after_ms", failure.retryAfterMillis());
+    out.writeStringProperty("message", failure.message());
+    hints(out, refused.nodes());
+  }
+
+  private static void hints(JsonGenerator out, List<String> nodes) {
+    if (!nodes.isEmpty()) {
+      JsonOutput.field(out, "nodes", nodes);
+    }
+  }
+}

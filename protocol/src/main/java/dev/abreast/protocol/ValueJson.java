@@ -1,0 +1,169 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Path;
+import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The JSON of values and rows. */
+public final class ValueJson {
+  /** Up to here, every integer survives a browser's JSON parser. */
+  static final long PLAIN_LIMIT = 1L << 53;
+
+  private ValueJson() {}
+
+  /** The UTF-8 JSON of a value. A row is a list of values. */
+  public static byte[] encode(@Nullable Object value) {
+    return JsonOutput.write(out -> write(out, value));
+  }
+
+  /**
+   * Reads a value as a client sees it: an object shaped like a vertex, an edge or a path is one.
+   *
+   * @throws dev.abreast.model.AbreastException {@code bad_request} if the JSON is broken
+   */
+  public static @Nullable Object decode(byte[] json) {
+    return JsonInput.<@Nullable Object>read(
+        JsonInput.RESPONSES, json, 0, json.length, ValueJson::readResult);
+  }
+
+  static void write(JsonGenerator out, @Nullable Object value) {
+    switch (value) {
+      case null -> out.writeNull();
+      case String text -> out.writeString(text);
+      case Long number -> writeInteger(out, number);
+      case Double number -> writeDouble(out, number);
+      case Boolean flag -> out.writeBoolean(flag);
+      case Integer number -> out.writeNumber(number.intValue());
+      case Float number -> writeDouble(out, number.doubleValue());
+      case List<?> list -> {
+        out.writeStartArray();
+        list.forEach(element -> write(out, element));
+        out.writeEndArray();
+      }
+      case Map<?, ?> map -> {
+        out.writeStartObject();
+        map.forEach((name, element) -> write(out.writeName(name.toString()), element));
+        out.writeEndObject();
+      }
+      case VertexId vertex -> {
+        out.writeStartArray().writeString(vertex.label());
+        write(out, vertex.id());
+        out.writeEndArray();
+      }
+      case Vertex vertex -> {
+        out.writeStartObject().writeStringProperty("label", vertex.id().label());
+        JsonOutput.field(out, "id", vertex.id().id());
+        JsonOutput.field(out, "properties", vertex.properties());
+        out.writeEndObject();
+      }
+      case Edge(EdgeId id, var properties) -> {
+        out.writeStartObject().writeStringProperty("type", id.type());
+        JsonOutput.field(out, "from", id.from());
+        JsonOutput.field(out, "to", id.to());
+        if (!id.key().isEmpty()) {
+          out.writeStringProperty("key", id.key());
+        }
+        JsonOutput.field(out, "properties", properties);
+        out.writeEndObject();
+      }
+      case Path path -> {
+        out.writeStartObject();
+        JsonOutput.field(out, "vertices", path.vertices());
+        JsonOutput.field(out, "edges", path.edges());
+        out.writeEndObject();
+      }
+      default ->
+          throw new IllegalArgumentException(
+              "a value is a boolean, a number, a string, a list or a map, not a "
+                  + value.getClass().getName());
+    }
+  }
+
+  static void writeInteger(JsonGenerator out, long number) {
+    if (number >= -PLAIN_LIMIT && number <= PLAIN_LIMIT) {
+      out.writeNumber(number);
+    } else {
+      writeWrapped(out, WrappedNumber.INT, Long.toString(number));
+    }
+  }
+
+  private static void writeDouble(JsonGenerator out, double number) {
+    if (Double.isFinite(number)) {
+      out.writeNumber(number);
+    } else {
+      writeWrapped(out, WrappedNumber.DOUBLE, Double.toString(number));
+    }
+  }
+
+  private static void writeWrapped(JsonGenerator out, String kind, String text) {
+    out.writeStartObject().writeStringProperty(kind, text).writeEndObject();
+  }
+
+  /** A parameter of a query. Its objects are maps, or wrapped numbers. */
+  static @Nullable Object readParameter(JsonInput in) {
+    return in.value(object -> {
+      Number number = WrappedNumber.unwrap(object);
+      if (number == null && WrappedNumber.isMeant(object)) {
+        throw in.bad("is not a number; " + WrappedNumber.ADVICE);
+      }
+      return number == null ? object : number;
+    });
+  }
+
+  static @Nullable Object readResult(JsonInput in) {
+    return in.value(ValueJson::recognize);
+  }
+
+  private static Object recognize(Map<String, @Nullable Object> object) {
+    Number number = WrappedNumber.unwrap(object);
+    if (number != null) {
+      return number;
+    }
+    if (object.get("properties") instanceof Map<?, ?> map) {
+      @SuppressWarnings("unchecked") // JSON objects have string keys.
+      var properties = (Map<String, Object>) map;
+      VertexId vertex = vertexId(object.get("label"), object.get("id"));
+      if (vertex != null && object.size() == 3) {
+        return new Vertex(vertex, properties);
+      }
+      VertexId from = vertexId(object.get("from"));
+      VertexId to = vertexId(object.get("to"));
+      if (from != null
+          && to != null
+          && object.get("type") instanceof String type
+          && object.getOrDefault("key", "") instanceof String key
+          && object.size() == (key.isEmpty() ? 4 : 5)) {
+        return new Edge(new EdgeId(from, type, to, key), properties);
+      }
+    }
+    if (object.size() == 2
+        && object.get("vertices") instanceof List<?> vertices
+        && object.get("edges") instanceof List<?> edges
+        && vertices.size() == edges.size() + 1
+        && vertices.stream().allMatch(Vertex.class::isInstance)
+        && edges.stream().allMatch(Edge.class::isInstance)) {
+      return new Path(
+          vertices.stream().map(Vertex.class::cast).toList(),
+          edges.stream().map(Edge.class::cast).toList());
+    }
+    return object;
+  }
+
+  private static @Nullable VertexId vertexId(@Nullable Object pair) {
+    return pair instanceof List<?> list && list.size() == 2
+        ? vertexId(list.get(0), list.get(1))
+        : null;
+  }
+
+  private static @Nullable VertexId vertexId(@Nullable Object label, @Nullable Object id) {
+    return label instanceof String name && (id instanceof Long || id instanceof String)
+        ? new VertexId(name, id)
+        : null;
+  }
+}
