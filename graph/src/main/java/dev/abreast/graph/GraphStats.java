@@ -1,0 +1,17 @@
+package dev.abreast.graph;
+
+/**
+ * Sizes for metrics and status.
+ *
+ * @param memoryBytes all off-heap memory in use, history and retry table included
+ * @param retryOutcomes how many outcomes the retry table holds
+ * @param indexes property indexes, built or being built
+ */
+public record GraphStats(
+    long vertices,
+    long edges,
+    long memoryBytes,
+    long historyBytes,
+    long historyRevisions,
+    long retryOutcomes,
+    int indexes) {}

@@ -1,0 +1,33 @@
+package dev.abreast.graph;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** The 64-bit hash behind keys, look-ups and the digest. Stored formats depend on it. */
+final class Hashes {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private Hashes() {}
+
+  /** Folds {@code value} into {@code hash}. Order matters. */
+  static long combine(long hash, long value) {
+    return HashCommon.murmurHash3((hash + 1) * GOLDEN_RATIO + value);
+  }
+
+  static long of(byte[] bytes, int from, int to) {
+    long hash = (long) to - from;
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      hash = combine(hash, (long) LONGS.get(bytes, at));
+    }
+    long rest = 0;
+    for (; at < to; at++) {
+      rest = rest << 8 | (bytes[at] & 0xFF);
+    }
+    return combine(hash, rest);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.abreast.graph;
+
+import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The graph at one revision. It is immutable, any number of threads may share it, and it holds
+ * nothing back, so it needs no closing. Once its revision has left history, a read either still
+ * gives the right answer or throws an {@code AbreastException} with the code {@code compacted}.
+ *
+ * <p>A handle may come from any revision in history. Something that is absent at this revision has
+ * no properties and no edges, but still tells its label, id, type, ends and key.
+ */
+public interface Snapshot {
+  /** Stands for no vertex. */
+  int NONE = -1;
+
+  long revision();
+
+  long timeMillis();
+
+  /** Whether the revision is still in history. */
+  boolean isReadable();
+
+  /** The vertex with this label and id, or {@link #NONE}. Only a Long or a String finds one. */
+  int findVertex(Name label, Object id);
+
+  boolean hasVertex(int vertex);
+
+  Name label(int vertex);
+
+  /** A {@code Long} or a {@code String}. */
+  Object id(int vertex);
+
+  /** The value, or null if there is none. The id is not a property here. */
+  @Nullable Object vertexProperty(int vertex, Name property);
+
+  /** All properties, in order of name. */
+  Map<String, Object> vertexProperties(int vertex);
+
+  VertexId vertexId(int vertex);
+
+  Vertex vertex(int vertex);
+
+  boolean hasEdge(long edge);
+
+  int from(long edge);
+
+  int to(long edge);
+
+  Name type(long edge);
+
+  /** Empty for an edge that has no key. */
+  String key(long edge);
+
+  @Nullable Object edgeProperty(long edge, Name property);
+
+  /** All properties, in order of name. */
+  Map<String, Object> edgeProperties(long edge);
+
+  EdgeId edgeId(long edge);
+
+  Edge edge(long edge);
+
+  /** Points {@code cursor} at a vertex's edges of one type, or of any if that is null. */
+  Cursor edges(int vertex, @Nullable Name type, Direction direction, Cursor cursor);
+
+  /** Points {@code cursor} at the edges from one vertex to another, in O(log degree). */
+  Cursor edgesBetween(int from, @Nullable Name type, int to, Cursor cursor);
+
+  /** Points {@code cursor} at the vertices with a label, or at all vertices if that is null. */
+  Cursor vertices(@Nullable Name label, Cursor cursor);
+
+  /** Whether {@link #verticesWith} works here. If so, it does at all later revisions too. */
+  boolean hasIndex(Name label, Name property);
+
+  /**
+   * Points {@code cursor} at the vertices of a label whose property equals {@code value} as in
+   * Cypher, so 5 finds 5.0. It needs {@link #hasIndex}.
+   */
+  Cursor verticesWith(Name label, Name property, Object value, Cursor cursor);
+
+  /**
+   * About how many edges {@link #edges} would give, in O(log degree). Zero is exact, as are small
+   * counts.
+   */
+  long estimateDegree(int vertex, @Nullable Name type, Direction direction);
+
+  /** For planning: how many vertices have a label (any, if null) at some recent revision. */
+  long estimateVertices(@Nullable Name label);
+
+  /** For planning: how many edges have a type (any, if null) at some recent revision. */
+  long estimateEdges(@Nullable Name type);
+}
