@@ -1,0 +1,93 @@
+package dev.abreast.replication.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** File calls that do their whole job: all the bytes, and names that survive a power loss. */
+public final class Disk {
+  private Disk() {}
+
+  /** The CRC32C of the remaining bytes, which stay unconsumed. */
+  public static int checksum(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  /** Fills {@code into} from {@code position}, and returns it flipped. */
+  public static ByteBuffer read(Path file, FileChannel channel, ByteBuffer into, long position)
+      throws IOException {
+    for (long at = position; into.hasRemaining(); ) {
+      int count = channel.read(into, at);
+      if (count < 0) {
+        throw new DamagedFileException(file, "it ends early, at byte " + at);
+      }
+      at += count;
+    }
+    return into.flip();
+  }
+
+  /** Writes all the remaining bytes at {@code position}. */
+  public static void write(FileChannel channel, ByteBuffer bytes, long position)
+      throws IOException {
+    for (long at = position; bytes.hasRemaining(); ) {
+      at += channel.write(bytes, at);
+    }
+  }
+
+  /** Gives {@code file} this content, durably, and all or nothing. */
+  public static void replace(Path file, ByteBuffer content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    try (FileChannel channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      write(channel, content, 0);
+      channel.force(true);
+    }
+    rename(draft, file);
+  }
+
+  /** Renames a file within its folder, durably. */
+  public static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, ATOMIC_MOVE);
+    syncFolder(parent(to));
+  }
+
+  /** Creates the folder and its parents where they are missing, durably. */
+  public static Path createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = createFolder(parent(folder));
+      Files.createDirectories(folder);
+      syncFolder(parent);
+    }
+    return folder;
+  }
+
+  /** Makes the folder's list of names durable. */
+  public static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  /** The folder's files whose names match a regular expression, in the order of their names. */
+  public static List<Path> list(Path folder, String names) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.getFileName().toString().matches(names)).sorted().toList();
+    }
+  }
+
+  private static Path parent(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent());
+  }
+}

@@ -1,0 +1,19 @@
+/**
+ * A node's files, for voters and replicas alike.
+ *
+ * <pre>
+ * lock                       held while a process uses the folder
+ * identity                   the folder's format version and cluster id
+ * checkpoints/N.checkpoint   the whole graph at one revision; only the newest is kept
+ * raft/                      a voter's log, term and vote
+ * </pre>
+ *
+ * <p>Every file carries a version and checksums. Bytes that fail their checksum are never handed
+ * on: the reader gets a {@link dev.abreast.replication.storage.DamagedFileException}, and decides
+ * whether peers can make up for the loss. A file of an unknown version is an ordinary {@code
+ * IOException}, since replacing it could destroy good data.
+ */
+@NullMarked
+package dev.abreast.replication.storage;
+
+import org.jspecify.annotations.NullMarked;
