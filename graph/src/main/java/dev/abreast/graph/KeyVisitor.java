@@ -6,7 +6,8 @@ public interface KeyVisitor {
   /**
    * Called in ascending order of revision. The same key and detail may come many times.
    *
+   * @param mask the aspects that changed, never 0
    * @param detail the vertex or edge concerned, as each method of {@link Keys} says
    */
-  void touched(long key, long detail, long revision);
+  void touched(long key, long mask, long detail, long revision);
 }

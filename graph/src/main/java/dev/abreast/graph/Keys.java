@@ -6,79 +6,79 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the things that a reader can wait on. {@link Graph#changes} reports a key, with a detail,
- * whenever what it names changes. A write that leaves a value as it was touches nothing.
+ * Names the things that a reader can wait on. {@link Graph#changes} reports a key for each subject
+ * that changed, with a mask of the aspects that did: {@link #EXISTENCE}, and {@linkplain
+ * Snapshot#mask one bit for each property}. Something that comes or goes also touches each property
+ * that it has. A write that leaves a value as it was touches nothing.
  *
- * <p>Keys are well-mixed 64-bit hashes, and work for names and ids that no graph holds yet. Two may
- * collide, so a reader checks each detail against a snapshot.
+ * <p>Keys are well-mixed 64-bit hashes, and work for names and ids that no graph holds yet. Keys
+ * and bits may collide, so a reader checks each detail against a snapshot.
  */
 public final class Keys {
+  /** The aspect of being made or removed. */
+  public static final long EXISTENCE = 1;
+
+  /** Every aspect but {@link #EXISTENCE}. */
+  public static final long ALL_PROPERTIES = ~EXISTENCE;
+
   private enum Kind {
-    VERTEX_PROPERTY,
-    EDGE_PROPERTY,
+    VERTEX,
     OUT_EDGES,
     IN_EDGES,
-    VERTEX,
+    VERTEX_ID,
     LABEL,
-    INDEX_VALUE
+    INDEX_VALUE,
+    PROPERTY_NAME
   }
 
   private Keys() {}
 
-  /**
-   * One property of a vertex. Deleting the vertex touches each property that it had. The detail is
-   * the vertex.
-   */
-  public static long vertexProperty(int vertex, Name property) {
-    return key(Kind.VERTEX_PROPERTY, vertex, property);
-  }
-
-  /** Any property of a vertex. The detail is the vertex. */
-  public static long vertexProperties(int vertex) {
-    return key(Kind.VERTEX_PROPERTY, vertex, null);
+  /** One vertex: its existence and its properties. The detail is the vertex. */
+  public static long vertex(int vertex) {
+    return key(Kind.VERTEX, vertex, null);
   }
 
   /**
-   * One property of an edge. Making or removing the edge touches each property that it has. The
-   * detail is the edge.
-   */
-  public static long edgeProperty(long edge, Name property) {
-    return key(Kind.EDGE_PROPERTY, edge, property);
-  }
-
-  /** Any property of an edge. The detail is the edge. */
-  public static long edgeProperties(long edge) {
-    return key(Kind.EDGE_PROPERTY, edge, null);
-  }
-
-  /**
-   * Which edges a vertex has of one type, or of any type if that is null. The detail is the edge
-   * that came or went.
-   */
-  public static long edges(int vertex, @Nullable Name type, Direction direction) {
-    return key(direction == Direction.OUT ? Kind.OUT_EDGES : Kind.IN_EDGES, vertex, type);
-  }
-
-  /** Whether the vertex with this label and id exists. The detail is the vertex. */
-  public static long vertex(Name label, Object id) {
-    return key(Kind.VERTEX, hashOfValue(id), label);
-  }
-
-  /**
-   * Which vertices have a label, or exist at all if that is null. The detail is the vertex that
-   * came or went.
+   * The vertices with a label, or all if that is null: their existence and their properties. The
+   * detail is the vertex.
    */
   public static long label(@Nullable Name label) {
     return key(Kind.LABEL, 0, label);
   }
 
   /**
+   * A vertex's edges of one type, or of any if that is null: their existence and their properties.
+   * The detail is the edge.
+   */
+  public static long edges(int vertex, @Nullable Name type, Direction direction) {
+    return key(direction == Direction.OUT ? Kind.OUT_EDGES : Kind.IN_EDGES, vertex, type);
+  }
+
+  /** The existence of the vertex with this label and id. The detail is the vertex. */
+  public static long vertexId(Name label, Object id) {
+    return key(Kind.VERTEX_ID, hashOfValue(id), label);
+  }
+
+  /**
    * Which vertices of a label have this value, where 5 equals 5.0. It is reported after any
-   * revision whose snapshot {@linkplain Snapshot#hasIndex has the index}. The detail is the vertex
-   * that came or went.
+   * revision whose snapshot {@linkplain Snapshot#hasIndex has the index}, as {@link #EXISTENCE}.
+   * The detail is the vertex that came or went.
    */
   public static long indexValue(Name label, Name property, Object value) {
     return key(Kind.INDEX_VALUE, combine(property.hash(), hashOfValue(value)), label);
+  }
+
+  /**
+   * The first use of a property name, as {@link #EXISTENCE}, with no detail. From then on its
+   * {@linkplain Snapshot#mask mask} is a single bit.
+   */
+  public static long propertyName(Name property) {
+    return key(Kind.PROPERTY_NAME, 0, property);
+  }
+
+  /** The bit of the property with this number in the graph's dictionary. */
+  static long bit(int property) {
+    return 2L << (property % (Long.SIZE - 1));
   }
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.

@@ -26,6 +26,13 @@ public interface Snapshot {
   /** Whether the revision is still in history. */
   boolean isReadable();
 
+  /**
+   * The aspects that a write to this property touches. It is one bit, which stays the same for this
+   * graph, or {@link Keys#ALL_PROPERTIES} until the graph has {@linkplain Keys#propertyName seen
+   * the name}.
+   */
+  long mask(Name property);
+
   /** The vertex with this label and id, or {@link #NONE}. Only a Long or a String finds one. */
   int findVertex(Name label, Object id);
 
