@@ -18,6 +18,10 @@
       <artifactId>abreast-cypher</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-oracle</artifactId>
       <scope>test</scope>

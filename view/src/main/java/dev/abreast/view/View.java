@@ -1,0 +1,61 @@
+package dev.abreast.view;
+
+import dev.abreast.graph.Snapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query with its parameters, and the state that takes its result from one revision to another.
+ * One thread uses it at a time, and may hand it on between any two calls.
+ *
+ * <pre>{@code
+ * view.touch(key, mask, detail);   // for each change since the last advance that it watches
+ * view.begin(from, to, to.timeMillis(), parts);
+ * while (!view.proceed(budget)) {} // or come back later
+ * Result result = view.result();
+ * }</pre>
+ */
+public interface View {
+  ViewKey key();
+
+  /** Indexes to build before the first advance. Without them the view scans, and is still exact. */
+  List<WantedIndex> indexes();
+
+  /** Notes a change for the next advance. Repeated and needless touches do no harm. */
+  void touch(long key, long mask, long detail);
+
+  /**
+   * Starts an advance, and abandons any that is unfinished. Both snapshots must stay pinned until
+   * it ends.
+   *
+   * @param from any revision at which the graph was still as the last advance saw it, as far as the
+   *     view watches it; or null to start over, as the first advance does anyway
+   * @param clockMillis what {@code timestamp()} gives; it never goes backwards
+   * @param parts the results at {@code to} of {@link ViewKey#parts}; none for a one-off read
+   */
+  void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts);
+
+  /**
+   * Works until the advance ends or about {@code budget} units are spent, and says whether it has
+   * ended. A unit is about one read of the graph, or one row.
+   *
+   * @throws dev.abreast.model.AbreastException {@code too_expensive} past the {@link ViewLimits},
+   *     or {@code compacted} if a pin was cancelled. The next advance then starts over.
+   */
+  boolean proceed(long budget);
+
+  /** As of the last advance that ended. It is the same object for as long as it is the same. */
+  Result result();
+
+  /** The first time at which the clock alone may change the result, or {@code Long.MAX_VALUE}. */
+  long nextThresholdMillis();
+
+  /** The units spent so far, over all advances. */
+  long work();
+
+  /** An estimate of the state held. */
+  long memoryBytes();
+
+  /** Ends every watch. It may be called during an advance, and doesn't read the graph. */
+  void close();
+}

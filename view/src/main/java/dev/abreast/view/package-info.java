@@ -1,0 +1,16 @@
+/**
+ * Keeps the result of a query exact as the graph changes, at a cost that follows the change.
+ *
+ * <p>The {@link dev.abreast.view.Planner} names each distinct query and parameters by a {@link
+ * dev.abreast.view.ViewKey}, and makes a {@link dev.abreast.view.View} of it. A view says which
+ * keys of the graph it waits on, is told when one is touched, and publishes an immutable {@link
+ * dev.abreast.view.Result} for each revision that it is advanced to.
+ *
+ * <p>Nothing here owns a thread or a clock. The packages below are not for other modules: {@code
+ * plan} turns a query into steps, {@code operator} runs them, {@code eval} computes expressions,
+ * and {@code row} holds the rows.
+ */
+@NullMarked
+package dev.abreast.view;
+
+import org.jspecify.annotations.NullMarked;
