@@ -19,6 +19,7 @@ public final class TreeDiff {
 
   private TreeDiff() {}
 
+  @SuppressWarnings("ReferenceEquality") // Only a node that both trees share is skipped.
   public static void between(RowTree old, RowTree now, Comparator<Row> order, Visitor visitor) {
     Cursor before = new Cursor(old, -1, visitor);
     Cursor after = new Cursor(now, 1, visitor);
