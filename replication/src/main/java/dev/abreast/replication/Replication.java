@@ -1,0 +1,120 @@
+package dev.abreast.replication;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.FeedStats;
+import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Summary;
+import dev.abreast.replication.peer.Address;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the graph, and its way to the leader, be it a voter or a replica.
+ *
+ * <p>Any thread may call any method, and only {@link #start} and {@link #close} block. Callbacks
+ * run on replication's own threads, or inside the call, and must hand real work elsewhere. A broken
+ * invariant or a failed disk goes to the default uncaught-exception handler, which must halt the
+ * process.
+ */
+public interface Replication extends AutoCloseable {
+  /** Hears of the graph's progress, possibly before {@link #start} has returned. */
+  interface Listener {
+    /**
+     * From now on the node's graph is this one, and the last one is about to be closed. It happens
+     * first during {@link #start}, and again whenever a checkpoint is loaded. The graph stands
+     * still during the call.
+     */
+    void onGraph(Graph graph);
+
+    /** The graph has applied a block. This runs on the apply thread, and must be nearly free. */
+    void onBlock(Block block);
+
+    /** How busy the node is. It is asked twice a second. */
+    Load load();
+  }
+
+  /**
+   * Locks the data folder and binds the peer ports. Loading and catching up go on afterwards.
+   *
+   * @throws IOException with a message for the operator
+   */
+  @SuppressWarnings("DoNotCallSuggester") // The body comes with the feed.
+  static Replication start(ReplicationConfig config, Listener listener) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Sends a commit to the leader. One thread's commits apply in the order of its calls, except any
+   * that ends in a transient failure. The answer comes within 15 s: {@code overloaded} and {@code
+   * unavailable} mean that nothing was applied, and {@code unknown_outcome} that it may be.
+   *
+   * @param commit from {@link dev.abreast.graph.CommitCodec#encode}
+   */
+  void commit(byte[] commit, Consumer<Outcome> answer);
+
+  /**
+   * The revision that a fresh read must reach: at least every one acknowledged anywhere before this
+   * call. The graph may not be there yet. If no leader answers in 3 s, it fails with an {@link
+   * dev.abreast.model.AbreastException}, {@code unavailable}.
+   */
+  CompletableFuture<Long> confirm();
+
+  /** Makes an empty commit, unless this node's last one is still on its way. */
+  void requestEmptyCommit();
+
+  /** The graph last given to {@link Listener#onGraph}. */
+  Graph graph();
+
+  /**
+   * Whether the graph is known to be this cluster's history, and has caught up since it was loaded.
+   * While it is false, no read of any kind may be answered.
+   */
+  boolean verified();
+
+  /**
+   * The graph holds every revision that was acknowledged this long ago. A healthy node reads up to
+   * about 300 ms, as it asks four times a second. Before the first answer it is a year.
+   */
+  long lagMillis();
+
+  /** How long the node has had no word from a leader that a quorum confirms. At most the lag. */
+  long silenceMillis();
+
+  /** Whether the node is verified, lags by under 3 s and, if a voter, may vote. */
+  boolean ready();
+
+  /** Why the node is not ready, in words for the operator, or null if it is. */
+  @Nullable String waitingFor();
+
+  /** Null until the node has joined a cluster. */
+  @Nullable String clusterId();
+
+  /** This node. */
+  NodeStatus status();
+
+  /** The whole cluster as of a second or two ago; or only this subtree, if there is no leader. */
+  Summary summary();
+
+  /** The URLs of a few other nodes that take consoles, drawn afresh, with the lighter first. */
+  List<String> hints();
+
+  /** The voters, as far as this node knows. */
+  List<Address> voters();
+
+  FeedStats stats();
+
+  /**
+   * Hands over leadership and sends children elsewhere. Commits and reads still work afterwards.
+   */
+  CompletableFuture<Void> retire();
+
+  /** Retires, answers the commits that are still open, and stops. */
+  @Override
+  void close();
+}

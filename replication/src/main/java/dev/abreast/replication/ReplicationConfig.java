@@ -1,0 +1,26 @@
+package dev.abreast.replication;
+
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerSecurity;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What a node needs to take its place in a cluster.
+ *
+ * @param name the node's name in status reports
+ * @param url where clients reach it, as other nodes will tell them
+ * @param listen the client address that it binds; peers are served on the next two ports
+ * @param advertise the client address that others know it by
+ * @param voters the voters' advertised addresses; this node is a voter if it is among them
+ */
+public record ReplicationConfig(
+    String name,
+    String url,
+    Path data,
+    Address listen,
+    Address advertise,
+    List<Address> voters,
+    PeerSecurity security,
+    GraphOptions graphOptions) {}

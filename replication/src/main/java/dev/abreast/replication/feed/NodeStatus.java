@@ -1,0 +1,19 @@
+package dev.abreast.replication.feed;
+
+/**
+ * One node, as it reports itself.
+ *
+ * @param url where clients reach it
+ * @param depth its distance from a voter along the feed, which is 0 for a voter itself
+ * @param children the replicas that it feeds
+ */
+public record NodeStatus(
+    String name,
+    String url,
+    Role role,
+    boolean ready,
+    long revision,
+    long lagMillis,
+    int depth,
+    int children,
+    Load load) {}
