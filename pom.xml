@@ -166,6 +166,16 @@
         <version>4.13.2</version>
       </dependency>
       <dependency>
+        <groupId>com.google.re2j</groupId>
+        <artifactId>re2j</artifactId>
+        <version>1.8</version>
+      </dependency>
+      <dependency>
+        <groupId>org.opencypher</groupId>
+        <artifactId>tck</artifactId>
+        <version>1.0.0-M23</version>
+      </dependency>
+      <dependency>
         <groupId>com.alipay.sofa</groupId>
         <artifactId>jraft-core</artifactId>
         <version>1.4.1</version>

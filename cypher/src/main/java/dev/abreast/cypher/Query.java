@@ -1,0 +1,26 @@
+package dev.abreast.cypher;
+
+import dev.abreast.cypher.ast.Block;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A checked query. Immutable, and safe to share between threads. */
+public interface Query {
+  /** The tree. Queries that differ only in layout, numbers and strings have equal shapes. */
+  Block shape();
+
+  /** The names of the shape's columns. They are not part of the shape. */
+  List<String> columns();
+
+  /** One more than the highest slot of any variable. */
+  int slots();
+
+  /**
+   * The value of each of the shape's parameters: lifted literals, and those given here.
+   *
+   * @throws dev.abreast.model.AbreastException {@code bad_query} if one is missing, or is no fit
+   *     for SKIP or LIMIT
+   */
+  List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters);
+}

@@ -1,0 +1,30 @@
+package dev.abreast.cypher.ast;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One aggregate of a group. Rows whose argument is null are left out.
+ *
+ * @param argument null only for {@code count(*)}
+ * @param distinct whether values with equal group keys count once: SUM and AVG take the least of
+ *     them in the total order, and COLLECT the first in its row order. Never set for MIN or MAX
+ */
+public record Aggregation(
+    Variable result, Kind kind, @Nullable Variable argument, boolean distinct) {
+
+  /** The aggregates that an evaluator keeps. Others are functions of a collected list. */
+  public enum Kind {
+    COUNT,
+    /** {@link dev.abreast.cypher.value.ExactSum#sum}. */
+    SUM,
+    /** {@link dev.abreast.cypher.value.ExactSum#average}. */
+    AVG,
+    /** The least in the total order, or null. */
+    MIN,
+    /** The greatest in the total order, or null. */
+    MAX,
+    /** A list, which goes through {@link dev.abreast.cypher.value.Bounds#checked}. */
+    COLLECT
+  }
+}

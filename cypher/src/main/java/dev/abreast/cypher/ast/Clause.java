@@ -1,0 +1,70 @@
+package dev.abreast.cypher.ast;
+
+import dev.abreast.cypher.ast.Expr.Parameter;
+import dev.abreast.cypher.ast.Expr.Variable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step from a bag of rows to another. */
+public sealed interface Clause {
+  /**
+   * Ranks this clause's errors. Stages ascend through the query, and the clauses of a subquery come
+   * before the clause that holds it.
+   */
+  int stage();
+
+  /**
+   * Extends each row by every match of a pattern that the conditions accept. No edge is used twice
+   * in one match.
+   *
+   * @param nodes each vertex variable of the pattern, once
+   * @param conditions the conjuncts of WHERE, inline properties (as {@code v.name = value}), and
+   *     label tests beyond {@link Node#label}. Each goes through {@link
+   *     dev.abreast.cypher.value.Logic#accepts}
+   */
+  record Match(int stage, List<Node> nodes, List<Hop> hops, List<Expr> conditions)
+      implements Clause {}
+
+  /** Keeps the rows that the conditions accept, as in {@link Match}. */
+  record Filter(int stage, List<Expr> conditions) implements Clause {}
+
+  /** Adds values to each row. No binding reads another of the same clause. */
+  record Let(int stage, List<Binding> bindings) implements Clause {}
+
+  /** Gives a row for each of {@link dev.abreast.cypher.value.Lists#unwind}'s elements. */
+  record Unwind(int stage, Expr list, Variable element) implements Clause {}
+
+  /**
+   * Gives one row for each group, which holds the keys, the aggregates and the block's imports.
+   * With no keys there is always one group, even of no rows. With no aggregates it is DISTINCT.
+   *
+   * @param collectOrder the order of rows for every COLLECT here; empty if there is none
+   */
+  record Aggregate(
+      int stage, List<Variable> keys, List<Aggregation> aggregations, List<SortKey> collectOrder)
+      implements Clause {}
+
+  /**
+   * Sorts the rows and keeps a range of them. Rows that tie are alike in all that is read later.
+   * The arguments for {@code skip} and {@code limit} are {@code Long}s, and not negative.
+   */
+  record Slice(int stage, List<SortKey> order, @Nullable Parameter skip, @Nullable Parameter limit)
+      implements Clause {}
+
+  /**
+   * Extends each row by the columns of each row of a subquery: CALL, or OPTIONAL MATCH. Those
+   * columns are distinct, and none is an import.
+   *
+   * @param optional whether a row for which the subquery yields nothing stays, with null columns
+   */
+  record Apply(int stage, Block body, boolean optional) implements Clause {}
+
+  /**
+   * UNION ALL, always first in its block: the rows of every branch, with each branch's columns
+   * bound to {@code columns} by position.
+   */
+  record Union(int stage, List<Block> branches, List<Variable> columns) implements Clause {}
+
+  /** A new variable and its value. */
+  record Binding(Variable variable, Expr value) {}
+}

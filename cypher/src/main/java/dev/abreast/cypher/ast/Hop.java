@@ -1,0 +1,36 @@
+package dev.abreast.cypher.ast;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edge of a pattern, or a chain of edges, between two of its nodes.
+ *
+ * @param edge holds the edge; with a {@code length}, the list of edges from left to right
+ * @param bound as in {@link Node}; never set together with {@code length}
+ * @param types the distinct types allowed, or empty for any
+ */
+public record Hop(
+    Variable left,
+    Variable edge,
+    Variable right,
+    boolean bound,
+    List<String> types,
+    Direction direction,
+    @Nullable Length length) {
+
+  /** Which way the edges point. */
+  public enum Direction {
+    LEFT_TO_RIGHT,
+    RIGHT_TO_LEFT,
+    /** An edge matches once each way round, but a self-loop only once. */
+    EITHER
+  }
+
+  /**
+   * How many edges, inclusive. With none, both ends are the same vertex. Nothing matches if {@code
+   * min > max}.
+   */
+  public record Length(int min, int max) {}
+}

@@ -1,0 +1,69 @@
+package dev.abreast.cypher.value;
+
+import java.util.List;
+import java.util.Map;
+
+/** The arguments of one call, none of them null, and each of a type that the function takes. */
+final class Arguments {
+  private final ScalarFunction function;
+  private final Object[] values;
+  private final GraphReader graph;
+
+  Arguments(ScalarFunction function, Object[] values, GraphReader graph) {
+    this.function = function;
+    this.values = values;
+    this.graph = graph;
+  }
+
+  GraphReader graph() {
+    return graph;
+  }
+
+  boolean has(int index) {
+    return index < values.length;
+  }
+
+  Object get(int index) {
+    return values[index];
+  }
+
+  long integer(int index) {
+    return (Long) values[index];
+  }
+
+  /** An integer that must not be negative. */
+  long count(int index) {
+    if (integer(index) < 0) {
+      throw new QueryError(function.label() + " needs a position or length that is not negative");
+    }
+    return integer(index);
+  }
+
+  double real(int index) {
+    return ((Number) values[index]).doubleValue();
+  }
+
+  String text(int index) {
+    return (String) values[index];
+  }
+
+  List<?> list(int index) {
+    return (List<?>) values[index];
+  }
+
+  /** A map, or the stored properties of a vertex or an edge. */
+  Map<?, ?> entries(int index) {
+    return values[index] instanceof Entity entity
+        ? graph.properties(entity)
+        : (Map<?, ?>) values[index];
+  }
+
+  /** The size of a list, a string or a map. */
+  long size(int index) {
+    return switch (values[index]) {
+      case String text -> Strings.length(text);
+      case Map<?, ?> map -> map.size();
+      default -> list(index).size();
+    };
+  }
+}

@@ -1,0 +1,60 @@
+package dev.abreast.cypher.value;
+
+import org.jspecify.annotations.Nullable;
+
+/** The operators that evaluate both of their operands. */
+public enum BinaryOperator {
+  EQUAL("="),
+  NOT_EQUAL("<>"),
+  LESS("<"),
+  LESS_OR_EQUAL("<="),
+  GREATER(">"),
+  GREATER_OR_EQUAL(">="),
+  STARTS_WITH("STARTS WITH"),
+  ENDS_WITH("ENDS WITH"),
+  CONTAINS("CONTAINS"),
+  MATCHES("=~"),
+  IN("IN"),
+  XOR("XOR"),
+  ADD("+"),
+  SUBTRACT("-"),
+  MULTIPLY("*"),
+  DIVIDE("/"),
+  MODULO("%"),
+  POWER("^"),
+  CONCATENATE("||");
+
+  private final String symbol;
+
+  BinaryOperator(String symbol) {
+    this.symbol = symbol;
+  }
+
+  public String symbol() {
+    return symbol;
+  }
+
+  /** Whether some operands make it fail. Comparisons and the plain string tests never do. */
+  public boolean canFail() {
+    return compareTo(MATCHES) >= 0;
+  }
+
+  public @Nullable Object apply(@Nullable Object a, @Nullable Object b) {
+    return switch (this) {
+      case EQUAL -> Equality.equal(a, b);
+      case NOT_EQUAL -> Logic.not(Equality.equal(a, b));
+      case LESS -> Equality.inOrder(a, b, order -> order < 0);
+      case LESS_OR_EQUAL -> Equality.inOrder(a, b, order -> order <= 0);
+      case GREATER -> Equality.inOrder(a, b, order -> order > 0);
+      case GREATER_OR_EQUAL -> Equality.inOrder(a, b, order -> order >= 0);
+      case STARTS_WITH -> Strings.test(a, b, String::startsWith);
+      case ENDS_WITH -> Strings.test(a, b, String::endsWith);
+      case CONTAINS -> Strings.test(a, b, String::contains);
+      case MATCHES -> Strings.test(a, b, Regex::matches);
+      case IN -> Lists.contains(b, a);
+      case XOR -> Logic.xor(a, b);
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER, CONCATENATE ->
+          a == null || b == null ? null : Arithmetic.apply(this, a, b);
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package dev.abreast.cypher.value;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the values that a query builds, so that comparing, hashing or sending one takes bounded
+ * time and stack. A part that appears twice counts twice.
+ */
+public final class Bounds {
+  /** The elements of a list or map, nested ones included. */
+  public static final int ELEMENTS = 1 << 21;
+
+  /** How many characters count as much as one element. */
+  private static final int CHARS_PER_ELEMENT = 8;
+
+  public static final int CHARS = ELEMENTS * CHARS_PER_ELEMENT;
+  public static final int DEPTH = 64;
+
+  private Bounds() {}
+
+  /** Returns a value that was just built, or fails if it is too large or too deep. */
+  public static <T> T checked(T value) {
+    spend(value, CHARS, 0);
+    return value;
+  }
+
+  /** Fails before a string of this length is built, if it would be too long. */
+  static void checkChars(long length) {
+    if (length > CHARS) {
+      throw tooLarge();
+    }
+  }
+
+  static QueryError tooLarge() {
+    return new QueryError(
+        "a value is too large: the limits are "
+            + ELEMENTS
+            + " elements, "
+            + CHARS
+            + " characters and "
+            + DEPTH
+            + " levels");
+  }
+
+  private static long spend(@Nullable Object value, long budget, int depth) {
+    long left =
+        switch (value) {
+          case String text -> budget - text.length();
+          case List<?> list -> spendAll(list, budget, depth);
+          case Map<?, ?> map -> spendAll(map.values(), budget, depth);
+          case null, default -> budget;
+        };
+    if (left < 0) {
+      throw tooLarge();
+    }
+    return left;
+  }
+
+  private static long spendAll(Collection<?> elements, long budget, int depth) {
+    // One message for both bounds, since which is met first depends on a map's iteration order.
+    if (depth == DEPTH) {
+      throw tooLarge();
+    }
+    long left = budget - (long) elements.size() * CHARS_PER_ELEMENT;
+    for (Object element : elements) {
+      left = spend(element, left, depth + 1);
+    }
+    return left;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.abreast.cypher.value;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions between scalars. Each gives null where it has no answer. */
+final class Conversions {
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(?:(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?|NaN|Infinity)");
+
+  private Conversions() {}
+
+  static @Nullable String toText(@Nullable Object value) {
+    return value instanceof String || value instanceof Number || value instanceof Boolean
+        ? value.toString()
+        : null;
+  }
+
+  static @Nullable Long toInteger(@Nullable Object value) {
+    return switch (value) {
+      case Long integer -> integer;
+      case Double real when real >= -0x1p63 && real < 0x1p63 -> real.longValue();
+      case Boolean truth -> truth ? 1L : 0L;
+      case String text -> {
+        try {
+          yield Long.valueOf(text.strip());
+        } catch (NumberFormatException _) {
+          yield toInteger(toFloat(text));
+        }
+      }
+      case null, default -> null;
+    };
+  }
+
+  static @Nullable Double toFloat(@Nullable Object value) {
+    return switch (value) {
+      case Number number -> number.doubleValue();
+      case String text when DECIMAL.matcher(text.strip()).matches() -> Double.valueOf(text.strip());
+      case null, default -> null;
+    };
+  }
+
+  static @Nullable Boolean toBoolean(@Nullable Object value) {
+    return switch (value) {
+      case Boolean truth -> truth;
+      case Long integer -> integer != 0;
+      case String text when text.strip().equalsIgnoreCase("true") -> true;
+      case String text when text.strip().equalsIgnoreCase("false") -> false;
+      case null, default -> null;
+    };
+  }
+}

@@ -1,0 +1,127 @@
+package dev.abreast.cypher.value;
+
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of sum() and avg(). It holds the exact sum and rounds once, when read, so the order in
+ * which values came and went leaves no trace. For one thread at a time.
+ */
+public final class ExactSum {
+  private static final int FRACTION_BITS = 52;
+
+  /** The sum is {@code small + large * 2^exponent}. Integers use {@code large} only to overflow. */
+  private long small;
+
+  private BigInteger large = BigInteger.ZERO;
+  private int exponent;
+
+  private long numbers;
+  private long floats;
+  private long nans;
+  private long positiveInfinities;
+  private long negativeInfinities;
+  private long others;
+
+  /** Adds a value {@code weight} times, or takes it back if that is negative. Never fails. */
+  public void add(@Nullable Object value, long weight) {
+    if (value instanceof Long integer) {
+      numbers += weight;
+      try {
+        small = Math.addExact(small, Math.multiplyExact(integer, weight));
+      } catch (ArithmeticException _) {
+        addScaled(integer, 0, weight);
+      }
+    } else if (value instanceof Double real) {
+      numbers += weight;
+      floats += weight;
+      addFloat(real, weight);
+    } else if (value != null) {
+      others += weight;
+    }
+  }
+
+  /**
+   * A {@code Long} if no float is in it (0 if nothing is), else a {@code Double}.
+   *
+   * @throws QueryError if it holds something other than numbers, or an integer sum overflows
+   */
+  public Object sum() {
+    checkNumbers("sum()");
+    if (floats != 0) {
+      return rounded();
+    }
+    if (large.signum() == 0) {
+      return small;
+    }
+    BigInteger total = scaledTotal().shiftLeft(exponent);
+    if (total.bitLength() >= Long.SIZE) {
+      throw new QueryError("integer overflow");
+    }
+    return total.longValue();
+  }
+
+  /**
+   * The rounded sum over the count, or null if nothing is in it.
+   *
+   * @throws QueryError if it holds something other than numbers
+   */
+  public @Nullable Double average() {
+    checkNumbers("avg()");
+    return numbers == 0 ? null : Double.valueOf(rounded() / (double) numbers);
+  }
+
+  private void checkNumbers(String who) {
+    if (others != 0) {
+      throw new QueryError(who + " needs numbers");
+    }
+  }
+
+  private void addFloat(double real, long weight) {
+    if (Double.isNaN(real)) {
+      nans += weight;
+    } else if (real == Double.POSITIVE_INFINITY) {
+      positiveInfinities += weight;
+    } else if (real == Double.NEGATIVE_INFINITY) {
+      negativeInfinities += weight;
+    } else if (real != 0) {
+      int scale = Math.max(Math.getExponent(real), Double.MIN_EXPONENT) - FRACTION_BITS;
+      addScaled((long) Math.scalb(real, -scale), scale, weight);
+    }
+  }
+
+  private void addScaled(long mantissa, int scale, long weight) {
+    if (scale < exponent) {
+      large = large.shiftLeft(exponent - scale);
+      exponent = scale;
+    }
+    BigInteger term = BigInteger.valueOf(mantissa).multiply(BigInteger.valueOf(weight));
+    large = large.add(term.shiftLeft(scale - exponent));
+  }
+
+  private BigInteger scaledTotal() {
+    return large.add(BigInteger.valueOf(small).shiftLeft(-exponent));
+  }
+
+  private double rounded() {
+    if (nans != 0 || (positiveInfinities != 0 && negativeInfinities != 0)) {
+      return Double.NaN;
+    }
+    if (positiveInfinities != 0 || negativeInfinities != 0) {
+      return positiveInfinities != 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    }
+    if (large.signum() == 0) {
+      return (double) small;
+    }
+    // Keep 62 bits, and set the last if any were dropped: the cast then rounds as the whole would.
+    // Scaling is exact, because a sum of doubles has no bit below the least subnormal.
+    BigInteger total = scaledTotal();
+    BigInteger magnitude = total.abs();
+    int dropped = Math.max(0, magnitude.bitLength() - 62);
+    long kept = magnitude.shiftRight(dropped).longValue();
+    if (dropped > 0 && magnitude.getLowestSetBit() < dropped) {
+      kept |= 1;
+    }
+    return Math.scalb((double) (kept * total.signum()), exponent + dropped);
+  }
+}

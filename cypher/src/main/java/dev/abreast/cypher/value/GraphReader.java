@@ -1,0 +1,11 @@
+package dev.abreast.cypher.value;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads stored properties at the query's revision. A vertex's id is not one of them. */
+public interface GraphReader {
+  @Nullable Object property(Entity entity, String name);
+
+  Map<String, Object> properties(Entity entity);
+}

@@ -1,0 +1,254 @@
+package dev.abreast.cypher.value;
+
+import static dev.abreast.cypher.value.Types.ANY;
+import static dev.abreast.cypher.value.Types.BOOLEAN;
+import static dev.abreast.cypher.value.Types.EDGE;
+import static dev.abreast.cypher.value.Types.FLOAT;
+import static dev.abreast.cypher.value.Types.INTEGER;
+import static dev.abreast.cypher.value.Types.KEYED;
+import static dev.abreast.cypher.value.Types.LIST;
+import static dev.abreast.cypher.value.Types.MAP;
+import static dev.abreast.cypher.value.Types.NUMBER;
+import static dev.abreast.cypher.value.Types.PATH;
+import static dev.abreast.cypher.value.Types.SCALAR;
+import static dev.abreast.cypher.value.Types.STRING;
+import static dev.abreast.cypher.value.Types.VERTEX;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of values. Each gives null if any argument is null. */
+@SuppressWarnings("ImmutableEnumChecker") // The list of parameters is unmodifiable.
+public enum ScalarFunction {
+  ABS("abs()", NUMBER, 1, NUMBER),
+  SIGN("sign()", INTEGER, 1, NUMBER),
+  CEIL("ceil()", FLOAT, 1, NUMBER),
+  FLOOR("floor()", FLOAT, 1, NUMBER),
+  ROUND("round()", FLOAT, 1, NUMBER, INTEGER, STRING),
+  SQRT("sqrt()", FLOAT, 1, NUMBER),
+  EXP("exp()", FLOAT, 1, NUMBER),
+  LOG("log()", FLOAT, 1, NUMBER),
+  LOG10("log10()", FLOAT, 1, NUMBER),
+  SIN("sin()", FLOAT, 1, NUMBER),
+  COS("cos()", FLOAT, 1, NUMBER),
+  TAN("tan()", FLOAT, 1, NUMBER),
+  COT("cot()", FLOAT, 1, NUMBER),
+  ASIN("asin()", FLOAT, 1, NUMBER),
+  ACOS("acos()", FLOAT, 1, NUMBER),
+  ATAN("atan()", FLOAT, 1, NUMBER),
+  ATAN2("atan2()", FLOAT, 2, NUMBER, NUMBER),
+  HAVERSIN("haversin()", FLOAT, 1, NUMBER),
+  DEGREES("degrees()", FLOAT, 1, NUMBER),
+  RADIANS("radians()", FLOAT, 1, NUMBER),
+  PI("pi()", FLOAT, 0),
+  E("e()", FLOAT, 0),
+  IS_NAN("isNaN()", BOOLEAN, 1, NUMBER),
+
+  TO_LOWER("toLower()", STRING, 1, STRING),
+  TO_UPPER("toUpper()", STRING, 1, STRING),
+  TRIM("trim()", STRING, 1, STRING),
+  LTRIM("ltrim()", STRING, 1, STRING),
+  RTRIM("rtrim()", STRING, 1, STRING),
+  LEFT("left()", STRING, 2, STRING, INTEGER),
+  RIGHT("right()", STRING, 2, STRING, INTEGER),
+  SUBSTRING("substring()", STRING, 2, STRING, INTEGER, INTEGER),
+  REPLACE("replace()", STRING, 3, STRING, STRING, STRING),
+  SPLIT("split()", LIST, 2, STRING, STRING),
+
+  TO_STRING("toString()", STRING, 1, SCALAR),
+  TO_INTEGER("toInteger()", INTEGER, 1, SCALAR),
+  TO_FLOAT("toFloat()", FLOAT, 1, NUMBER.or(STRING)),
+  TO_BOOLEAN("toBoolean()", BOOLEAN, 1, BOOLEAN.or(STRING).or(INTEGER)),
+  TO_STRING_OR_NULL("toStringOrNull()", STRING, 1, ANY),
+  TO_INTEGER_OR_NULL("toIntegerOrNull()", INTEGER, 1, ANY),
+  TO_FLOAT_OR_NULL("toFloatOrNull()", FLOAT, 1, ANY),
+  TO_BOOLEAN_OR_NULL("toBooleanOrNull()", BOOLEAN, 1, ANY),
+  TO_STRING_LIST("toStringList()", LIST, 1, LIST),
+  TO_INTEGER_LIST("toIntegerList()", LIST, 1, LIST),
+  TO_FLOAT_LIST("toFloatList()", LIST, 1, LIST),
+  TO_BOOLEAN_LIST("toBooleanList()", LIST, 1, LIST),
+
+  SIZE("size()", INTEGER, 1, LIST.or(STRING)),
+  IS_EMPTY("isEmpty()", BOOLEAN, 1, LIST.or(STRING).or(MAP)),
+  REVERSE("reverse()", LIST.or(STRING), 1, LIST.or(STRING)),
+  HEAD("head()", ANY, 1, LIST),
+  LAST("last()", ANY, 1, LIST),
+  TAIL("tail()", LIST, 1, LIST),
+  RANGE("range()", LIST, 2, INTEGER, INTEGER, INTEGER),
+
+  KEYS("keys()", LIST, 1, KEYED),
+  PROPERTIES("properties()", MAP, 1, KEYED),
+  LABELS("labels()", LIST, 1, VERTEX),
+  TYPE("type()", STRING, 1, EDGE),
+  START_NODE("startNode()", VERTEX, 1, EDGE),
+  END_NODE("endNode()", VERTEX, 1, EDGE),
+  NODES("nodes()", LIST, 1, PATH),
+  RELATIONSHIPS("relationships()", LIST, 1, PATH),
+  LENGTH("length()", INTEGER, 1, PATH),
+
+  // The rest stand for syntax, and cannot be called by name.
+
+  /** {@code subject[key]}. */
+  INDEX("an index", ANY, 2, LIST.or(KEYED), INTEGER.or(STRING)),
+  /** {@code list[from..to]}. */
+  SLICE("a slice", LIST, 2, LIST, INTEGER, INTEGER),
+  /** A map projection with {@code .*}: the properties, overridden by a map. */
+  MERGE("a map projection", MAP, 2, KEYED, MAP),
+  /** A named path: its first vertex, and a list with each hop's edge or list of edges. */
+  PATH_OF("a path", PATH, 2, VERTEX, LIST),
+  SAMPLE_DEVIATION("stDev", FLOAT, 1, LIST),
+  POPULATION_DEVIATION("stDevP", FLOAT, 1, LIST),
+  CONTINUOUS_PERCENTILE("percentileCont", FLOAT, 2, LIST, NUMBER),
+  DISCRETE_PERCENTILE("percentileDisc", NUMBER, 2, LIST, NUMBER);
+
+  private final String label;
+  private final Types result;
+  private final int required;
+  private final List<Types> parameters;
+
+  ScalarFunction(String label, Types result, int required, Types... parameters) {
+    this.label = label;
+    this.result = result;
+    this.required = required;
+    this.parameters = List.of(parameters);
+  }
+
+  /** As messages name it. That of a function that queries call by name ends in "()". */
+  public String label() {
+    return label;
+  }
+
+  public Types result() {
+    return result;
+  }
+
+  /** How many of the parameters must be given. */
+  public int required() {
+    return required;
+  }
+
+  public List<Types> parameters() {
+    return parameters;
+  }
+
+  /** Whether it may use its {@link GraphReader}, on its first argument. */
+  public boolean readsProperties() {
+    return this == KEYS || this == PROPERTIES || this == INDEX || this == MERGE;
+  }
+
+  /** Applies the function. It does not keep the array. */
+  public @Nullable Object apply(@Nullable Object[] arguments, GraphReader graph) {
+    Object[] values = new Object[arguments.length];
+    for (int i = 0; i < arguments.length; i++) {
+      Object argument = arguments[i];
+      if (argument == null) {
+        return null;
+      }
+      values[i] = argument;
+    }
+    for (int i = 0; i < values.length; i++) {
+      if (!parameters.get(i).contains(ValueType.of(values[i]))) {
+        throw QueryError.needs(label, parameters.get(i).toString(), values[i]);
+      }
+    }
+    return compute(new Arguments(this, values, graph));
+  }
+
+  private @Nullable Object compute(Arguments in) {
+    return switch (this) {
+      case ABS -> Arithmetic.abs((Number) in.get(0));
+      case SIGN -> (long) Math.signum(in.real(0));
+      case CEIL -> Math.ceil(in.real(0));
+      case FLOOR -> Math.floor(in.real(0));
+      case ROUND ->
+          in.has(2) || (in.has(1) && in.integer(1) != 0)
+              ? Arithmetic.round(in.real(0), in.integer(1), in.has(2) ? in.text(2) : "HALF_UP")
+              : Arithmetic.round(in.real(0));
+      case SQRT -> Math.sqrt(in.real(0));
+      case EXP -> StrictMath.exp(in.real(0));
+      case LOG -> StrictMath.log(in.real(0));
+      case LOG10 -> StrictMath.log10(in.real(0));
+      case SIN -> StrictMath.sin(in.real(0));
+      case COS -> StrictMath.cos(in.real(0));
+      case TAN -> StrictMath.tan(in.real(0));
+      case COT -> 1 / StrictMath.tan(in.real(0));
+      case ASIN -> StrictMath.asin(in.real(0));
+      case ACOS -> StrictMath.acos(in.real(0));
+      case ATAN -> StrictMath.atan(in.real(0));
+      case ATAN2 -> StrictMath.atan2(in.real(0), in.real(1));
+      case HAVERSIN -> (1 - StrictMath.cos(in.real(0))) / 2;
+      case DEGREES -> StrictMath.toDegrees(in.real(0));
+      case RADIANS -> StrictMath.toRadians(in.real(0));
+      case PI -> Math.PI;
+      case E -> Math.E;
+      case IS_NAN -> Double.isNaN(in.real(0));
+
+      case TO_LOWER -> Bounds.checked(in.text(0).toLowerCase(Locale.ROOT));
+      case TO_UPPER -> Bounds.checked(in.text(0).toUpperCase(Locale.ROOT));
+      case TRIM -> in.text(0).strip();
+      case LTRIM -> in.text(0).stripLeading();
+      case RTRIM -> in.text(0).stripTrailing();
+      case LEFT -> Strings.substring(in.text(0), 0, in.count(1));
+      case RIGHT -> Strings.right(in.text(0), in.count(1));
+      case SUBSTRING ->
+          Strings.substring(in.text(0), in.count(1), in.has(2) ? in.count(2) : Long.MAX_VALUE);
+      case REPLACE -> Strings.replace(in.text(0), in.text(1), in.text(2));
+      case SPLIT -> Bounds.checked(Strings.split(in.text(0), in.text(1)));
+
+      case TO_STRING, TO_STRING_OR_NULL -> Conversions.toText(in.get(0));
+      case TO_INTEGER, TO_INTEGER_OR_NULL -> Conversions.toInteger(in.get(0));
+      case TO_FLOAT, TO_FLOAT_OR_NULL -> Conversions.toFloat(in.get(0));
+      case TO_BOOLEAN, TO_BOOLEAN_OR_NULL -> Conversions.toBoolean(in.get(0));
+      case TO_STRING_LIST -> Bounds.checked(Lists.map(in.list(0), Conversions::toText));
+      case TO_INTEGER_LIST -> Lists.map(in.list(0), Conversions::toInteger);
+      case TO_FLOAT_LIST -> Lists.map(in.list(0), Conversions::toFloat);
+      case TO_BOOLEAN_LIST -> Lists.map(in.list(0), Conversions::toBoolean);
+
+      case SIZE -> in.size(0);
+      case IS_EMPTY -> in.size(0) == 0;
+      case REVERSE ->
+          in.get(0) instanceof String text
+              ? new StringBuilder(text).reverse().toString()
+              : new ArrayList<@Nullable Object>(in.list(0).reversed());
+      case HEAD -> Lists.element(in.list(0), 0);
+      case LAST -> Lists.element(in.list(0), -1);
+      case TAIL -> Lists.slice(in.list(0), 1, Long.MAX_VALUE);
+      case RANGE -> Lists.range(in.integer(0), in.integer(1), in.has(2) ? in.integer(2) : 1);
+
+      case KEYS -> Maps.sortedKeys(in.entries(0));
+      case PROPERTIES -> in.entries(0);
+      case LABELS -> List.of(((VertexHandle) in.get(0)).id().label());
+      case TYPE -> ((EdgeHandle) in.get(0)).id().type();
+      case START_NODE -> ((EdgeHandle) in.get(0)).from();
+      case END_NODE -> ((EdgeHandle) in.get(0)).to();
+      case NODES -> ((PathValue) in.get(0)).vertices();
+      case RELATIONSHIPS -> ((PathValue) in.get(0)).edges();
+      case LENGTH -> (long) ((PathValue) in.get(0)).edges().size();
+
+      case INDEX -> index(in.get(0), in.get(1), in.graph());
+      case SLICE ->
+          Lists.slice(in.list(0), in.integer(1), in.has(2) ? in.integer(2) : Long.MAX_VALUE);
+      case MERGE -> Maps.merge(in.entries(0), in.entries(1));
+      case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
+      case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
+      case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);
+      case CONTINUOUS_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), true);
+      case DISCRETE_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), false);
+    };
+  }
+
+  private static @Nullable Object index(Object subject, Object key, GraphReader graph) {
+    if (subject instanceof List<?> list) {
+      if (key instanceof Long position) {
+        return Lists.element(list, position);
+      }
+      throw QueryError.needs("an index into a list", "an integer", key);
+    }
+    if (key instanceof String name) {
+      return Entities.property(subject, name, graph);
+    }
+    throw QueryError.needs("a property lookup", "a string", key);
+  }
+}
