@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       // One on each line.
       ClusterCommand.class,
       TokenCommand.class,
+      WorkloadCommand.class,
     })
 public final class Abreast {
   private Abreast() {}

@@ -29,16 +29,15 @@ public final class Changes {
   public static Stream<Commit> inBatches(
       Scale scale, String part, int items, int itemsPerCommit, ItemWriter writer) {
     return IntStream.range(0, Math.ceilDiv(items, itemsPerCommit))
-        .mapToObj(
-            batch -> {
-              SplittableRandom random = scale.random(part, batch);
-              List<Change> changes = new ArrayList<>();
-              int start = batch * itemsPerCommit;
-              for (int item = start; item < Math.min(items, start + itemsPerCommit); item++) {
-                writer.write(item, random, changes);
-              }
-              return new Commit(List.of(), changes);
-            });
+        .mapToObj(batch -> {
+          SplittableRandom random = scale.random(part, batch);
+          List<Change> changes = new ArrayList<>();
+          int start = batch * itemsPerCommit;
+          for (int item = start; item < Math.min(items, start + itemsPerCommit); item++) {
+            writer.write(item, random, changes);
+          }
+          return new Commit(List.of(), changes);
+        });
   }
 
   /** Joins streams lazily, also for an iterator, which {@code flatMap} does not. */

@@ -19,9 +19,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A chain of shops, in which every panel is an aggregate. The graph is a window of recent sales: each
- * new one expires the oldest, so sums, extremes and distinct counts all retract. Products sell by
- * Zipf's law. A hot commit moves the best seller to another category.
+ * A chain of shops, in which every panel is an aggregate. The graph is a window of recent sales:
+ * each new one expires the oldest, so sums, extremes and distinct counts all retract. Products sell
+ * by Zipf's law. A hot commit moves the best seller to another category.
  */
 public final class Retail implements Workload {
   private static final int EDGES_PER_SALE = 3;
@@ -34,30 +34,36 @@ public final class Retail implements Workload {
       """
       MATCH (:Store {id: $store})<-[:AT]-(s:Sale)-[:OF]->(p:Product) \
       RETURN p.category AS category, count(*) AS sales, sum(s.amount) AS revenue, \
-      avg(s.amount) AS mean ORDER BY revenue DESC""";
+      avg(s.amount) AS mean ORDER BY revenue DESC\
+      """;
   private static final String BEST_SELLERS =
       """
       MATCH (:Store {id: $store})<-[:AT]-(s:Sale)-[:OF]->(p:Product) \
-      RETURN p.name AS product, sum(s.units) AS units ORDER BY units DESC LIMIT 5""";
+      RETURN p.name AS product, sum(s.units) AS units ORDER BY units DESC LIMIT 5\
+      """;
   private static final String TILL =
       """
       MATCH (:Store {id: $store})<-[:AT]-(s:Sale)-[:TO]->(c:Customer) \
-      RETURN count(DISTINCT c) AS customers, min(s.amount) AS least, max(s.amount) AS most""";
+      RETURN count(DISTINCT c) AS customers, min(s.amount) AS least, max(s.amount) AS most\
+      """;
   private static final String REGULARS =
       """
       MATCH (:Store {id: $store})<-[:AT]-(s:Sale)-[:TO]->(c:Customer) \
       WITH c, count(*) AS visits WHERE visits > 1 \
-      RETURN visits, count(*) AS customers ORDER BY visits""";
+      RETURN visits, count(*) AS customers ORDER BY visits\
+      """;
   private static final String LEAGUE =
       """
       MATCH (t:Store {area: $area})<-[:AT]-(s:Sale) \
-      RETURN t.id AS store, sum(s.amount) AS revenue ORDER BY revenue DESC""";
+      RETURN t.id AS store, sum(s.amount) AS revenue ORDER BY revenue DESC\
+      """;
 
   /** One aggregate over the whole chain, which each console filters by its own threshold. */
   private static final String TOP_STORES =
       """
       MATCH (t:Store)<-[:AT]-(s:Sale) WITH t, count(*) AS sales WHERE sales > $least \
-      RETURN count(*) > 0 AS anyStoreAbove""";
+      RETURN count(*) > 0 AS anyStoreAbove\
+      """;
 
   private final Scale scale;
   private final int sales;
@@ -91,45 +97,48 @@ public final class Retail implements Workload {
                 products,
                 2000,
                 (n, _, out) ->
-                    out.add(put(vertex("Product", n), "name", "Item " + n, "category", category(n)))),
+                    out.add(
+                        put(vertex("Product", n), "name", "Item " + n, "category", category(n)))),
             inBatches(
-                scale, "customers", customers, 2000, (n, _, out) -> out.add(put(vertex("Customer", n)))),
+                scale,
+                "customers",
+                customers,
+                2000,
+                (n, _, out) -> out.add(put(vertex("Customer", n)))),
             inBatches(scale, "sales", sales, 500, this::addSale)));
   }
 
   @Override
   public Stream<Group> groups() {
     return IntStream.range(0, scale.consoles())
-        .mapToObj(
-            console -> {
-              int store = console % stores;
-              Map<String, Member> members = new LinkedHashMap<>();
-              members.put("byCategory", new Member(BY_CATEGORY, properties("store", store)));
-              members.put("bestSellers", new Member(BEST_SELLERS, properties("store", store)));
-              members.put("till", new Member(TILL, properties("store", store)));
-              members.put("regulars", new Member(REGULARS, properties("store", store)));
-              members.put("league", new Member(LEAGUE, properties("area", store / STORES_PER_AREA)));
-              members.put(
-                  "topStores", new Member(TOP_STORES, properties("least", SALES_PER_STORE + console)));
-              return new Group(members, Tag.PLAIN);
-            });
+        .mapToObj(console -> {
+          int store = console % stores;
+          Map<String, Member> members = new LinkedHashMap<>();
+          members.put("byCategory", new Member(BY_CATEGORY, properties("store", store)));
+          members.put("bestSellers", new Member(BEST_SELLERS, properties("store", store)));
+          members.put("till", new Member(TILL, properties("store", store)));
+          members.put("regulars", new Member(REGULARS, properties("store", store)));
+          members.put("league", new Member(LEAGUE, properties("area", store / STORES_PER_AREA)));
+          members.put(
+              "topStores", new Member(TOP_STORES, properties("least", SALES_PER_STORE + console)));
+          return new Group(members, Tag.PLAIN);
+        });
   }
 
   @Override
   public Stream<Step> commits() {
     SplittableRandom random = scale.random("traffic", 0);
     return LongStream.range(0, Long.MAX_VALUE)
-        .mapToObj(
-            position -> {
-              List<Change> changes = new ArrayList<>();
-              changes.add(new Change.Delete(vertex("Sale", position)));
-              addSale(sales + position, random, changes);
-              boolean hot = scale.isHot(position);
-              if (hot) {
-                changes.add(put(vertex("Product", demand.keyAt(0)), "category", "offer " + position));
-              }
-              return new Step(new Commit(List.of(), changes), hot);
-            });
+        .mapToObj(position -> {
+          List<Change> changes = new ArrayList<>();
+          changes.add(new Change.Delete(vertex("Sale", position)));
+          addSale(sales + position, random, changes);
+          boolean hot = scale.isHot(position);
+          if (hot) {
+            changes.add(put(vertex("Product", demand.keyAt(0)), "category", "offer " + position));
+          }
+          return new Step(new Commit(List.of(), changes), hot);
+        });
   }
 
   private void addSale(long number, SplittableRandom random, List<Change> out) {

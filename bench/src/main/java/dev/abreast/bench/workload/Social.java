@@ -20,9 +20,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A social network with power-law hubs. Whom users follow and what they like obey Zipf's law, so the
- * most popular user is followed by most of the others. A hot commit is a post of theirs. The first
- * consoles belong to the biggest hubs, and the rest to users at random.
+ * A social network with power-law hubs. Whom users follow and what they like obey Zipf's law, so
+ * the most popular user is followed by most of the others. A hot commit is a post of theirs. The
+ * first consoles belong to the biggest hubs, and the rest to users at random.
  */
 public final class Social implements Workload {
   private static final int FOLLOWS_PER_USER = 20;
@@ -39,7 +39,8 @@ public final class Social implements Workload {
               """
               MATCH (:User {id: $me})-[:FOLLOWS]->(u:User)-[:POSTED]->(p:Post) \
               RETURN p.id AS post, u.name AS author, p.text AS text, p.at AS at \
-              ORDER BY at DESC LIMIT 20"""),
+              ORDER BY at DESC LIMIT 20\
+              """),
           Map.entry(
               "followers",
               "MATCH (:User {id: $me})<-[:FOLLOWS]-(:User) RETURN count(*) AS followers"),
@@ -47,18 +48,21 @@ public final class Social implements Workload {
               "friends",
               """
               MATCH (me:User {id: $me})-[:FOLLOWS]->(u:User)-[:FOLLOWS]->(me) \
-              RETURN u.id AS friend, u.name AS name"""),
+              RETURN u.id AS friend, u.name AS name\
+              """),
           Map.entry(
               "myPosts",
               """
               MATCH (:User {id: $me})-[:POSTED]->(p:Post) OPTIONAL MATCH (p)<-[:LIKES]-(fan:User) \
-              RETURN p.id AS post, count(fan) AS likes ORDER BY likes DESC LIMIT 10"""),
+              RETURN p.id AS post, count(fan) AS likes ORDER BY likes DESC LIMIT 10\
+              """),
           Map.entry(
               "suggestions",
               """
               MATCH (me:User {id: $me})-[:FOLLOWS]->(:User)-[:FOLLOWS]->(s:User) \
               WHERE s <> me AND NOT EXISTS { (me)-[:FOLLOWS]->(s) } \
-              RETURN s.id AS user, count(*) AS shared ORDER BY shared DESC LIMIT 5"""));
+              RETURN s.id AS user, count(*) AS shared ORDER BY shared DESC LIMIT 5\
+              """));
 
   private final Scale scale;
   private final int users;
@@ -81,29 +85,26 @@ public final class Social implements Workload {
   @Override
   public Stream<Group> groups() {
     return IntStream.range(0, scale.consoles())
-        .mapToObj(
-            console -> {
-              int me =
-                  console < HUB_CONSOLES
-                      ? popularity.keyAt(console)
-                      : scale.random("console", console).nextInt(users);
-              Map<String, Member> members = new LinkedHashMap<>();
-              PANELS.forEach(
-                  panel ->
-                      members.put(panel.getKey(), new Member(panel.getValue(), properties("me", me))));
-              return new Group(members, Tag.PLAIN);
-            });
+        .mapToObj(console -> {
+          int me =
+              console < HUB_CONSOLES
+                  ? popularity.keyAt(console)
+                  : scale.random("console", console).nextInt(users);
+          Map<String, Member> members = new LinkedHashMap<>();
+          PANELS.forEach(panel ->
+              members.put(panel.getKey(), new Member(panel.getValue(), properties("me", me))));
+          return new Group(members, Tag.PLAIN);
+        });
   }
 
   @Override
   public Stream<Step> commits() {
     SplittableRandom random = scale.random("traffic", 0);
     return LongStream.range(0, Long.MAX_VALUE)
-        .mapToObj(
-            position ->
-                scale.isHot(position)
-                    ? new Step(publish(popularity.keyAt(0), position, random), true)
-                    : new Step(ordinary(position, random), false));
+        .mapToObj(position ->
+            scale.isHot(position)
+                ? new Step(publish(popularity.keyAt(0), position, random), true)
+                : new Step(ordinary(position, random), false));
   }
 
   private void addUser(int number, SplittableRandom random, List<Change> out) {
@@ -132,7 +133,8 @@ public final class Social implements Workload {
     int actor = random.nextInt(users);
     int percent = random.nextInt(100);
     if (percent < 60) {
-      return Commit.of(link(user(actor), "LIKES", popularPost(random)), add(user(actor), "given", 1));
+      return Commit.of(
+          link(user(actor), "LIKES", popularPost(random)), add(user(actor), "given", 1));
     }
     if (percent < 75) {
       return Commit.of(link(user(actor), "FOLLOWS", user(popularity.next(random))));

@@ -25,7 +25,8 @@ public final class Transfers implements Workload {
   private static final String BRANCH_TOTAL =
       """
       MATCH (:Branch {id: $branch})<-[:AT]-(a:Account) \
-      RETURN count(*) AS accounts, sum(a.balance) AS total""";
+      RETURN count(*) AS accounts, sum(a.balance) AS total\
+      """;
 
   private final Scale scale;
   private final int accounts;
@@ -64,7 +65,8 @@ public final class Transfers implements Workload {
   public Stream<Step> commits() {
     Zipf zipf = new Zipf(accounts);
     SplittableRandom random = scale.random("traffic", 0);
-    return LongStream.range(0, Long.MAX_VALUE).mapToObj(_ -> new Step(transfer(zipf, random), false));
+    return LongStream.range(0, Long.MAX_VALUE)
+        .mapToObj(_ -> new Step(transfer(zipf, random), false));
   }
 
   private static Commit transfer(Zipf zipf, SplittableRandom random) {

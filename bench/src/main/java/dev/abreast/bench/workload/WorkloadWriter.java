@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -39,7 +40,8 @@ public final class WorkloadWriter {
     Files.createDirectories(folder);
     return write(WorkloadFolder.GRAPH, workload.graph(), 4, RequestJson::encodeCommit)
         + write(WorkloadFolder.GROUPS, workload.groups(), 500, WorkloadWriter::line)
-        + write(WorkloadFolder.COMMITS, workload.commits().limit(commits), 4000, WorkloadWriter::line);
+        + write(
+            WorkloadFolder.COMMITS, workload.commits().limit(commits), 4000, WorkloadWriter::line);
   }
 
   private <T> long write(String name, Stream<T> items, int linesPerChunk, Function<T, byte[]> line)
@@ -51,13 +53,13 @@ public final class WorkloadWriter {
     // A file that was cut short must not pass for a whole one.
     Path partial = folder.resolve(name + ".partial");
     try (OutputStream out = Files.newOutputStream(partial)) {
-      Iterable<byte[]> chunks =
+      Iterator<byte[]> chunks =
           items
-                  .gather(Gatherers.windowFixed(linesPerChunk))
-                  .gather(Gatherers.mapConcurrent(CHUNKS_IN_FLIGHT, some -> chunk(some, line)))
-              ::iterator;
-      for (byte[] chunk : chunks) {
-        out.write(chunk);
+              .gather(Gatherers.windowFixed(linesPerChunk))
+              .gather(Gatherers.mapConcurrent(CHUNKS_IN_FLIGHT, some -> chunk(some, line)))
+              .iterator();
+      while (chunks.hasNext()) {
+        out.write(chunks.next());
       }
     }
     return Files.size(Files.move(partial, gzip ? compressed : plain));

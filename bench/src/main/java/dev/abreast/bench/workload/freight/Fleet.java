@@ -63,7 +63,9 @@ final class Fleet {
       String ref = "TW" + Long.toString(number * 7919 + 60_466_176, Character.MAX_RADIX);
       long kg = pallets * (300 + number % 500);
       out.add(
-          put(load, "ref", ref, "status", status, "pallets", pallets, "kg", kg, "due", due, "eta", eta));
+          put(
+              load, "ref", ref, "status", status, "pallets", pallets, "kg", kg, "due", due, "eta",
+              eta));
       out.add(link(load, "FROM", Company.depot(origin)));
       out.add(link(load, "TO", Company.depot(destination)));
     }

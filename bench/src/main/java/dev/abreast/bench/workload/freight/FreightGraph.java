@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 /** Builds the graph that the traffic starts from. */
 final class FreightGraph {
   private static final List<String> PLACE_STARTS =
-      List.of("Ash", "Bright", "Cold", "Dun", "Elm", "Fair", "Glen", "High", "Iron", "Kings", "Long");
+      List.of(
+          "Ash", "Bright", "Cold", "Dun", "Elm", "Fair", "Glen", "High", "Iron", "Kings", "Long");
   private static final List<String> PLACE_ENDS =
       List.of("ford", "haven", "field", "port", "mouth", "bridge", "wick");
   private static final List<String> MODELS = List.of("box", "reefer", "flatbed", "tanker");
@@ -117,7 +118,15 @@ final class FreightGraph {
       String plate = "TW-" + (1000 + truckNumber);
       String model = MODELS.get(random.nextInt(MODELS.size()));
       out.add(put(truck, "plate", plate, "model", model, "inService", true, "speed", 0));
-      out.add(put(truck, "lat", latitude(random), "lon", longitude(random), "seen", Fleet.START_MILLIS));
+      out.add(
+          put(
+              truck,
+              "lat",
+              latitude(random),
+              "lon",
+              longitude(random),
+              "seen",
+              Fleet.START_MILLIS));
       out.add(put(driver, "name", "Driver " + truckNumber, "minutesDriven", random.nextInt(400)));
       out.add(link(dispatcher, "MANAGES", truck));
       out.add(link(driver, "DRIVES", truck));

@@ -27,9 +27,9 @@ import java.util.function.ObjIntConsumer;
 /**
  * The commits: 40% positions, 35% ETAs, 15% guarded reassignments, 5% deliveries and 5% new loads.
  *
- * <p>The first three draw their truck or load by Zipf's law. A load is made and delivered only once,
- * so those draw evenly. Guards ask only for what a commit needs, so after one is reordered or refused
- * the later ones still apply.
+ * <p>The first three draw their truck or load by Zipf's law. A load is made and delivered only
+ * once, so those draw evenly. Guards ask only for what a commit needs, so after one is reordered or
+ * refused the later ones still apply.
  */
 final class Traffic {
   private static final int NO_SLOT = -1;
@@ -183,7 +183,8 @@ final class Traffic {
     List<Change> changes = new ArrayList<>();
     load.dispatch(nowMillis(), changes);
     changes.add(add(Company.truck(load.truck), "jobs", 1));
-    return new Commit(List.of(new Guard.Absent(new EdgePattern(load.vertex(), "ON", null))), changes);
+    return new Commit(
+        List.of(new Guard.Absent(new EdgePattern(load.vertex(), "ON", null))), changes);
   }
 
   private static Guard isMoving(Load load) {
