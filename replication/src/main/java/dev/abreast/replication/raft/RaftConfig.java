@@ -1,0 +1,35 @@
+package dev.abreast.replication.raft;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.storage.DataFolder;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * What a voter starts with. Addresses are those of client ports.
+ *
+ * @param self the address that the other voters know this one by
+ * @param listen the address to bind
+ * @param voters the voters of a new cluster, this one among them. Later the log says who votes, and
+ *     these are only whom to ask.
+ * @param checkpointLogBytes the least log that is worth a checkpoint
+ */
+public record RaftConfig(
+    Address self,
+    Address listen,
+    List<Address> voters,
+    DataFolder folder,
+    PeerSecurity security,
+    LongSupplier clockMillis,
+    long checkpointLogBytes) {
+  /** With the system's clock, and the usual distance between checkpoints. */
+  public RaftConfig(
+      Address self,
+      Address listen,
+      List<Address> voters,
+      DataFolder folder,
+      PeerSecurity security) {
+    this(self, listen, voters, folder, security, System::currentTimeMillis, 64L << 20);
+  }
+}

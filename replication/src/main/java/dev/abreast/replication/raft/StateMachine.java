@@ -1,0 +1,37 @@
+package dev.abreast.replication.raft;
+
+import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.Checkpoints;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** What the log is applied to. The calls that touch its state come one at a time. */
+public interface StateMachine {
+  /** The state at one moment, which another thread writes out while entries are applied. */
+  interface Capture extends Checkpoints.Body, AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Replaces the state with a checkpoint's. */
+  void load(Checkpoint checkpoint) throws IOException;
+
+  /** The state, empty or just loaded, is this cluster's history and may be served. */
+  void publish();
+
+  /**
+   * Applies a committed entry.
+   *
+   * @param proposal the one given with the entry, if this voter proposed it and has led since
+   */
+  void apply(ByteBuffer entry, @Nullable Proposal proposal);
+
+  Capture capture();
+
+  /** Something that {@link RaftNode} reports may have changed. Called on any thread. */
+  void onChange();
+
+  /** The node has stopped for good. Called once, on any thread. */
+  void onFatal(Throwable cause);
+}

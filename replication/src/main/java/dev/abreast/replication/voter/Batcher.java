@@ -1,0 +1,152 @@
+package dev.abreast.replication.voter;
+
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.Proposal;
+import dev.abreast.replication.raft.RaftNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Packs commits into log entries. Only a few entries are on their way to a majority at once, and
+ * commits that arrive meanwhile share the next. So batches grow with the load, and a lone commit
+ * waits for nothing. Any thread may call it.
+ */
+final class Batcher {
+  /** Past either bound, commits are refused as {@code overloaded}. */
+  static final int MAX_QUEUED_COMMITS = 100_000;
+
+  static final int MAX_QUEUED_BYTES = 96 << 20;
+
+  /** An entry is published whole, so a long one would hold up the revisions at its start. */
+  private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+  private static final Failure OVERLOADED =
+      new Failure(ErrorCode.OVERLOADED, "commits arrive faster than the leader can log them")
+          .retryAfter(100);
+
+  private final RaftNode raft;
+  private final int maxEntriesInFlight;
+  private final Queue<Submission> queue = new ArrayDeque<>();
+  private int queuedCommits;
+  private long queuedBytes;
+  private long overloadedCommits;
+  private int entriesInFlight;
+
+  private record Submission(List<byte[]> commits, int bytes, Consumer<List<Outcome>> done) {
+    void fail(Failure failure) {
+      done.accept(Collections.nCopies(commits.size(), failure));
+    }
+  }
+
+  /** The submissions in one entry that this voter proposed. */
+  final class Batch implements Proposal {
+    private final List<Submission> submissions;
+    private final Entry entry;
+
+    private Batch(List<Submission> submissions, Entry entry) {
+      this.submissions = submissions;
+      this.entry = entry;
+    }
+
+    Entry entry() {
+      return entry;
+    }
+
+    @Override
+    public void onCommitted() {
+      leaveFlight();
+    }
+
+    void answer(List<Outcome> outcomes) {
+      int next = 0;
+      for (Submission submission : submissions) {
+        int first = next;
+        next += submission.commits().size();
+        submission.done().accept(outcomes.subList(first, next));
+      }
+    }
+
+    @Override
+    public void onFailed(Failure failure) {
+      submissions.forEach(submission -> submission.fail(failure));
+      leaveFlight();
+    }
+  }
+
+  Batcher(RaftNode raft, int maxEntriesInFlight) {
+    this.raft = raft;
+    this.maxEntriesInFlight = maxEntriesInFlight;
+  }
+
+  void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    Submission submission = new Submission(commits, Entry.bytesOf(commits), done);
+    if (enqueue(submission)) {
+      flush();
+    } else {
+      submission.fail(OVERLOADED);
+    }
+  }
+
+  synchronized int queuedCommits() {
+    return queuedCommits;
+  }
+
+  synchronized long overloadedCommits() {
+    return overloadedCommits;
+  }
+
+  private synchronized boolean enqueue(Submission submission) {
+    if (queuedCommits >= MAX_QUEUED_COMMITS || queuedBytes >= MAX_QUEUED_BYTES) {
+      overloadedCommits += submission.commits().size();
+      return false;
+    }
+    queue.add(submission);
+    queuedCommits += submission.commits().size();
+    queuedBytes += submission.bytes();
+    return true;
+  }
+
+  private void leaveFlight() {
+    synchronized (this) {
+      entriesInFlight--;
+    }
+    flush();
+  }
+
+  /** Proposes under the lock, which keeps the order, and answers refusals outside it. */
+  private void flush() {
+    List<Submission> refused = new ArrayList<>();
+    synchronized (this) {
+      while (!queue.isEmpty() && entriesInFlight < maxEntriesInFlight) {
+        Batch batch = takeBatch();
+        if (raft.propose(batch.entry.encode(), batch)) {
+          entriesInFlight++;
+        } else {
+          refused.addAll(batch.submissions);
+        }
+      }
+    }
+    refused.forEach(submission -> submission.fail(RaftNode.NOT_LEADER));
+  }
+
+  private Batch takeBatch() {
+    List<Submission> submissions = new ArrayList<>();
+    List<byte[]> commits = new ArrayList<>();
+    long bytes = 0;
+    do {
+      Submission next = queue.remove();
+      submissions.add(next);
+      commits.addAll(next.commits());
+      bytes += next.bytes();
+    } while (!queue.isEmpty() && bytes + queue.element().bytes() <= FULL_ENTRY_BYTES);
+    queuedCommits -= commits.size();
+    queuedBytes -= bytes;
+    return new Batch(submissions, new Entry(raft.clusterTimeMillis(), commits));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.abreast.replication.voter;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.replication.raft.Founding;
+import dev.abreast.replication.raft.StateMachine;
+import dev.abreast.replication.storage.DataFolder;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data folder that has been made the start of a new cluster. Start its node as one of any list of
+ * voters, and the others on empty folders.
+ *
+ * @param revision the revision that the new cluster goes on from
+ * @param damage why the end of the old log could not be read, or null if all of it could
+ */
+public record NewCluster(String clusterId, long revision, @Nullable String damage) {
+  /**
+   * Founds a cluster on all that a stopped voter holds, including the entries at the end of its log
+   * that it had not seen committed.
+   *
+   * @throws IOException if the folder has no data, or its checkpoint is damaged
+   */
+  public static NewCluster recover(DataFolder folder) throws IOException {
+    GraphMachine machine = new GraphMachine(GraphOptions.DEFAULT, new Unheard());
+    try {
+      String damage = Founding.replay(folder, machine);
+      return found(folder, machine.graph(), damage);
+    } finally {
+      machine.close();
+    }
+  }
+
+  /**
+   * Founds a cluster on a graph, such as one read from a backup.
+   *
+   * @throws IOException if the folder already belongs to a cluster
+   */
+  public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
+    if (folder.clusterId() != null) {
+      throw new IOException(
+          "%s holds the data of cluster %s: restore into an empty folder"
+              .formatted(folder.path(), folder.clusterId()));
+    }
+    return found(folder, graph, null);
+  }
+
+  private static NewCluster found(DataFolder folder, Graph graph, @Nullable String damage)
+      throws IOException {
+    try (StateMachine.Capture state = GraphMachine.capture(graph)) {
+      return new NewCluster(Founding.found(folder, state), graph.revision(), damage);
+    }
+  }
+
+  private static final class Unheard implements Voter.Listener {
+    @Override
+    public void onGraph(Graph graph) {}
+
+    @Override
+    public void onBlock(Block block) {}
+
+    @Override
+    public void onChange() {}
+
+    @Override
+    public void onFatal(Throwable cause) {}
+  }
+}

@@ -1,0 +1,136 @@
+package dev.abreast.replication.voter;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.RaftConfig;
+import dev.abreast.replication.raft.RaftNode;
+import dev.abreast.replication.raft.RaftStats;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One voting node. Any thread may call it, and only {@link #start} and {@link #close} block.
+ * Futures fail with an {@link dev.abreast.model.AbreastException}: {@code unavailable} on a voter
+ * that doesn't lead.
+ */
+public final class Voter implements AutoCloseable {
+  private final GraphMachine machine;
+  private final RaftNode raft;
+  private final Batcher batcher;
+
+  /** Hears what the voter does. No call may block. */
+  public interface Listener {
+    /**
+     * The graph to serve from: first once the restart rules let this voter in, then whenever a
+     * checkpoint from the leader replaces it. It stands still during the call. The voter closes it.
+     */
+    void onGraph(Graph graph);
+
+    /**
+     * The graph has applied a block. These calls and {@link #onGraph} come in order, one by one.
+     */
+    void onBlock(Block block);
+
+    /** The leader, the voters, the cluster id or what the voter waits for may have changed. */
+    void onChange();
+
+    /** The voter has stopped for good, such as on a full disk, and the process should exit. */
+    void onFatal(Throwable cause);
+  }
+
+  /**
+   * Figures for status and metrics.
+   *
+   * @param queuedCommits commits that wait for a place in the log
+   * @param overloadedCommits commits refused so far because that queue was full
+   */
+  public record Stats(RaftStats raft, int queuedCommits, long overloadedCommits) {}
+
+  private Voter(RaftConfig config, GraphOptions options, Listener listener) throws IOException {
+    machine = new GraphMachine(options, listener);
+    raft = new RaftNode(config, machine);
+    // Work follows entries, not commits, so a single core does better with fewer and larger ones.
+    batcher = new Batcher(raft, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
+  }
+
+  /**
+   * Opens the Raft port and returns. Reading the folder and joining go on in the background.
+   *
+   * @throws IOException if the port is taken
+   */
+  public static Voter start(RaftConfig config, GraphOptions options, Listener listener)
+      throws IOException {
+    Voter voter = new Voter(config, options, listener);
+    voter.raft.start();
+    return voter;
+  }
+
+  /**
+   * Commits these in order, after those of earlier calls. {@code done} gets one outcome for each,
+   * perhaps before this returns. After {@code unavailable} (this voter doesn't lead) or {@code
+   * overloaded}, nothing was applied; after {@code unknown_outcome} it may have been.
+   *
+   * @param commits each from {@link dev.abreast.graph.CommitCodec#encode}
+   */
+  public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    batcher.submit(commits, done);
+  }
+
+  /**
+   * A revision at least as new as any that some node had applied before this call, once a majority
+   * has confirmed that this voter still leads. Its block has reached the listener by then.
+   */
+  public CompletableFuture<Long> confirm() {
+    return raft.readIndex().thenApply(_ -> machine.revision());
+  }
+
+  /** The leader as far as this voter knows. It is this voter only while that takes commits. */
+  public @Nullable Address leader() {
+    return raft.leader();
+  }
+
+  /** The voters as this one knows them, which may differ from those that it was started with. */
+  public List<Address> voters() {
+    return raft.voters();
+  }
+
+  /** Why this voter may not vote yet, as a sentence for the operator, or null once it may. */
+  public @Nullable String waitingFor() {
+    return raft.waitingFor();
+  }
+
+  /** Makes a voter of a node that runs with itself among its voters, once it has caught up. */
+  public CompletableFuture<Void> addVoter(Address voter) {
+    return raft.addVoter(voter);
+  }
+
+  /** Takes a voter's vote away, be it up or down. */
+  public CompletableFuture<Void> removeVoter(Address voter) {
+    return raft.removeVoter(voter);
+  }
+
+  /**
+   * Finishes the commits in the log and makes another voter the leader. It completes at once on a
+   * follower or an only voter, and within a few seconds otherwise.
+   */
+  public CompletableFuture<Void> handOver() {
+    return raft.handOver();
+  }
+
+  public Stats stats() {
+    return new Stats(raft.stats(), batcher.queuedCommits(), batcher.overloadedCommits());
+  }
+
+  /** Stops, and closes the graph. The data folder stays open. */
+  @Override
+  public void close() {
+    raft.close();
+    machine.close();
+  }
+}
