@@ -27,7 +27,8 @@ public final class Lists {
     };
   }
 
-  static List<@Nullable Object> map(
+  /** A new list of the function's value for each element. */
+  public static List<@Nullable Object> map(
       List<?> list, Function<@Nullable Object, @Nullable Object> function) {
     List<@Nullable Object> mapped = new ArrayList<>(list.size());
     for (Object element : list) {

@@ -1,0 +1,229 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Literal;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.ComprehensionAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.PatternAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.PatternListAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.QuantifierAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.ReduceAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.SubqueryAtomContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.syntax.Refusals;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.UnaryOperator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
+
+/** Checks calls of functions and aggregates. */
+final class Calls {
+  /** By lower-case name, like the two tables below. */
+  private static final Map<String, ScalarFunction> FUNCTIONS = functions();
+
+  private static final Map<String, Aggregation.Kind> AGGREGATES =
+      Map.of(
+          "count", Aggregation.Kind.COUNT,
+          "sum", Aggregation.Kind.SUM,
+          "avg", Aggregation.Kind.AVG,
+          "min", Aggregation.Kind.MIN,
+          "max", Aggregation.Kind.MAX,
+          "collect", Aggregation.Kind.COLLECT);
+
+  /** The aggregates that collect their first argument, and apply a function to the list. */
+  private static final Map<String, ScalarFunction> STATISTICS =
+      Map.of(
+          "stdev", ScalarFunction.SAMPLE_DEVIATION,
+          "stdevp", ScalarFunction.POPULATION_DEVIATION,
+          "percentilecont", ScalarFunction.CONTINUOUS_PERCENTILE,
+          "percentiledisc", ScalarFunction.DISCRETE_PERCENTILE);
+
+  private final Checker checker;
+
+  Calls(Checker checker) {
+    this.checker = checker;
+  }
+
+  /**
+   * The outermost aggregates of an expression, from left to right, outside any loop or subquery.
+   */
+  static List<CallAtomContext> aggregatesIn(ParseTree syntax) {
+    List<CallAtomContext> found = new ArrayList<>();
+    findAggregates(syntax, found);
+    return found;
+  }
+
+  /** Checks an aggregate over rows of {@code scope}. {@code hold} gives its argument a variable. */
+  Aggregation aggregation(CallAtomContext syntax, Scope scope, Function<Expr, Variable> hold) {
+    String name = name(syntax);
+    Aggregation.Kind kind = AGGREGATES.getOrDefault(name, Aggregation.Kind.COLLECT);
+    Variable argument = null;
+    if (kind != Aggregation.Kind.COUNT || syntax.STAR() == null) {
+      ScalarFunction statistic = STATISTICS.get(name);
+      int arity = statistic == null ? 1 : statistic.required();
+      checkArity(syntax, arity, arity);
+      Expr value = checker.expressions.value(syntax.expression(0), scope);
+      if (statistic != null || kind == Aggregation.Kind.SUM || kind == Aggregation.Kind.AVG) {
+        checker.typing.expect(value, Types.NUMBER, label(syntax), syntax);
+      }
+      argument = hold.apply(value);
+    }
+    Types types =
+        switch (kind) {
+          case COUNT -> Types.INTEGER;
+          case SUM, AVG -> Types.NUMBER;
+          case MIN, MAX -> Types.ANY;
+          case COLLECT -> Types.LIST;
+        };
+    boolean distinct =
+        syntax.DISTINCT() != null && kind != Aggregation.Kind.MIN && kind != Aggregation.Kind.MAX;
+    return new Aggregation(checker.variable(null, types, syntax), kind, argument, distinct);
+  }
+
+  Expr call(CallAtomContext syntax, Scope scope) {
+    String name = name(syntax);
+    if (isAggregate(syntax)) {
+      return aggregateValue(syntax, scope);
+    }
+    Refusals.checkFunction(syntax.getStart().getText(), Position.of(syntax));
+    if (syntax.DISTINCT() != null) {
+      throw Position.of(syntax).bad(label(syntax) + " is no aggregate, so it takes no DISTINCT");
+    }
+    Variable key = scope.grouped().isEmpty() ? null : scope.grouped().get(Phrase.of(syntax));
+    if (key != null) {
+      return key;
+    }
+    return switch (name) {
+      case "timestamp" -> {
+        checkArity(syntax, 0, 0);
+        yield new Expr.Timestamp();
+      }
+      case "coalesce" -> new Expr.Coalesce(arguments(syntax, 1, Integer.MAX_VALUE, scope));
+      case "exists" -> exists(arguments(syntax, 1, 1, scope).getFirst(), syntax);
+      case "nullif" -> {
+        List<Expr> pair = arguments(syntax, 2, 2, scope);
+        yield new Expr.Case(
+            pair.getFirst(),
+            List.of(new Expr.When(pair.getLast(), new Literal(null))),
+            checker.expressions.value(syntax.expression(0), scope));
+      }
+      default -> {
+        ScalarFunction function = FUNCTIONS.get(name);
+        if (function == null) {
+          throw Position.of(syntax).bad("there is no function " + label(syntax));
+        }
+        int most = function.parameters().size();
+        yield apply(function, arguments(syntax, function.required(), most, scope), syntax);
+      }
+    };
+  }
+
+  Expr apply(ScalarFunction function, List<Expr> arguments, ParserRuleContext syntax) {
+    for (int i = 0; i < arguments.size(); i++) {
+      checker.typing.expect(
+          arguments.get(i), function.parameters().get(i), function.label(), syntax);
+    }
+    return new Expr.Call(function, List.copyOf(arguments));
+  }
+
+  private Expr aggregateValue(CallAtomContext syntax, Scope scope) {
+    Variable result = scope.grouped().get(Phrase.of(syntax));
+    if (result == null) {
+      throw Position.of(syntax)
+          .bad(
+              label(syntax)
+                  + " cannot be used here: an aggregate belongs in a column of WITH or RETURN,"
+                  + " outside other aggregates and the bodies of loops");
+    }
+    ScalarFunction statistic = STATISTICS.get(name(syntax));
+    if (statistic == null) {
+      return result;
+    }
+    List<Expr> arguments = new ArrayList<>(List.of(result));
+    if (statistic.required() > 1) {
+      arguments.add(checker.expressions.value(syntax.expression(1), scope));
+    }
+    return apply(statistic, arguments, syntax);
+  }
+
+  private Expr exists(Expr argument, CallAtomContext syntax) {
+    return switch (argument) {
+      case Expr.Exists _ -> checker.typing.condition(argument, syntax);
+      case Expr.Property _ -> new Expr.Unary(UnaryOperator.IS_NOT_NULL, argument);
+      default -> throw Position.of(syntax).bad("exists() takes a pattern or a property");
+    };
+  }
+
+  private List<Expr> arguments(CallAtomContext syntax, int least, int most, Scope scope) {
+    checkArity(syntax, least, most);
+    return syntax.expression().stream()
+        .map(each -> checker.expressions.value(each, scope))
+        .toList();
+  }
+
+  private static void checkArity(CallAtomContext syntax, int least, int most) {
+    int given = syntax.expression().size();
+    if (syntax.STAR() != null) {
+      throw Position.of(syntax).bad("only count() takes *");
+    }
+    if (given < least || given > most) {
+      int bound = given < least ? least : most;
+      String kind = least == most ? "" : given < least ? "at least " : "at most ";
+      throw Position.of(syntax)
+          .bad(
+              label(syntax) + " takes " + kind + bound + (bound == 1 ? " argument" : " arguments"));
+    }
+  }
+
+  private static void findAggregates(ParseTree syntax, List<CallAtomContext> found) {
+    switch (syntax) {
+      case CallAtomContext call when isAggregate(call) -> found.add(call);
+      case SubqueryAtomContext _, PatternAtomContext _, PatternListAtomContext _ -> {}
+      case ComprehensionAtomContext loop -> findAggregates(loop.list, found);
+      case QuantifierAtomContext loop -> findAggregates(loop.expression(), found);
+      case ReduceAtomContext loop -> {
+        findAggregates(loop.initial, found);
+        findAggregates(loop.list, found);
+      }
+      default -> {
+        for (int i = 0; i < syntax.getChildCount(); i++) {
+          findAggregates(syntax.getChild(i), found);
+        }
+      }
+    }
+  }
+
+  private static boolean isAggregate(CallAtomContext syntax) {
+    return AGGREGATES.containsKey(name(syntax)) || STATISTICS.containsKey(name(syntax));
+  }
+
+  private static String name(CallAtomContext syntax) {
+    return syntax.getStart().getText().toLowerCase(Locale.ROOT);
+  }
+
+  private static String label(CallAtomContext syntax) {
+    return Literals.quote(syntax.getStart().getText() + "()");
+  }
+
+  private static Map<String, ScalarFunction> functions() {
+    Map<String, ScalarFunction> byName = new HashMap<>();
+    for (ScalarFunction function : ScalarFunction.values()) {
+      if (function.label().endsWith("()")) {
+        byName.put(function.label().replace("()", "").toLowerCase(Locale.ROOT), function);
+      }
+    }
+    byName.put("lower", ScalarFunction.TO_LOWER);
+    byName.put("upper", ScalarFunction.TO_UPPER);
+    return Map.copyOf(byName);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.ast.Block;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query, and where each of its parameters comes from. */
+record CheckedQuery(Block shape, List<String> columns, int slots, List<Parameters.Source> sources)
+    implements Query {
+
+  @Override
+  public List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters) {
+    return Parameters.bind(sources, parameters);
+  }
+}

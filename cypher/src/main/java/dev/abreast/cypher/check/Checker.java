@@ -1,0 +1,63 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.grammar.CypherParser.QueryContext;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.value.Types;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** The state of checking one query. */
+public final class Checker {
+  final Parameters parameters = new Parameters();
+  final Typing typing = new Typing(parameters);
+  final Statements statements = new Statements(this);
+  final Patterns patterns = new Patterns(this);
+  final Expressions expressions = new Expressions(this);
+  final Atoms atoms = new Atoms(this);
+  final Calls calls = new Calls(this);
+
+  private int slots;
+  private int stages;
+
+  private Checker() {}
+
+  /**
+   * Checks a whole query.
+   *
+   * @throws AbreastException with the line and column of the first fault
+   */
+  public static Query check(QueryContext syntax) {
+    Checker checker = new Checker();
+    Body body = checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT);
+    checker.typing.checkPatternsAreConditions();
+    return new CheckedQuery(
+        body.ordered(0), body.names(), checker.slots, checker.parameters.sources());
+  }
+
+  /** Variables made from now on have this slot or a higher one. */
+  int nextSlot() {
+    return slots;
+  }
+
+  /** A new variable, which is given a name if it has none. */
+  Variable variable(@Nullable String name, Types types, ParserRuleContext syntax) {
+    if (slots == QueryLimits.VARIABLES) {
+      throw Position.of(syntax).tooMany(QueryLimits.VARIABLES, "variables and columns");
+    }
+    Variable variable = new Variable(slots, name == null ? "_" + slots : name);
+    slots++;
+    typing.declare(variable, types);
+    return variable;
+  }
+
+  /** The stage of a clause whose expressions have all been checked. */
+  int stage(ParserRuleContext syntax) {
+    if (stages == QueryLimits.STAGES) {
+      throw Position.of(syntax).tooMany(QueryLimits.STAGES, "steps");
+    }
+    return stages++;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Literal;
+import dev.abreast.cypher.ast.Expr.Parameter;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.ValueType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a shape: literals lifted out of the text, and those that the client names. */
+final class Parameters {
+  /** Where a parameter's value comes from. */
+  sealed interface Source {}
+
+  private record Constant(Object value) implements Source {}
+
+  private record Named(String name, Position position) implements Source {}
+
+  /** The value of a SKIP or LIMIT, an expression of earlier parameters. */
+  private record RowCount(Expr value, String clause, Position position) implements Source {}
+
+  /** Row counts are computed from plain values, which hold no vertex or edge. */
+  private static final GraphReader NO_GRAPH =
+      new GraphReader() {
+        @Override
+        public @Nullable Object property(Entity entity, String name) {
+          return null;
+        }
+
+        @Override
+        public Map<String, Object> properties(Entity entity) {
+          return Map.of();
+        }
+      };
+
+  private final List<Source> sources = new ArrayList<>();
+  private final Map<String, Parameter> named = new HashMap<>();
+
+  List<Source> sources() {
+    return List.copyOf(sources);
+  }
+
+  /** Null and booleans stay in the shape, where a planner can use them. */
+  Expr constant(@Nullable Object value) {
+    return value == null || value instanceof Boolean
+        ? new Literal(value)
+        : add(new Constant(value));
+  }
+
+  Parameter named(String name, Position position) {
+    return named.computeIfAbsent(name, _ -> add(new Named(name, position)));
+  }
+
+  Parameter rowCount(Expr value, String clause, Position position) {
+    if (!isComputable(value)) {
+      throw position.bad(clause + " takes a number or a parameter, or arithmetic on those");
+    }
+    if (isConstant(value)) {
+      checkCount(clause, valueOf(value), position);
+      return (Parameter) value;
+    }
+    return add(new RowCount(value, clause, position));
+  }
+
+  boolean isConstant(Expr expr) {
+    return expr instanceof Literal
+        || (expr instanceof Parameter(int index) && sources.get(index) instanceof Constant);
+  }
+
+  /** The value of an expression that {@link #isConstant}. */
+  @Nullable Object valueOf(Expr expr) {
+    return expr instanceof Parameter(int index)
+        ? ((Constant) sources.get(index)).value()
+        : ((Literal) expr).value();
+  }
+
+  /**
+   * Removes the constants that were added last, to be merged into one, and returns their values.
+   */
+  List<@Nullable Object> takeBack(List<Expr> constants) {
+    List<@Nullable Object> values = new ArrayList<>(constants.size());
+    constants.forEach(constant -> values.add(valueOf(constant)));
+    constants.stream().filter(Parameter.class::isInstance).forEach(_ -> sources.removeLast());
+    return Collections.unmodifiableList(values);
+  }
+
+  static List<@Nullable Object> bind(List<Source> sources, Map<String, @Nullable Object> given) {
+    List<@Nullable Object> values = new ArrayList<>(sources.size());
+    for (Source source : sources) {
+      values.add(
+          switch (source) {
+            case Constant constant -> constant.value();
+            case Named parameter -> lookUp(parameter, given);
+            case RowCount count -> count(count, values);
+          });
+    }
+    return Collections.unmodifiableList(values);
+  }
+
+  private Parameter add(Source source) {
+    sources.add(source);
+    return new Parameter(sources.size() - 1);
+  }
+
+  private static @Nullable Object lookUp(Named parameter, Map<String, @Nullable Object> given) {
+    Object value = given.get(parameter.name());
+    if (value == null && !given.containsKey(parameter.name())) {
+      throw parameter.position().bad("no value is given for " + describe(parameter));
+    }
+    try {
+      return value == null ? null : widen(Bounds.checked(value));
+    } catch (QueryError e) {
+      throw parameter.position().bad(describe(parameter) + ": " + e.getMessage());
+    }
+  }
+
+  private static String describe(Named parameter) {
+    return "the parameter " + Literals.quote("$" + parameter.name());
+  }
+
+  /** Java callers write {@code 7}, where the engine has only 64-bit numbers. */
+  private static @Nullable Object widen(@Nullable Object value) {
+    return switch (value) {
+      case Integer number -> Long.valueOf(number.longValue());
+      case Float number -> Double.valueOf(number.doubleValue());
+      case List<?> list -> Lists.map(list, Parameters::widen);
+      case Map<?, ?> map -> {
+        Map<Object, @Nullable Object> widened = new LinkedHashMap<>();
+        map.forEach((key, element) -> widened.put(key, widen(element)));
+        yield widened;
+      }
+      case null, default -> value;
+    };
+  }
+
+  private static Object count(RowCount count, List<@Nullable Object> values) {
+    try {
+      return checkCount(count.clause(), compute(count.value(), values), count.position());
+    } catch (QueryError e) {
+      throw count.position().bad(count.clause() + ": " + e.getMessage());
+    }
+  }
+
+  private static Long checkCount(String clause, @Nullable Object value, Position position) {
+    if (value instanceof Long rows && rows >= 0) {
+      return rows;
+    }
+    Object got = value instanceof Long ? value : ValueType.of(value);
+    throw position.bad(clause + " needs an integer that is not negative, but got " + got);
+  }
+
+  private static boolean isComputable(Expr expr) {
+    return switch (expr) {
+      case Literal _, Parameter _ -> true;
+      case Expr.Property _, Expr.Unary _, Expr.Binary _, Expr.Call _, Expr.Coalesce _ ->
+          expr.children().stream().allMatch(Parameters::isComputable);
+      default -> false;
+    };
+  }
+
+  private static @Nullable Object compute(Expr expr, List<@Nullable Object> values) {
+    List<@Nullable Object> operands = new ArrayList<>();
+    for (Expr child : expr.children()) {
+      Object operand = compute(child, values);
+      if (expr instanceof Expr.Coalesce && operand != null) {
+        return operand;
+      }
+      operands.add(operand);
+    }
+    return switch (expr) {
+      case Literal e -> e.value();
+      case Parameter e -> values.get(e.index());
+      case Expr.Property e -> Entities.property(operands.getFirst(), e.name(), NO_GRAPH);
+      case Expr.Unary e -> e.operator().apply(operands.getFirst());
+      case Expr.Binary e -> e.operator().apply(operands.getFirst(), operands.getLast());
+      case Expr.Call e -> e.function().apply(operands.toArray(), NO_GRAPH);
+      default -> null;
+    };
+  }
+}

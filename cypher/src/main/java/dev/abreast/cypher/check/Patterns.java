@@ -1,0 +1,275 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Clause.Binding;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.grammar.CypherParser.DetailContext;
+import dev.abreast.cypher.grammar.CypherParser.EntryContext;
+import dev.abreast.cypher.grammar.CypherParser.FillerContext;
+import dev.abreast.cypher.grammar.CypherParser.LengthContext;
+import dev.abreast.cypher.grammar.CypherParser.MapContext;
+import dev.abreast.cypher.grammar.CypherParser.NodeContext;
+import dev.abreast.cypher.grammar.CypherParser.PathContext;
+import dev.abreast.cypher.grammar.CypherParser.PatternPredicateContext;
+import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
+import dev.abreast.cypher.grammar.CypherParser.RepeatContext;
+import dev.abreast.cypher.grammar.CypherParser.VariableContext;
+import dev.abreast.cypher.grammar.CypherParser.WhereContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
+
+/** Checks patterns, and writes each as one MATCH, and a LET for its named paths. */
+final class Patterns {
+  private final Checker checker;
+  private int edges;
+
+  Patterns(Checker checker) {
+    this.checker = checker;
+  }
+
+  /** Adds the clauses for a pattern and its WHERE, and returns the scope after them. */
+  Scope match(
+      List<PathContext> paths, @Nullable WhereContext where, Scope scope, List<Clause> clauses) {
+    Builder builder = new Builder(scope);
+    for (PathContext path : paths) {
+      List<FillerContext> nodes = path.node().stream().map(NodeContext::filler).toList();
+      builder.addPath(path.variable(), nodes, path.relationship());
+    }
+    return builder.finish(where, clauses, paths.getFirst());
+  }
+
+  /** A pattern used as a condition. */
+  Expr predicate(PatternPredicateContext syntax, Scope scope) {
+    syntax.filler().forEach(node -> requireDefined(node.variable(), scope));
+    for (RelationshipContext edge : syntax.relationship()) {
+      requireDefined(edge.detail() == null ? null : edge.detail().variable(), scope);
+    }
+    int firstSlot = checker.nextSlot();
+    List<Clause> clauses = new ArrayList<>();
+    Builder builder = new Builder(scope);
+    builder.addPath(null, syntax.filler(), syntax.relationship());
+    builder.finish(null, clauses, syntax);
+    Expr exists = new Expr.Exists(Body.of(clauses, List.of()).counted(firstSlot));
+    checker.typing.noteBarePattern(exists, Position.of(syntax));
+    return exists;
+  }
+
+  private static void requireDefined(@Nullable VariableContext name, Scope scope) {
+    if (name != null && scope.find(Literals.name(name)) == null) {
+      throw Position.of(name)
+          .bad(
+              Literals.quote(Literals.name(name))
+                  + " is not defined; to bring in a variable, write EXISTS { pattern }");
+    }
+  }
+
+  private static Hop.@Nullable Length length(RelationshipContext syntax) {
+    LengthContext star = syntax.detail() == null ? null : syntax.detail().length();
+    RepeatContext repeat = syntax.repeat();
+    if (star != null && repeat != null) {
+      throw Position.of(repeat).bad("this edge has a length already");
+    }
+    if (star != null) {
+      return length(star.min, star.DOTS() == null ? star.min : star.max, 1, star);
+    }
+    return repeat == null
+        ? null
+        : length(repeat.min, repeat.COMMA() == null ? repeat.min : repeat.max, 0, repeat);
+  }
+
+  private static Hop.Length length(
+      @Nullable Token min, @Nullable Token max, int defaultMin, ParserRuleContext syntax) {
+    int most = QueryLimits.PATH_LENGTH;
+    if (max == null || Literals.integer(max, false) > most) {
+      throw Position.of(syntax)
+          .unsupported(
+              (max == null ? "unbounded paths" : "paths of more than " + most + " edges")
+                  + " are not supported; give an upper bound of at most "
+                  + most
+                  + ", as in [*1..5]");
+    }
+    long least = min == null ? defaultMin : Literals.integer(min, false);
+    return new Hop.Length((int) Math.min(least, most + 1), (int) Literals.integer(max, false));
+  }
+
+  /** One pattern. Its conditions are checked last, since they may name any of its variables. */
+  private final class Builder {
+    private final int firstSlot = checker.nextSlot();
+    private final Map<Variable, Node> nodes = new LinkedHashMap<>();
+    private final List<Hop> hops = new ArrayList<>();
+    private final Map<Variable, Expr> paths = new LinkedHashMap<>();
+    private final List<Supplier<List<Expr>>> deferred = new ArrayList<>();
+    private Scope scope;
+
+    Builder(Scope scope) {
+      this.scope = scope;
+    }
+
+    void addPath(
+        @Nullable VariableContext name,
+        List<FillerContext> fillers,
+        List<RelationshipContext> links) {
+      Variable start = addNode(fillers.getFirst());
+      Variable left = start;
+      List<Expr> steps = new ArrayList<>();
+      for (int i = 0; i < links.size(); i++) {
+        Hop hop = addHop(left, links.get(i), fillers.get(i + 1));
+        steps.add(hop.edge());
+        left = hop.right();
+      }
+      if (name != null) {
+        Variable path = checker.variable(Literals.name(name), Types.PATH, name);
+        scope = scope.declare(Literals.name(name), path, name);
+        Expr hopList = new Expr.ListOf(List.copyOf(steps));
+        paths.put(path, new Expr.Call(ScalarFunction.PATH_OF, List.of(start, hopList)));
+      }
+    }
+
+    Scope finish(@Nullable WhereContext where, List<Clause> clauses, ParserRuleContext syntax) {
+      checker.expressions.beginInlining(paths);
+      List<Expr> conditions = new ArrayList<>();
+      deferred.forEach(more -> conditions.addAll(more.get()));
+      conditions.addAll(checker.expressions.conditions(where, scope));
+      checker.expressions.endInlining(paths);
+      clauses.add(
+          new Clause.Match(
+              checker.stage(syntax),
+              List.copyOf(nodes.values()),
+              List.copyOf(hops),
+              List.copyOf(conditions)));
+      if (!paths.isEmpty()) {
+        List<Binding> bindings = new ArrayList<>();
+        paths.forEach((path, value) -> bindings.add(new Binding(path, value)));
+        clauses.add(new Clause.Let(checker.stage(syntax), List.copyOf(bindings)));
+      }
+      return scope;
+    }
+
+    private Variable addNode(FillerContext syntax) {
+      Variable vertex = element(syntax.variable(), Types.VERTEX, syntax);
+      Node known = nodes.get(vertex);
+      String label = known == null ? null : known.label();
+      if (syntax.labels() != null) {
+        for (Expr test : Expressions.conjuncts(Labels.test(vertex, syntax.labels()))) {
+          if (test instanceof Expr.HasLabel has && (label == null || label.equals(has.label()))) {
+            label = has.label();
+          } else {
+            deferred.add(() -> List.of(test));
+          }
+        }
+      }
+      nodes.put(vertex, new Node(vertex, vertex.slot() < firstSlot, label));
+      refuseParameter(syntax.PARAMETER());
+      deferred.add(() -> inline(vertex, syntax.map(), syntax.where(), scope));
+      return vertex;
+    }
+
+    private Hop addHop(Variable left, RelationshipContext syntax, FillerContext rightSyntax) {
+      DetailContext detail = syntax.detail();
+      Hop.Length length = length(syntax);
+      edges += length == null ? 1 : Math.max(1, length.max());
+      if (edges > QueryLimits.EDGES) {
+        throw Position.of(syntax).tooMany(QueryLimits.EDGES, "edges in its patterns");
+      }
+      Variable edge = edgeVariable(syntax, length != null);
+      List<String> types = detail == null ? List.of() : addDetail(detail, edge, length != null);
+      Hop.Direction direction = Hop.Direction.EITHER;
+      if ((syntax.LT() == null) != (syntax.GT() == null)) {
+        direction = syntax.LT() == null ? Hop.Direction.LEFT_TO_RIGHT : Hop.Direction.RIGHT_TO_LEFT;
+      }
+      Variable right = addNode(rightSyntax);
+      hops.add(new Hop(left, edge, right, edge.slot() < firstSlot, types, direction, length));
+      return hops.getLast();
+    }
+
+    private Variable edgeVariable(RelationshipContext syntax, boolean isChain) {
+      VariableContext name = syntax.detail() == null ? null : syntax.detail().variable();
+      Variable edge = element(name, isChain ? Types.LIST : Types.EDGE, syntax);
+      if (hops.stream().anyMatch(hop -> hop.edge().equals(edge))) {
+        throw Position.of(syntax)
+            .bad(Literals.quote(edge.name()) + " names two edges, but a match uses no edge twice");
+      }
+      if (!isChain || edge.slot() >= firstSlot) {
+        return edge;
+      }
+      Variable chain = checker.variable(null, Types.LIST, syntax);
+      deferred.add(() -> List.of(new Expr.Binary(BinaryOperator.EQUAL, chain, edge)));
+      return chain;
+    }
+
+    /** Defers the conditions on an edge, or on each edge of a chain, and returns its types. */
+    private List<String> addDetail(DetailContext syntax, Variable edge, boolean isChain) {
+      refuseParameter(syntax.PARAMETER());
+      List<String> types =
+          syntax.labels() == null ? List.of() : Labels.alternatives(syntax.labels());
+      boolean testsType = syntax.labels() != null && types.isEmpty();
+      if (!testsType && syntax.map() == null && syntax.where() == null) {
+        return types;
+      }
+      deferred.add(() -> {
+        Variable one = isChain ? checker.variable(null, Types.EDGE, syntax) : edge;
+        Scope inner =
+            syntax.variable() == null ? scope : scope.with(Literals.name(syntax.variable()), one);
+        List<Expr> tests = inline(one, syntax.map(), syntax.where(), inner);
+        if (testsType) {
+          tests.add(Labels.test(one, syntax.labels()));
+        }
+        return isChain && !tests.isEmpty()
+            ? List.of(new Expr.Quantified(Quantifier.ALL, one, edge, Expressions.and(tests)))
+            : tests;
+      });
+      return types;
+    }
+
+    private List<Expr> inline(
+        Variable subject, @Nullable MapContext map, @Nullable WhereContext where, Scope visible) {
+      List<Expr> conditions = new ArrayList<>();
+      for (EntryContext entry : map == null ? List.<EntryContext>of() : map.entry()) {
+        Expr property = new Expr.Property(subject, Literals.name(entry.name()));
+        Expr value = checker.expressions.value(entry.expression(), visible);
+        conditions.add(new Expr.Binary(BinaryOperator.EQUAL, property, value));
+      }
+      conditions.addAll(checker.expressions.conditions(where, visible));
+      return conditions;
+    }
+
+    /** The variable that a node or an edge names, which is declared if it is new. */
+    private Variable element(@Nullable VariableContext syntax, Types types, ParserRuleContext at) {
+      if (syntax == null) {
+        return checker.variable(null, types, at);
+      }
+      String name = Literals.name(syntax);
+      Variable variable = scope.find(name);
+      if (variable == null) {
+        variable = checker.variable(name, types, at);
+        scope = scope.with(name, variable);
+      }
+      checker.typing.expect(variable, types, "this use of " + Literals.quote(name), syntax);
+      return variable;
+    }
+
+    private static void refuseParameter(@Nullable TerminalNode parameter) {
+      if (parameter != null) {
+        throw Position.of(parameter.getSymbol())
+            .bad("a parameter cannot stand for a pattern's properties; write {name: $map.name}");
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.grammar.CypherParser.VariableContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What names mean at one point of a query. Immutable.
+ *
+ * @param locals the variables that a WITH replaces
+ * @param globals the outer variables that a subquery sees in all of its clauses
+ * @param grouped after an aggregation, the variables that hold its keys and its aggregates
+ * @param order the row order that a collect() follows: that of the last WITH ... ORDER BY
+ */
+record Scope(
+    Map<String, Variable> locals,
+    Map<String, Variable> globals,
+    Map<Phrase, Variable> grouped,
+    List<SortKey> order) {
+
+  static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of(), List.of());
+
+  @Nullable Variable find(String name) {
+    Variable local = locals.get(name);
+    return local != null ? local : globals.get(name);
+  }
+
+  Variable resolve(VariableContext syntax) {
+    String name = Literals.name(syntax);
+    Variable variable = find(name);
+    if (variable == null) {
+      String hint =
+          grouped.isEmpty()
+              ? ""
+              : " here: only what is projected outlives an aggregate or DISTINCT";
+      throw Position.of(syntax).bad(Literals.quote(name) + " is not defined" + hint);
+    }
+    return variable;
+  }
+
+  /** Adds a name that must be new. */
+  Scope declare(String name, Variable variable, ParserRuleContext syntax) {
+    if (find(name) != null) {
+      throw Position.of(syntax).bad(Literals.quote(name) + " is already defined");
+    }
+    return with(name, variable);
+  }
+
+  /** Adds a name, which hides any other meaning of it. */
+  Scope with(String name, Variable variable) {
+    Map<String, Variable> more = new HashMap<>(locals);
+    more.put(name, variable);
+    Map<Phrase, Variable> unaffected = new HashMap<>(grouped);
+    unaffected.keySet().removeIf(phrase -> phrase.mentions(name));
+    return new Scope(more, globals, unaffected, order);
+  }
+
+  /** The start of a subquery that sees every variable. */
+  Scope asGlobals() {
+    Map<String, Variable> all = new HashMap<>(globals);
+    all.putAll(locals);
+    return new Scope(Map.of(), all, grouped, List.of());
+  }
+}

@@ -1,0 +1,100 @@
+package dev.abreast.cypher.syntax;
+
+import dev.abreast.cypher.grammar.CypherParser;
+import java.util.List;
+import java.util.Locale;
+import org.antlr.v4.runtime.Token;
+
+/** Names the Cypher that is left out, and says what to do instead. */
+public final class Refusals {
+  private static final String SHORTEST =
+      "shortest paths are not supported; match a bounded path, such as p = (a)-[*1..4]->(b), then"
+          + " ORDER BY length(p) LIMIT 1";
+  private static final String DATES =
+      "date and time types are not supported; store Unix milliseconds, and compare them with"
+          + " timestamp()";
+
+  private Refusals() {}
+
+  /** Refuses a call of this function if it is Cypher that is left out. */
+  public static void checkFunction(String name, Position position) {
+    String refusal =
+        switch (name.toLowerCase(Locale.ROOT)) {
+          case "shortestpath", "allshortestpaths" -> SHORTEST;
+          case "date", "datetime", "localdatetime", "time", "localtime", "duration" -> DATES;
+          case "point", "distance" ->
+              "points are not supported; store coordinates as numbers, and compute with them";
+          case "rand", "randomuuid" ->
+              "a result may depend only on the query, its parameters and the revision; pass a"
+                  + " random value as a parameter";
+          case "id", "elementid" ->
+              "there are no internal ids; read a vertex's id as n.id, or compare vertices and edges"
+                  + " themselves";
+          case "valuetype" -> "use a conversion such as toIntegerOrNull()";
+          default -> null;
+        };
+    if (refusal != null) {
+      throw position.unsupported(name + "() is not supported: " + refusal);
+    }
+  }
+
+  /** Refuses the query if the token at which parsing stopped belongs to Cypher that is left out. */
+  static void checkStop(List<? extends Token> tokens, int stop) {
+    Position position = Position.of(tokens.get(stop));
+    String word = word(tokens, stop);
+    String before = word(tokens, stop - 1);
+    String refusal =
+        switch (word) {
+          case "CREATE",
+              "MERGE",
+              "SET",
+              "REMOVE",
+              "DELETE",
+              "DETACH",
+              "FOREACH",
+              "INSERT",
+              "DROP" ->
+              word + " is not supported: queries only read; write with a commit";
+          case "LOAD" -> "LOAD CSV is not supported; use `abreast import`";
+          case "EXPLAIN", "PROFILE" -> word + " is not supported; use `abreast explain`";
+          case "USING" ->
+              "USING is not supported; leave it out, as indexes are chosen by the planner";
+          case "USE", "SHOW" -> word + " is not supported: a cluster has one graph and no catalog";
+          case "SHORTESTPATH", "ALLSHORTESTPATHS", "SHORTEST" -> SHORTEST;
+          default -> null;
+        };
+    if (refusal != null) {
+      throw position.unsupported(refusal);
+    }
+    if (before.equals("SHORTEST")) {
+      throw position.unsupported(SHORTEST);
+    }
+    if (before.equals("CALL") && tokens.get(stop).getType() == CypherParser.IDENTIFIER) {
+      throw position.unsupported("procedures are not supported; CALL takes a subquery in { }");
+    }
+    if ((before.equals("IS") || before.equals("NOT"))
+        && (word.equals(":") || word.equals("TYPED"))) {
+      throw position.unsupported(
+          "type predicates are not supported; use a conversion such as toIntegerOrNull()");
+    }
+    if (word.equals("(") && before.equals("(")) {
+      throw position.unsupported(
+          "parenthesized and quantified path patterns are not supported; repeat one edge, as in"
+              + " (a)-[:T*1..3]->(b)");
+    }
+    if (word.equals("(") && word(tokens, stop - 2).equals(".")) {
+      int first = stop - 1;
+      while (word(tokens, first - 1).equals(".") && first >= 2) {
+        first -= 2;
+      }
+      Position start = Position.of(tokens.get(first));
+      checkFunction(tokens.get(first).getText(), start);
+      throw start.unsupported(
+          "functions in a namespace, such as APOC's, are not supported; use the built-in ones");
+    }
+  }
+
+  private static String word(List<? extends Token> tokens, int index) {
+    return index < 0 ? "" : tokens.get(index).getText().toUpperCase(Locale.ROOT);
+  }
+}

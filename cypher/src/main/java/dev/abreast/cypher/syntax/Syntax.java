@@ -1,0 +1,116 @@
+package dev.abreast.cypher.syntax;
+
+import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.cypher.grammar.CypherParser.QueryContext;
+import dev.abreast.model.AbreastException;
+import java.util.List;
+import java.util.Objects;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.NoViableAltException;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.TokenStream;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.IntervalSet;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+
+/** Runs the generated parser, and words its errors. */
+public final class Syntax {
+  private static final int MOST_EXPECTED = 5;
+
+  private Syntax() {}
+
+  /**
+   * Parses a whole query.
+   *
+   * @throws AbreastException if the text is malformed, too large, or uses what is left out
+   */
+  public static QueryContext parse(String text) {
+    if (text.length() > QueryLimits.TEXT_CHARS) {
+      throw new Position(1, 1)
+          .tooMany(QueryLimits.TEXT_CHARS, "characters; pass data as parameters");
+    }
+    List<CommonToken> tokens = Tokens.of(text);
+    CypherParser parser = new ShallowParser(new CommonTokenStream(new ListTokenSource(tokens)));
+    parser.removeErrorListeners();
+    parser.setErrorHandler(new BailErrorStrategy());
+    parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+    try {
+      return parser.query();
+    } catch (ParseCancellationException e) {
+      throw explain((RecognitionException) Objects.requireNonNull(e.getCause()), tokens);
+    }
+  }
+
+  private static AbreastException explain(RecognitionException error, List<CommonToken> tokens) {
+    Token found = error.getOffendingToken();
+    Refusals.checkStop(tokens, found.getTokenIndex());
+    String what =
+        found.getType() == Token.EOF ? "end of the query" : Literals.quote(found.getText());
+    return Position.of(found).bad("unexpected " + what + expectation(error));
+  }
+
+  private static String expectation(RecognitionException error) {
+    if (error instanceof NoViableAltException choice
+        && !choice.getStartToken().equals(choice.getOffendingToken())) {
+      return "";
+    }
+    IntervalSet expected = error.getExpectedTokens();
+    if (expected.contains(CypherParser.FLOAT)) {
+      return "; expected an expression";
+    }
+    if (expected.contains(CypherParser.UNWIND) && !expected.contains(CypherParser.XOR)) {
+      return "; expected MATCH, OPTIONAL MATCH, WITH, UNWIND, CALL or RETURN";
+    }
+    if (expected.contains(CypherParser.IDENTIFIER)) {
+      return expected.contains(CypherParser.LINKED_OPEN)
+          ? "; expected a pattern"
+          : "; expected a name";
+    }
+    List<String> names = expected.toList().stream().map(Syntax::describe).distinct().toList();
+    return names.size() > MOST_EXPECTED ? "" : "; expected " + String.join(" or ", names);
+  }
+
+  private static String describe(int tokenType) {
+    return switch (tokenType) {
+      case Token.EOF -> "the end of the query";
+      case CypherParser.LINKED_OPEN -> "'('";
+      case CypherParser.LINKED_CLOSE -> "')'";
+      case CypherParser.MAPS_TO -> "'|'";
+      default -> CypherParser.VOCABULARY.getDisplayName(tokenType);
+    };
+  }
+
+  /** Counts the rules through which the grammar recurses, and stops before the stack is deep. */
+  private static final class ShallowParser extends CypherParser {
+    private int nesting;
+
+    ShallowParser(TokenStream tokens) {
+      super(tokens);
+    }
+
+    @Override
+    public void enterRule(ParserRuleContext rule, int state, int ruleIndex) {
+      if (recurses(ruleIndex) && ++nesting > QueryLimits.NESTING) {
+        throw Position.of(getCurrentToken()).tooMany(QueryLimits.NESTING, "levels of nesting");
+      }
+      super.enterRule(rule, state, ruleIndex);
+    }
+
+    @Override
+    public void exitRule() {
+      if (recurses(_ctx.getRuleIndex())) {
+        nesting--;
+      }
+      super.exitRule();
+    }
+
+    private static boolean recurses(int rule) {
+      return rule == RULE_expression || rule == RULE_statement || rule == RULE_anyLabel;
+    }
+  }
+}
