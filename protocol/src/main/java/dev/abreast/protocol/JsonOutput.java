@@ -1,5 +1,8 @@
 package dev.abreast.protocol;
 
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -8,7 +11,7 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** Turns calls on a JSON generator into UTF-8. */
+/** Turns calls on a JSON generator into UTF-8, and throws {@code too_large} past a push's limit. */
 final class JsonOutput {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -19,7 +22,7 @@ final class JsonOutput {
   private JsonOutput() {}
 
   static byte[] write(Consumer<JsonGenerator> writer) {
-    var bytes = new ByteArrayOutputStream(128);
+    var bytes = new BoundedBytes();
     try (var out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
       writer.accept(out);
     }
@@ -56,5 +59,22 @@ final class JsonOutput {
   static void field(JsonGenerator out, String name, Object value) {
     out.writeName(name);
     ValueJson.write(out, value);
+  }
+
+  /** Stops early, since rows that repeat one large value can have more text than the heap holds. */
+  private static final class BoundedBytes extends ByteArrayOutputStream {
+    BoundedBytes() {
+      super(128);
+    }
+
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) {
+      if (count + length > Limits.PUSH_BYTES) {
+        throw new AbreastException(
+            ErrorCode.TOO_LARGE,
+            "the message is past the limit of " + Limits.PUSH_BYTES + " bytes");
+      }
+      super.write(bytes, offset, length);
+    }
   }
 }

@@ -1,0 +1,119 @@
+package dev.abreast.client;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Response;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A request with one answer, sent again until that comes or the time is up. */
+final class Call<T extends Response> extends Operation {
+  /** Longer than an election, during which no other node could do better. */
+  private static final long PATIENCE_MILLIS = 1500;
+
+  final CompletableFuture<T> answer = new CompletableFuture<>();
+
+  private final byte[] request;
+  private final Class<T> answerType;
+  private final @Nullable RetryKey retryKey;
+  private Environment.Timer timeout = Environment.Timer.NONE;
+  private @Nullable Long firstSentHereMillis;
+  private @Nullable Failure lastRefusal;
+  private boolean inFlight;
+
+  /** Whether an attempt that is over may have been applied. */
+  private boolean inDoubt;
+
+  /** {@code retryKey} is that of a commit, and null for a request that changes nothing. */
+  Call(Session session, long id, byte[] request, Class<T> answerType, @Nullable RetryKey retryKey) {
+    super(session);
+    this.id = id;
+    this.request = request;
+    this.answerType = answerType;
+    this.retryKey = retryKey;
+  }
+
+  void begin() {
+    timeout = session.environment.schedule(session.timeoutMillis, this::timeOut);
+    session.add(this);
+  }
+
+  @Override
+  void start() {
+    if (firstSentHereMillis == null) {
+      firstSentHereMillis = session.environment.monotonicMillis();
+    }
+    inFlight = true;
+    session.attempt(this, id, request);
+  }
+
+  @Override
+  void receive(Response response) {
+    if (!answerType.isInstance(response)) {
+      if (response instanceof Response.Unknown) {
+        return;
+      }
+      throw new ProtocolViolation("request " + id + " got the answer " + response);
+    }
+    session.remove(this);
+    session.link.confirmWorking();
+    timeout.cancel();
+    answer.complete(answerType.cast(response));
+  }
+
+  /** A node has refused the current attempt for good. */
+  void onAnswered(Failure failure) {
+    inFlight = false;
+    // These come from the log, which looks up the retry key first, so they settle every attempt.
+    inDoubt &=
+        switch (failure.code()) {
+          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED, SEQ_REUSED, TOO_LARGE -> false;
+          default -> true;
+        };
+  }
+
+  @Override
+  void onRefused(Failure failure) {
+    inFlight = false;
+    inDoubt |= failure.code() == ErrorCode.UNKNOWN_OUTCOME;
+    lastRefusal = failure;
+  }
+
+  /** Whether to try another node. Moving sends every call again, which would feed an overload. */
+  boolean hasLostPatience(Failure failure) {
+    return failure.code() != ErrorCode.OVERLOADED
+        && firstSentHereMillis != null
+        && session.environment.monotonicMillis() - firstSentHereMillis >= PATIENCE_MILLIS;
+  }
+
+  @Override
+  void onDisconnected(String reason) {
+    inDoubt |= inFlight;
+    inFlight = false;
+    firstSentHereMillis = null;
+  }
+
+  private void timeOut() {
+    String problem =
+        session.link.connectedNode() == null ? session.link.lastProblem() : "the node is slow";
+    String message = "no answer in " + session.timeoutMillis + " ms: " + problem;
+    session.fail(
+        this, lastRefusal == null ? new Failure(ErrorCode.UNAVAILABLE, message) : lastRefusal);
+  }
+
+  @Override
+  void onFailed(Failure failure) {
+    timeout.cancel();
+    if (retryKey != null && (inDoubt || inFlight)) {
+      failure =
+          new Failure(
+              ErrorCode.UNKNOWN_OUTCOME,
+              "the commit with writer \"%s\" and seq %d may or may not apply: %s"
+                  .formatted(retryKey.writer(), retryKey.seq(), failure.message()));
+    }
+    answer.completeExceptionally(new AbreastException(failure));
+  }
+}

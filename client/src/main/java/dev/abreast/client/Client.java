@@ -1,0 +1,156 @@
+package dev.abreast.client;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import java.net.URI;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster that moves to another node when its own fails.
+ *
+ * <pre>{@code
+ * try (var client = Client.connect("http://127.0.0.1:7400")) {
+ *   var idle = new Member("MATCH (t:Truck {status:'idle'}) RETURN t.id");
+ *   Group group = client.watch(Map.of("idle", idle), state -> draw(state.rows("idle")));
+ *   var truck = new VertexId("Truck", 17);
+ *   client.commit(new CommitBuilder().put(truck, t -> t.set("status", "idle")).build()).join();
+ *   GroupState withTruck = group.sync().join();
+ * }
+ * }</pre>
+ *
+ * <p>Any thread may use a client. Listeners run, and futures complete, on the client's own thread,
+ * so code there must not block: {@code join()} inside a listener would wait for ever. Futures fail
+ * with an {@link AbreastException}. A request past the size limit throws one at once.
+ */
+public final class Client implements AutoCloseable {
+  private final Session session;
+  private final Runnable release;
+  private final String writer;
+  private final AtomicLong lastSeq = new AtomicLong();
+
+  Client(Environment environment, ClientOptions options, Runnable release) {
+    this.release = release;
+    var name = new byte[12];
+    environment.random().nextBytes(name);
+    writer = "w-" + HexFormat.of().formatHex(name);
+    session = new Session(environment, options);
+    environment.execute(session.link::start);
+  }
+
+  /** A client with the default settings. It returns at once, and connects in the background. */
+  public static Client connect(String... urls) {
+    return builder(List.of(urls)).connect();
+  }
+
+  /** Starts to configure a client of the cluster that has nodes at these URLs. */
+  public static ClientBuilder builder(List<String> urls) {
+    return new ClientBuilder(urls);
+  }
+
+  /**
+   * Applies a commit at most once, sending it again through failures under the same retry key (its
+   * own, if it has one). It fails with {@code unknown_outcome} if it may have applied; any other
+   * failure means that it never will. Commits apply in the order of the calls, except one that has
+   * to be sent again.
+   */
+  public CompletableFuture<Committed> commit(Commit commit) {
+    RetryKey key =
+        commit.retryKey() == null
+            ? new RetryKey(writer, lastSeq.incrementAndGet())
+            : commit.retryKey();
+    var request = new Request.Commit(session.newId(), commit.withRetryKey(key));
+    return call(request, Response.Committed.class, key)
+        .thenApply(answer -> new Committed(answer.revision(), answer.timeMillis()));
+  }
+
+  /** Reads a group once, at a revision that holds every commit acknowledged anywhere so far. */
+  public CompletableFuture<GroupState> query(Map<String, Member> members) {
+    return query(members, new Freshness.Latest());
+  }
+
+  /** Reads a group once. A minimum is raised to this client's last commit, if that is later. */
+  public CompletableFuture<GroupState> query(Map<String, Member> members, Freshness freshness) {
+    Freshness wanted =
+        freshness instanceof Freshness.AtLeast(long min)
+            ? new Freshness.AtLeast(Math.max(min, session.writtenRevision()))
+            : freshness;
+    var request =
+        new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS);
+    return call(request, Response.Result.class, null)
+        .thenApply(
+            read -> new GroupState(read.revision(), read.timeMillis(), read.members(), null));
+  }
+
+  /** The plan of each member. */
+  public CompletableFuture<Map<String, @Nullable Object>> explain(Map<String, Member> members) {
+    return call(new Request.Explain(session.newId(), members), Response.Explained.class, null)
+        .thenApply(Response.Explained::plans);
+  }
+
+  /**
+   * Watches a group. The listener gets the whole group at each revision pushed, and the same
+   * revision again whenever it turns stale or live. Revisions never go back.
+   */
+  public Group watch(Map<String, Member> members, Consumer<GroupState> listener) {
+    encode(new Request.Subscribe(0, members));
+    return new Group(subscribe(new Watch(session, new LinkedHashMap<>(members), listener)));
+  }
+
+  /** Hands the listener every revision later than {@code after}, once each and in order. */
+  public ChangeFeed changes(long after, Consumer<Response.Revision> listener) {
+    return new ChangeFeed(subscribe(new FeedCursor(session, after, listener)));
+  }
+
+  /** The node in use; empty between connections. */
+  public Optional<URI> node() {
+    return Optional.ofNullable(session.link.connectedNode());
+  }
+
+  /** Ends every group and feed, and fails every unanswered request. */
+  @Override
+  public void close() {
+    session.close();
+    release.run();
+  }
+
+  private <T extends Response> CompletableFuture<T> call(
+      Request request, Class<T> answerType, @Nullable RetryKey retryKey) {
+    var call = new Call<>(session, request.id(), encode(request), answerType, retryKey);
+    session.submit(call::begin, () -> call.onFailed(Session.CLOSED));
+    return call.answer;
+  }
+
+  private <T extends Subscription> T subscribe(T subscription) {
+    session.submit(() -> session.add(subscription), () -> subscription.onFailed(Session.CLOSED));
+    return subscription;
+  }
+
+  /** Encodes on the caller's thread, so that a request that cannot be sent fails there. */
+  static byte[] encode(Request request) {
+    byte[] json = RequestJson.encode(request);
+    if (json.length > Limits.REQUEST_BYTES) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d bytes, past the limit of %d"
+              .formatted(json.length, Limits.REQUEST_BYTES));
+    }
+    return json;
+  }
+}

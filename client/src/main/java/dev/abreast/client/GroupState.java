@@ -1,0 +1,46 @@
+package dev.abreast.client;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Failure;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every member of a group at one revision. It never changes. From one state to the next, an
+ * unchanged member is the same object, and so is an unchanged row.
+ *
+ * @param staleReason why newer data may exist than this, or null if the state is live
+ */
+public record GroupState(
+    long revision,
+    long timeMillis,
+    Map<String, MemberResult> members,
+    @Nullable String staleReason) {
+
+  /** Whether the group keeps up with the cluster. A stale state is still exact at its revision. */
+  public boolean isLive() {
+    return staleReason == null;
+  }
+
+  /**
+   * The rows of one member.
+   *
+   * @throws AbreastException if the member's query fails on the data at this revision
+   */
+  public List<List<@Nullable Object>> rows(String member) {
+    return switch (members.get(member)) {
+      case Rows rows -> rows.rows();
+      case Failure failure -> throw new AbreastException(failure);
+      case null ->
+          throw new IllegalArgumentException(
+              "there is no member \"" + member + "\" among " + members.keySet());
+    };
+  }
+
+  GroupState withStaleReason(@Nullable String reason) {
+    return new GroupState(revision, timeMillis, members, reason);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.abreast.client;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the next node to try: at random, so that the clients of a failed node spread out.
+ *
+ * <p>Nodes hint at others that have room, so hints come before the addresses that the caller gave.
+ * Behind a load balancer, hinted addresses may be out of reach. So once a hint has failed and none
+ * has ever worked, the caller's addresses come first, and get every second attempt.
+ */
+final class NodeDirectory {
+  private static final long SHUNNED_MILLIS = 10_000;
+  private static final int MOST_HINTS = 32;
+
+  private final Environment environment;
+  private final List<URI> seeds;
+  private final boolean followHints;
+  private final Map<URI, Long> failedAtMillis = new HashMap<>();
+  private List<URI> hints = List.of();
+  private boolean hintWorked;
+  private boolean hintFailed;
+  private boolean seedFailedLast;
+
+  NodeDirectory(Environment environment, List<URI> seeds, boolean followHints) {
+    this.environment = environment;
+    this.seeds = seeds;
+    this.followHints = followHints;
+  }
+
+  /** The base URL of a node, from a URL or {@code host:port}; empty if the text is neither. */
+  static Optional<URI> parse(String text) {
+    String url = (text.contains("://") ? text : "http://" + text).strip();
+    int colon = url.indexOf(':');
+    String scheme = url.substring(0, colon).toLowerCase(Locale.ROOT).replaceFirst("^ws", "http");
+    try {
+      var uri = new URI(scheme + url.substring(colon).replaceFirst("(/v1/ws)?/*$", ""));
+      boolean usable =
+          (scheme.equals("http") || scheme.equals("https"))
+              && uri.getHost() != null
+              && uri.getPort() <= 0xffff
+              && uri.getQuery() == null
+              && uri.getFragment() == null;
+      return usable ? Optional.of(uri) : Optional.empty();
+    } catch (URISyntaxException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Replaces the hints. A client that was given TLS never follows one to a plain address. */
+  void learn(List<String> urls) {
+    if (!followHints || urls.isEmpty()) {
+      return;
+    }
+    boolean needsTls = seeds.stream().anyMatch(NodeDirectory::isTls);
+    hints =
+        urls.stream()
+            .flatMap(url -> parse(url).stream())
+            .filter(node -> isTls(node) || !needsTls)
+            .distinct()
+            .limit(MOST_HINTS)
+            .toList();
+    failedAtMillis.keySet().removeIf(node -> !isShunned(node));
+  }
+
+  private static boolean isTls(URI node) {
+    return node.getScheme().equals("https");
+  }
+
+  void reached(URI node) {
+    hintWorked |= !seeds.contains(node);
+  }
+
+  void failed(URI node) {
+    failedAtMillis.put(node, environment.monotonicMillis());
+    seedFailedLast = seeds.contains(node);
+    hintFailed |= !seedFailedLast;
+  }
+
+  int size() {
+    return (int) all().count();
+  }
+
+  URI next() {
+    boolean doubtsHints = hintFailed && !hintWorked;
+    for (List<URI> nodes : doubtsHints ? List.of(seeds) : List.of(hints, seeds)) {
+      List<URI> untried = nodes.stream().filter(node -> !isShunned(node)).toList();
+      if (!untried.isEmpty()) {
+        return draw(untried);
+      }
+    }
+    return (doubtsHints && !seedFailedLast ? seeds.stream() : all())
+        .min(Comparator.comparing(node -> failedAtMillis.getOrDefault(node, Long.MIN_VALUE)))
+        .orElseThrow();
+  }
+
+  /** Where a new client should settle: at the node that it reached, or at a hinted one. */
+  URI spreadFrom(URI reached) {
+    var nodes = new ArrayList<>(hints);
+    nodes.removeIf(node -> node.equals(reached) || isShunned(node));
+    nodes.add(reached);
+    return draw(nodes);
+  }
+
+  private Stream<URI> all() {
+    return Stream.concat(seeds.stream(), hints.stream()).distinct();
+  }
+
+  private URI draw(List<URI> nodes) {
+    return nodes.get(environment.random().nextInt(nodes.size()));
+  }
+
+  private boolean isShunned(URI node) {
+    Long failedAt = failedAtMillis.get(node);
+    return failedAt != null && environment.monotonicMillis() - failedAt < SHUNNED_MILLIS;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.abreast.client;
+
+import dev.abreast.model.Failure;
+import dev.abreast.protocol.Response;
+
+/** Work that outlives a connection. Its session calls it, on the client's thread. */
+abstract sealed class Operation permits Call, Subscription {
+  final Session session;
+
+  /** The id of the attempt that is under way. */
+  long id;
+
+  /** Refusals since the last progress. */
+  int failures;
+
+  Environment.Timer retry = Environment.Timer.NONE;
+
+  Operation(Session session) {
+    this.session = session;
+  }
+
+  /** Makes an attempt on the current connection. */
+  abstract void start();
+
+  /** Takes an answer to the current attempt, other than a refusal that ends the attempt. */
+  abstract void receive(Response response);
+
+  /** The current attempt was refused, and a later one may succeed. */
+  abstract void onRefused(Failure failure);
+
+  /** The connection is gone, and any attempt on it too. */
+  abstract void onDisconnected(String reason);
+
+  /** Tells the caller that the operation has failed. Its session has already forgotten it. */
+  abstract void onFailed(Failure failure);
+}

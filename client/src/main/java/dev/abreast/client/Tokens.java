@@ -1,0 +1,96 @@
+package dev.abreast.client;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.protocol.ValueJson;
+import java.util.Base64;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a valid token at hand, and fetches the next when half of its remaining life is gone. */
+final class Tokens {
+  private static final System.Logger LOG = System.getLogger(Client.class.getName());
+  private static final long LEAST_WAIT_MILLIS = 1000;
+  private static final long FETCH_TIMEOUT_MILLIS = 10_000;
+
+  private final Environment environment;
+  private final Supplier<? extends CompletionStage<String>> source;
+  private final Consumer<String> onNewToken;
+  private Environment.Timer refresh = Environment.Timer.NONE;
+  private @Nullable String token;
+  private boolean closed;
+
+  Tokens(
+      Environment environment,
+      Supplier<? extends CompletionStage<String>> source,
+      Consumer<String> onNewToken) {
+    this.environment = environment;
+    this.source = source;
+    this.onNewToken = onNewToken;
+  }
+
+  /** The token to present, or null while one is being fetched. */
+  @Nullable String current() {
+    return token;
+  }
+
+  /** Forgets the token, which a node may have refused, and fetches another. */
+  void renew() {
+    token = null;
+    fetch();
+  }
+
+  void close() {
+    closed = true;
+    refresh.cancel();
+  }
+
+  private void fetch() {
+    fetchIn(FETCH_TIMEOUT_MILLIS);
+    var _ =
+        CompletableFuture.completedFuture(source)
+            .<String>thenCompose(Supplier::get)
+            .whenComplete((fetched, error) -> environment.execute(() -> accept(fetched, error)));
+  }
+
+  private void accept(@Nullable String fetched, @Nullable Throwable error) {
+    if (closed) {
+      return;
+    }
+    if (fetched == null) {
+      LOG.log(System.Logger.Level.WARNING, "the token source failed; asking it again", error);
+      fetchIn(LEAST_WAIT_MILLIS);
+      return;
+    }
+    refresh.cancel();
+    expiryMillis(fetched)
+        .ifPresent(at -> fetchIn(Math.max(LEAST_WAIT_MILLIS, (at - environment.unixMillis()) / 2)));
+    if (!fetched.equals(token)) {
+      token = fetched;
+      onNewToken.accept(fetched);
+    }
+  }
+
+  private void fetchIn(long delayMillis) {
+    refresh.cancel();
+    refresh = environment.schedule(delayMillis, this::fetch);
+  }
+
+  /** A JWT's {@code exp}. Nodes judge the token; this only times its replacement. */
+  private static OptionalLong expiryMillis(String token) {
+    String[] parts = token.split("\\.", -1);
+    try {
+      return parts.length == 3
+              && ValueJson.decode(Base64.getUrlDecoder().decode(parts[1])) instanceof Map<?, ?> map
+              && map.get("exp") instanceof Number seconds
+          ? OptionalLong.of(seconds.longValue() * 1000)
+          : OptionalLong.empty();
+    } catch (IllegalArgumentException | AbreastException notJwt) {
+      return OptionalLong.empty();
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package dev.abreast.client;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state behind a {@link Group}.
+ *
+ * <p>{@link #members} and {@link #fingerprint} always describe {@link #state}, so a resume names
+ * exactly what the client holds. A modify joins them only with the push in which it takes effect.
+ * Modifies go one at a time, because a refusal does not say which one it means.
+ */
+final class Watch extends Subscription {
+  /** A lagging group is told so each second, and never that it has caught up. */
+  private static final long LAG_OVER_MILLIS = 1500;
+
+  private record Modify(
+      Map<String, Member> set, List<String> drop, CompletableFuture<GroupState> done) {}
+
+  private record Sync(long min, CompletableFuture<GroupState> done, Environment.Timer timeout) {}
+
+  private final Consumer<GroupState> listener;
+  private final ArrayDeque<Modify> modifies = new ArrayDeque<>();
+  private final List<Sync> syncs = new ArrayList<>();
+  private Map<String, Member> members;
+  private @Nullable String fingerprint;
+  private volatile @Nullable GroupState state;
+  private @Nullable Failure failure;
+
+  /** The modifies that have taken effect in the current attempt. */
+  private long version;
+
+  /** Whether the current attempt has brought the state up to date, lag aside. */
+  private boolean caughtUp;
+
+  private Response.@Nullable Lagging lag;
+  private long lagHeardAtMillis;
+
+  Watch(Session session, Map<String, Member> members, Consumer<GroupState> listener) {
+    super(session);
+    this.members = members;
+    this.listener = listener;
+  }
+
+  /** Any thread may ask. */
+  @Nullable GroupState state() {
+    return state;
+  }
+
+  @Override
+  Request request(long id) {
+    GroupState held = state;
+    long after = held == null ? Protocol.NONE : held.revision();
+    return new Request.Subscribe(
+        id, members, Protocol.NONE, after, fingerprint, Freshness.DEFAULT_WAIT_MILLIS);
+  }
+
+  @Override
+  void receive(Response response) {
+    switch (response) {
+      case Response.Subscribed _ -> onSubscribed();
+      case Response.Push push -> onPush(push);
+      case Response.Lagging lagging -> {
+        lag = lagging;
+        lagHeardAtMillis = session.environment.monotonicMillis();
+        session.trackLag(this);
+        mark(lagReason());
+      }
+      case Response.Refused refused -> {
+        if (!modifies.isEmpty()) {
+          modifies.remove().done().completeExceptionally(new AbreastException(refused.failure()));
+          sendModify();
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void onSubscribed() {
+    markServed();
+    sendModify();
+    syncs.forEach(sync -> session.send(new Request.Sync(id, sync.min())));
+    // With nothing newer, no push follows. With something newer, only the push makes it live.
+    GroupState held = state;
+    if (held != null && fingerprint != null && held.revision() >= session.newestRevision()) {
+      caughtUp = true;
+      mark(lagReason());
+    }
+  }
+
+  private void onPush(Response.Push push) {
+    // If the push proves faulty, the next attempt must start from a snapshot.
+    String heldFingerprint = fingerprint;
+    fingerprint = null;
+    Modify modify = takingEffect(push);
+    Map<String, Member> next = modify == null ? members : modified(modify);
+    Set<String> replaced = modify == null ? Set.of() : modify.set().keySet();
+    var results = Pushes.apply(state, push, next.keySet(), replaced);
+    members = next;
+    fingerprint =
+        switch (push) {
+          case Response.Snapshot snapshot -> snapshot.fingerprint();
+          case Response.Delta delta -> modify == null ? heldFingerprint : delta.fingerprint();
+        };
+    caughtUp = true;
+    var now = new GroupState(push.revision(), push.timeMillis(), results, lagReason());
+    publish(now);
+    if (modify != null) {
+      version++;
+      modifies.remove().done().complete(now);
+      sendModify();
+    }
+    if (!syncs.isEmpty()) {
+      syncs.removeIf(sync -> reaches(sync, now));
+    }
+  }
+
+  private @Nullable Modify takingEffect(Response.Push push) {
+    if (push.version() <= version) {
+      return null;
+    }
+    if (push.version() != version + 1 || modifies.isEmpty()) {
+      throw new ProtocolViolation("no modify was sent for version " + push.version());
+    }
+    return modifies.element();
+  }
+
+  private Map<String, Member> modified(Modify modify) {
+    var next = new LinkedHashMap<>(members);
+    modify.drop().forEach(next::remove);
+    next.putAll(modify.set());
+    return next;
+  }
+
+  private static boolean reaches(Sync sync, GroupState state) {
+    if (state.revision() < sync.min()) {
+      return false;
+    }
+    sync.timeout().cancel();
+    sync.done().complete(state);
+    return true;
+  }
+
+  void modify(Map<String, Member> set, List<String> drop, CompletableFuture<GroupState> done) {
+    if (failure != null) {
+      done.completeExceptionally(new AbreastException(failure));
+      return;
+    }
+    modifies.add(new Modify(set, drop, done));
+    if (modifies.size() == 1) {
+      sendModify();
+    }
+  }
+
+  private void sendModify() {
+    Modify next = modifies.peek();
+    if (next != null && isServed()) {
+      session.send(new Request.Modify(id, next.set(), next.drop()));
+    }
+  }
+
+  void sync(long min, CompletableFuture<GroupState> done) {
+    GroupState held = state;
+    if (held != null && held.revision() >= min) {
+      done.complete(held);
+    } else if (failure != null) {
+      done.completeExceptionally(new AbreastException(failure));
+    } else {
+      var timeout = session.environment.schedule(session.timeoutMillis, () -> giveUp(min, done));
+      syncs.add(new Sync(min, done, timeout));
+      if (isServed()) {
+        session.send(new Request.Sync(id, min));
+      }
+    }
+  }
+
+  private void giveUp(long min, CompletableFuture<GroupState> done) {
+
+    String message = "no push at revision " + min + " or later in " + session.timeoutMillis + " ms";
+    done.completeExceptionally(
+        isServed()
+            ? new AbreastException(ErrorCode.BEHIND, message)
+            : new AbreastException(
+                ErrorCode.UNAVAILABLE, message + ": " + session.link.lastProblem()));
+    syncs.removeIf(sync -> sync.done().isDone());
+  }
+
+  /** Called on a message, not by a timer: silence must not look like the end of a lag. */
+  boolean endLagIfOver() {
+    if (lag != null
+        && session.environment.monotonicMillis() - lagHeardAtMillis >= LAG_OVER_MILLIS) {
+      lag = null;
+      if (caughtUp) {
+        mark(null);
+      }
+    }
+    return lag == null;
+  }
+
+  private @Nullable String lagReason() {
+    return lag == null ? null : "the group is " + lag.millis() + " ms behind the cluster";
+  }
+
+  @Override
+  void onInterrupted(String reason) {
+    version = 0;
+    caughtUp = false;
+    lag = null;
+    mark(reason);
+  }
+
+  @Override
+  void onFailed(Failure reason) {
+    failure = reason;
+    super.onFailed(reason);
+    var error = new AbreastException(reason);
+    modifies.forEach(modify -> modify.done().completeExceptionally(error));
+    modifies.clear();
+    for (Sync sync : syncs) {
+      sync.timeout().cancel();
+      sync.done().completeExceptionally(error);
+    }
+    syncs.clear();
+  }
+
+  /** Publishes the same revision again, if it has turned live or stale. */
+  private void mark(@Nullable String staleReason) {
+    GroupState held = state;
+    if (held != null && held.isLive() != (staleReason == null)) {
+      publish(held.withStaleReason(staleReason));
+    }
+  }
+
+  private void publish(GroupState next) {
+    state = next;
+    tell(listener, next);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.abreast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClientTest {
+  private static final List<String> HINTS = List.of("http://b:1", "http://c:1", "http://d:1");
+  private static final VertexId TRUCK = new VertexId("Truck", 17);
+
+  private static void greet(FakeEnvironment.FakeSocket socket, List<String> hints) {
+    socket.listener.onMessage(ResponseJson.encode(new Response.Hello(1, "c", "n", 0, hints)));
+  }
+
+  @Test
+  void clientsGivenOneAddressSpreadOverTheHintedNodes() {
+    var clientsAt = new HashMap<URI, Integer>();
+    for (int seed = 0; seed < 400; seed++) {
+      var world = new FakeEnvironment(seed);
+      Client client = Client.builder(List.of("a:1")).environment(world).connect();
+      greet(world.accept(), HINTS);
+      if (client.node().isEmpty()) {
+        greet(world.accept(), HINTS);
+      }
+      assertThat(world.sockets).filteredOn(socket -> !socket.closed).hasSize(1);
+      clientsAt.merge(client.node().orElseThrow(), 1, Integer::sum);
+    }
+    assertThat(clientsAt.values()).hasSize(4).allMatch(count -> count > 70);
+  }
+
+  @Test
+  void aClientBehindALoadBalancerKeepsItsFirstConnection() {
+    for (int seed = 0; seed < 20; seed++) {
+      var world = new FakeEnvironment(seed);
+      Client client = Client.builder(List.of("balancer:1")).environment(world).connect();
+      var first = world.accept();
+      greet(first, HINTS);
+      world.advance(600);
+      assertThat(client.node()).contains(URI.create("http://balancer:1"));
+      assertThat(world.socket()).isSameAs(first);
+    }
+  }
+
+  @Test
+  void aDeadClusterIsDialledLessAndLessOften() {
+    var world = new FakeEnvironment(1);
+    Client.builder(List.of("a:1", "b:1")).environment(world).connect();
+    while (world.monotonicMillis() < 60_000) {
+      world.accept().listener.onClose("cannot be reached");
+    }
+    assertThat(world.sockets).hasSizeBetween(40, 100);
+  }
+
+  @Test
+  void aCommitToNobodyNamesTheAddress() throws IOException {
+    int port;
+    try (var unused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = unused.getLocalPort();
+    }
+    var builder = Client.builder(List.of("127.0.0.1:" + port)).timeout(Duration.ofSeconds(3));
+    try (Client client = builder.connect()) {
+      assertThatThrownBy(client.commit(Commit.of())::join)
+          .hasCauseInstanceOf(AbreastException.class)
+          .hasMessageContaining("127.0.0.1:" + port);
+    }
+  }
+
+  @Test
+  void closingFailsRequestsAndEndsGroups() {
+    var world = new FakeEnvironment(1);
+    Client client = Client.builder(List.of("a:1")).environment(world).connect();
+    var before = client.commit(Commit.of());
+    Group group = client.watch(Map.of("m", new Member("Q")), _ -> {});
+    client.close();
+    world.advance(10_000);
+    assertThat(before).isCompletedExceptionally();
+    assertThat(client.commit(Commit.of())).isCompletedExceptionally();
+    assertThat(group.ended()).isCompleted();
+    assertThat(world.socket()).isNull();
+  }
+
+  @Test
+  void aRequestPastTheLimitIsNeverSent() {
+    Client client = Client.builder(List.of("a:1")).environment(new FakeEnvironment(1)).connect();
+    Commit huge =
+        new CommitBuilder().put(TRUCK, t -> t.set("s", "x".repeat(Limits.REQUEST_BYTES))).build();
+    assertThatThrownBy(() -> client.commit(huge).join()).hasMessageContaining("past the limit");
+  }
+
+  @Test
+  void urlsAreReadAsPeopleWriteThem() {
+    for (String url : List.of("a:1", "HTTP://a:1/", "ws://a:1/v1/ws")) {
+      assertThat(NodeDirectory.parse(url)).contains(URI.create("http://a:1"));
+    }
+    assertThatThrownBy(() -> Client.connect("ftp://a")).hasMessageContaining("ftp://a");
+  }
+
+  @Test
+  void theBuilderWritesTheCommitThatItReadsAs() {
+    var load = new VertexId("Load", 5);
+    Commit commit =
+        new CommitBuilder()
+            .ifAbsent(null, "ON", TRUCK)
+            .unlink(load, "ON", null)
+            .link(load, "ON", TRUCK, on -> on.set("stops", List.of(1, 2)))
+            .put(TRUCK, t -> t.remove("note").add("trips", 1).ifExists())
+            .build();
+    assertThat(new String(RequestJson.encodeCommit(commit), UTF_8))
+        .isEqualTo(
+            """
+            {"if":[{"absent":[null,"ON",["Truck",17]]}],"do":[{"unlink":[["Load",5],"ON",null]},\
+            {"link":[["Load",5],"ON",["Truck",17]],"set":{"stops":[1,2]}},\
+            {"put":["Truck",17],"if_exists":true,"set":{"note":null},"add":{"trips":1}}]}\
+            """);
+  }
+}

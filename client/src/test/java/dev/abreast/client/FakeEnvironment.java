@@ -1,0 +1,116 @@
+package dev.abreast.client;
+
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** Sockets that a test answers by hand, and a clock that moves only when told to. */
+final class FakeEnvironment implements Environment {
+  private record Task(long atMillis, long order, Runnable action) {}
+
+  static final class FakeSocket implements Socket {
+    final URI node;
+    final SocketListener listener;
+    final ArrayDeque<byte[]> sent = new ArrayDeque<>();
+    boolean accepted;
+    boolean closed;
+
+    FakeSocket(URI node, SocketListener listener) {
+      this.node = node;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(byte[] message) {
+      sent.add(message);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+
+  final List<FakeSocket> sockets = new ArrayList<>();
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::order));
+  private final RandomGenerator random;
+  private long nowMillis;
+  private long order;
+
+  FakeEnvironment(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  void advance(long millis) {
+    long until = nowMillis + millis;
+    while (!tasks.isEmpty() && tasks.peek().atMillis() <= until) {
+      Task task = tasks.remove();
+      nowMillis = task.atMillis();
+      task.action().run();
+    }
+    nowMillis = until;
+  }
+
+  void advanceUntil(BooleanSupplier condition, long mostMillis) {
+    for (long waited = 0; waited < mostMillis && !condition.getAsBoolean(); waited++) {
+      advance(1);
+    }
+  }
+
+  /** The newest socket that the client has not closed, or null. */
+  FakeSocket socket() {
+    return sockets.reversed().stream().filter(socket -> !socket.closed).findFirst().orElse(null);
+  }
+
+  /** Waits for the client to dial, and opens that socket. */
+  FakeSocket accept() {
+    advanceUntil(() -> socket() != null && !socket().accepted, 3000);
+    FakeSocket socket = socket();
+    if (socket == null || socket.accepted) {
+      throw new AssertionError("the client did not dial");
+    }
+    socket.accepted = true;
+    socket.listener.onOpen();
+    return socket;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable action) {
+    var task = new Task(nowMillis + delayMillis, order++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public Socket open(URI node, SocketListener listener) {
+    sockets.add(new FakeSocket(node, listener));
+    return sockets.getLast();
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long unixMillis() {
+    return 1_000_000_000L + nowMillis;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+}
