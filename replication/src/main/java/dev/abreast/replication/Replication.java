@@ -8,6 +8,7 @@ import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.NodeStatus;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +45,8 @@ public interface Replication extends AutoCloseable {
    *
    * @throws IOException with a message for the operator
    */
-  @SuppressWarnings("DoNotCallSuggester") // The body comes with the feed.
   static Replication start(ReplicationConfig config, Listener listener) throws IOException {
-    throw new UnsupportedOperationException();
+    return RunningNode.start(config, listener);
   }
 
   /**
@@ -108,6 +108,18 @@ public interface Replication extends AutoCloseable {
   List<Address> voters();
 
   FeedStats stats();
+
+  /** Null on a replica. */
+  Voter.@Nullable Stats voterStats();
+
+  /**
+   * Makes a voter of a node that runs with itself among its voters. Only the leader does it: other
+   * nodes fail with {@code unavailable}, naming the leader's URL.
+   */
+  CompletableFuture<Void> addVoter(Address voter);
+
+  /** Takes a voter's vote away. Only the leader does it, as for {@link #addVoter}. */
+  CompletableFuture<Void> removeVoter(Address voter);
 
   /**
    * Hands over leadership and sends children elsewhere. Commits and reads still work afterwards.

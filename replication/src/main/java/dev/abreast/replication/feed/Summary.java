@@ -3,6 +3,7 @@ package dev.abreast.replication.feed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * A set of nodes in a bounded number of bytes: a subtree on the way up, and the whole cluster on
@@ -20,6 +21,7 @@ public record Summary(
     long consoles,
     long groups,
     long maxLagMillis,
+    long emptyCommits,
     List<NodeStatus> voters,
     List<NodeStatus> worstReplicas,
     List<Offer> offers) {
@@ -35,12 +37,15 @@ public record Summary(
    * @param ticket a random draw that grows with the node's load. Keeping the lowest tickets at each
    *     hop gives a weighted sample of the whole cluster.
    */
-  public record Offer(String url, int consoles, float ticket) {}
+  public record Offer(String url, int consoles, float ticket) {
+    static Offer draw(String url, int consoles, RandomGenerator random) {
+      return new Offer(url, consoles, (float) (random.nextExponential() * (consoles + 1)));
+    }
+  }
 
-  static Summary of(NodeStatus node, double exponentialDraw) {
+  static Summary of(NodeStatus node, RandomGenerator random) {
     boolean replica = node.role() == Role.REPLICA;
     Load load = node.load();
-    float ticket = (float) (exponentialDraw * (load.consoles() + 1));
     return new Summary(
         replica ? 1 : 0,
         node.ready() ? 1 : 0,
@@ -48,10 +53,11 @@ public record Summary(
         load.consoles(),
         load.groups(),
         node.lagMillis(),
+        node.emptyCommits(),
         replica ? List.of() : List.of(node),
         replica ? List.of(node) : List.of(),
         node.ready() && !load.full()
-            ? List.of(new Offer(node.url(), load.consoles(), ticket))
+            ? List.of(Offer.draw(node.url(), load.consoles(), random))
             : List.of());
   }
 
@@ -68,6 +74,7 @@ public record Summary(
         consoles + other.consoles,
         groups + other.groups,
         Math.max(maxLagMillis, other.maxLagMillis),
+        emptyCommits + other.emptyCommits,
         least(voters, other.voters, Comparator.comparing(NodeStatus::name)),
         least(worstReplicas, other.worstReplicas, WORST_FIRST),
         least(offers, other.offers, Comparator.comparingDouble(Offer::ticket)));

@@ -130,7 +130,8 @@ public final class PeerNetwork implements Executor, AutoCloseable {
     }
   }
 
-  static void escalate(Throwable fault) {
+  /** Gives a fault that the node cannot survive to the uncaught-exception handler. */
+  public static void escalate(Throwable fault) {
     Thread thread = Thread.currentThread();
     thread.getUncaughtExceptionHandler().uncaughtException(thread, fault);
   }

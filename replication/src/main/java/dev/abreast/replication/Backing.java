@@ -1,0 +1,19 @@
+package dev.abreast.replication;
+
+import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.voter.Voter;
+import org.jspecify.annotations.Nullable;
+
+/** What stands behind a node's feed and writes its graph: Raft, or a replica's apply thread. */
+sealed interface Backing extends AutoCloseable permits VoterBacking, ReplicaBacking {
+  Feed feed();
+
+  @Nullable String clusterId();
+
+  /** Null on a replica. */
+  @Nullable Voter voter();
+
+  /** Stops writing the graph, and closes it. */
+  @Override
+  void close();
+}

@@ -1,0 +1,73 @@
+package dev.abreast.replication;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Head;
+import dev.abreast.replication.feed.Host;
+import dev.abreast.replication.feed.Load;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Holds the node's present graph, and tells the server and the feed when it is replaced. */
+final class GraphHost implements Host {
+  private final Replication.Listener listener;
+  private final Executor feedThread;
+  private final AtomicInteger unannounced = new AtomicInteger();
+  private volatile Graph graph;
+
+  /** Starts with an empty graph, which stands in until the real one has loaded. */
+  GraphHost(Graph empty, Replication.Listener listener, Executor feedThread) {
+    this.listener = listener;
+    this.feedThread = feedThread;
+    graph = empty;
+    listener.onGraph(empty);
+  }
+
+  Graph graph() {
+    return graph;
+  }
+
+  /** Whether what the feed says, such as the lag, is about the present graph. */
+  boolean isKnownToFeed() {
+    return unannounced.get() == 0;
+  }
+
+  /**
+   * Serves from another graph. Only its writer thread may call this.
+   *
+   * @param announce told where its history ends, on the feed's thread
+   */
+  void replace(Graph next, Consumer<Head> announce) {
+    unannounced.incrementAndGet();
+    graph = next;
+    listener.onGraph(next);
+    Head head = next.head();
+    feedThread.execute(() -> {
+      announce.accept(head);
+      unannounced.decrementAndGet();
+    });
+  }
+
+  void onBlock(Block block) {
+    listener.onBlock(block);
+  }
+
+  @Override
+  public long appliedRevision() {
+    return graph.revision();
+  }
+
+  @Override
+  public Load load() {
+    return listener.load();
+  }
+
+  @Override
+  public Export export(Consumer<byte[]> chunks, Consumer<Boolean> ended) {
+    return CheckpointExport.start(
+        graph,
+        chunk -> feedThread.execute(() -> chunks.accept(chunk)),
+        complete -> feedThread.execute(() -> ended.accept(complete)));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.abreast.replication;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Feed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the server's threads leave commits and fresh reads for the feed's thread, which takes all
+ * that it finds as one batch.
+ */
+final class Inbox {
+  /** The feed's thread empties the inbox at once, so only a stall of it can reach this bound. */
+  private static final long MAX_BYTES = 128L << 20;
+
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final Failure FULL =
+      new Failure(ErrorCode.OVERLOADED, "commits arrive faster than this node can pass them on")
+          .retryAfter(100);
+  private static final Failure STOPPED =
+      new Failure(ErrorCode.UNAVAILABLE, "this node is stopping; try another");
+  private static final Failure NO_LEADER =
+      new Failure(
+          ErrorCode.UNAVAILABLE,
+          "no leader has answered this node for 3 s; try another, or read with \"min\"");
+
+  @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
+  private record Letter(byte[] commit, Consumer<Outcome> answer) {}
+
+  private final Feed feed;
+  private final Executor feedThread;
+  private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+
+  /** Shared by the reads that have come since the feed's thread last asked on their behalf. */
+  private final AtomicReference<@Nullable CompletableFuture<Long>> reads = new AtomicReference<>();
+
+  private volatile boolean closed;
+
+  Inbox(Feed feed, Executor feedThread) {
+    this.feed = feed;
+    this.feedThread = feedThread;
+  }
+
+  void commit(byte[] commit, Consumer<Outcome> answer) {
+    if (bytes.get() > MAX_BYTES) {
+      answer.accept(FULL);
+      return;
+    }
+    bytes.addAndGet(commit.length);
+    letters.add(new Letter(commit, answer));
+    wake();
+  }
+
+  CompletableFuture<Long> confirm() {
+    CompletableFuture<Long> shared =
+        reads.updateAndGet(open -> open == null ? new CompletableFuture<>() : open);
+    wake();
+    return Objects.requireNonNull(shared).copy();
+  }
+
+  /** Refuses what is left, and all that comes later. The feed's thread must have ended. */
+  void close() {
+    closed = true;
+    wake();
+  }
+
+  private void wake() {
+    if (closed) {
+      refuseAll();
+    } else if (!drainScheduled.getAndSet(true)) {
+      feedThread.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    drainScheduled.set(false);
+    CompletableFuture<Long> read = reads.getAndSet(null);
+    if (read != null) {
+      feed.confirm(revision -> {
+        if (revision == Feed.UNCONFIRMED) {
+          read.completeExceptionally(new AbreastException(NO_LEADER));
+        } else {
+          read.complete(revision);
+        }
+      });
+    }
+    submitBatch();
+    if (!letters.isEmpty()) {
+      wake();
+    }
+  }
+
+  private void submitBatch() {
+    List<byte[]> commits = new ArrayList<>();
+    List<Consumer<Outcome>> answers = new ArrayList<>();
+    long size = 0;
+    for (Letter letter; size < BATCH_BYTES && (letter = letters.poll()) != null; ) {
+      commits.add(letter.commit());
+      answers.add(letter.answer());
+      size += letter.commit().length;
+    }
+    if (!commits.isEmpty()) {
+      bytes.addAndGet(-size);
+      feed.submit(
+          commits,
+          outcomes -> {
+            for (int i = 0; i < answers.size(); i++) {
+              answers.get(i).accept(outcomes.get(i));
+            }
+          });
+    }
+  }
+
+  private void refuseAll() {
+    for (Letter letter; (letter = letters.poll()) != null; ) {
+      bytes.addAndGet(-letter.commit().length);
+      letter.answer().accept(STOPPED);
+    }
+    CompletableFuture<Long> read = reads.getAndSet(null);
+    if (read != null) {
+      read.completeExceptionally(new AbreastException(STOPPED));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.abreast.replication;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Head;
+import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.feed.FeedOptions;
+import dev.abreast.replication.feed.ReplicaFeed;
+import dev.abreast.replication.feed.ReplicaStore;
+import dev.abreast.replication.peer.PeerNetwork;
+import dev.abreast.replication.storage.CheckpointDraft;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.Voter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's apply thread, which alone writes its graph: from disk, a copy, or the feed's blocks.
+ */
+final class ReplicaBacking implements Backing, ReplicaStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaBacking.class);
+
+  private final GraphOptions graphOptions;
+  private final DataFolder folder;
+  private final PeerNetwork network;
+  private final GraphHost host;
+  private final ReplicaFeed feed;
+  private final ReplicaFiles files;
+  private final Worker applier = new Worker("replica-apply");
+  private final AtomicLong unappliedBytes = new AtomicLong();
+  private volatile @Nullable String clusterId;
+  private @Nullable CheckpointDraft copy;
+
+  ReplicaBacking(
+      ReplicationConfig config,
+      FeedOptions options,
+      DataFolder folder,
+      PeerNetwork network,
+      GraphHost host)
+      throws IOException {
+    this.folder = folder;
+    this.network = network;
+    this.host = host;
+    graphOptions = config.graphOptions();
+    clusterId = folder.clusterId();
+    files = new ReplicaFiles(folder, graphOptions);
+    feed = new ReplicaFeed(new SocketEnvironment(network), host, options, this);
+    applier.execute(this::load);
+  }
+
+  @Override
+  public Feed feed() {
+    return feed;
+  }
+
+  @Override
+  public @Nullable String clusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public @Nullable Voter voter() {
+    return null;
+  }
+
+  @Override
+  public void join(String id) {
+    clusterId = id;
+    applier.execute(() -> folder.adopt(id));
+  }
+
+  @Override
+  public void apply(List<Block> blocks) {
+    long bytes = blocks.stream().mapToLong(block -> block.bytes().length).sum();
+    unappliedBytes.addAndGet(bytes);
+    applier.execute(() -> {
+      Graph graph = host.graph();
+      for (Block block : blocks) {
+        graph.replay(block);
+        host.onBlock(block);
+        files.record(graph, block);
+      }
+      unappliedBytes.addAndGet(-bytes);
+    });
+  }
+
+  @Override
+  public long unappliedBytes() {
+    return unappliedBytes.get();
+  }
+
+  @Override
+  public void appendCopy(byte[] chunk, Runnable written) {
+    applier.execute(() -> {
+      if (copy == null) {
+        copy = folder.checkpoints().begin(Objects.requireNonNull(clusterId), new byte[0]);
+      }
+      copy.write(ByteBuffer.wrap(chunk));
+      network.execute(written);
+    });
+  }
+
+  @Override
+  public void abandonCopy() {
+    applier.execute(this::closeCopy);
+  }
+
+  @Override
+  public void installCopy() {
+    applier.execute(() -> {
+      // The old graph goes first, since a node need not have the memory for two.
+      replace(new Graph(graphOptions), _ -> {});
+      files.replaceWith(Objects.requireNonNull(copy));
+      closeCopy();
+      load();
+    });
+  }
+
+  @Override
+  public void close() {
+    abandonCopy();
+    applier.close();
+    host.graph().close();
+    files.close();
+  }
+
+  private void load() throws IOException {
+    Graph graph = files.load();
+    if (graph.revision() > 0) {
+      LOG.info("Loaded the graph at revision {}", graph.revision());
+    }
+    replace(graph, feed::onGraph);
+  }
+
+  private void replace(Graph next, Consumer<Head> announce) {
+    Graph old = host.graph();
+    host.replace(next, announce);
+    old.close();
+  }
+
+  private void closeCopy() throws IOException {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+    }
+  }
+}

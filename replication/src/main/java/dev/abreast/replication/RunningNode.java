@@ -1,0 +1,240 @@
+package dev.abreast.replication;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.feed.FeedOptions;
+import dev.abreast.replication.feed.FeedStats;
+import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Role;
+import dev.abreast.replication.feed.Summary;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerNetwork;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.Voter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link Replication} on real sockets and files: it puts the parts together, and takes them down.
+ */
+final class RunningNode implements Replication {
+  private static final long MAX_RING_BYTES = 1L << 30;
+  private static final long HAND_OVER_MILLIS = 5_000;
+
+  /** How long a stopping node waits for its children to move and its commits to be answered. */
+  private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long UNKNOWN_LAG_MILLIS = TimeUnit.DAYS.toMillis(365);
+  private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+
+  private final DataFolder folder;
+  private final PeerNetwork network;
+  private final GraphHost host;
+  private final Backing backing;
+  private final Feed feed;
+  private final Inbox inbox;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private RunningNode(DataFolder folder, PeerNetwork network, GraphHost host, Backing backing) {
+    this.folder = folder;
+    this.network = network;
+    this.host = host;
+    this.backing = backing;
+    feed = backing.feed();
+    inbox = new Inbox(feed, network);
+  }
+
+  static RunningNode start(ReplicationConfig config, Listener listener) throws IOException {
+    DataFolder folder = DataFolder.open(config.data());
+    CompletableFuture<Backing> assembled = new CompletableFuture<>();
+    PeerNetwork network =
+        new PeerNetwork("feed", config.security(), () -> assembled.join().clusterId());
+    try {
+      network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
+      // The parts call each other through the feed's thread, which waits here until all exist.
+      var _ = CompletableFuture.runAsync(assembled::join, network);
+      GraphHost host = new GraphHost(new Graph(config.graphOptions()), listener, network);
+      Backing backing =
+          config.voters().contains(config.advertise())
+              ? new VoterBacking(config, feedOptions(config), folder, network, host)
+              : new ReplicaBacking(config, feedOptions(config), folder, network, host);
+      assembled.complete(backing);
+      CompletableFuture.runAsync(backing.feed()::start, network).join();
+      return new RunningNode(folder, network, host, backing);
+    } catch (IOException | RuntimeException e) {
+      assembled.completeExceptionally(e);
+      network.close();
+      folder.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void commit(byte[] commit, Consumer<Outcome> answer) {
+    inbox.commit(commit, answer);
+  }
+
+  @Override
+  public CompletableFuture<Long> confirm() {
+    return inbox.confirm();
+  }
+
+  @Override
+  public void requestEmptyCommit() {
+    network.execute(feed::requestEmptyCommit);
+  }
+
+  @Override
+  public Graph graph() {
+    return host.graph();
+  }
+
+  @Override
+  public boolean verified() {
+    return host.isKnownToFeed() && feed.verified();
+  }
+
+  @Override
+  public long lagMillis() {
+    return host.isKnownToFeed() ? feed.lagMillis() : UNKNOWN_LAG_MILLIS;
+  }
+
+  @Override
+  public long silenceMillis() {
+    return feed.silenceMillis();
+  }
+
+  @Override
+  public boolean ready() {
+    return waitingFor() == null;
+  }
+
+  @Override
+  public @Nullable String waitingFor() {
+    return host.isKnownToFeed() ? feed.waitingFor() : "Waiting for a checkpoint to load";
+  }
+
+  @Override
+  public @Nullable String clusterId() {
+    return backing.clusterId();
+  }
+
+  @Override
+  public NodeStatus status() {
+    return feed.status();
+  }
+
+  @Override
+  public Summary summary() {
+    return feed.summary();
+  }
+
+  @Override
+  public List<String> hints() {
+    return feed.hints(ThreadLocalRandom.current());
+  }
+
+  @Override
+  public List<Address> voters() {
+    return feed.voters();
+  }
+
+  @Override
+  public FeedStats stats() {
+    return feed.stats();
+  }
+
+  @Override
+  public Voter.@Nullable Stats voterStats() {
+    Voter voter = backing.voter();
+    return voter == null ? null : voter.stats();
+  }
+
+  @Override
+  public CompletableFuture<Void> addVoter(Address address) {
+    return onLeader(voter -> voter.addVoter(address));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeVoter(Address address) {
+    return onLeader(voter -> voter.removeVoter(address));
+  }
+
+  @Override
+  public CompletableFuture<Void> retire() {
+    network.execute(feed::retire);
+    Voter voter = backing.voter();
+    return voter == null ? CompletableFuture.completedFuture(null) : voter.handOver();
+  }
+
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    retire()
+        .orTimeout(HAND_OVER_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(failure -> {
+          LOG.info("Stopping without handing over the leadership: {}", failure.toString());
+          return null;
+        })
+        .join();
+    long start = System.nanoTime();
+    while (!CompletableFuture.supplyAsync(feed::isDrained, network).join()
+        && System.nanoTime() - start < DRAIN_NANOS) {
+      LockSupport.parkNanos(DRAIN_POLL_NANOS);
+    }
+    CompletableFuture.runAsync(feed::stop, network).join();
+    network.close();
+    inbox.close();
+    backing.close();
+    try {
+      folder.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private CompletableFuture<Void> onLeader(Function<Voter, CompletableFuture<Void>> change) {
+    Voter voter = backing.voter();
+    if (voter != null && feed.role() == Role.LEADER) {
+      return change.apply(voter);
+    }
+    String advice =
+        summary().voters().stream()
+            .filter(node -> node.role() == Role.LEADER)
+            .map(leader -> "ask " + leader.url())
+            .findFirst()
+            .orElse("this node knows of none");
+    return CompletableFuture.failedFuture(
+        new AbreastException(ErrorCode.UNAVAILABLE, "only the leader changes voters: " + advice));
+  }
+
+  private static FeedOptions feedOptions(ReplicationConfig config) {
+    Runtime machine = Runtime.getRuntime();
+    return new FeedOptions(
+        config.name(),
+        config.url(),
+        config.advertise(),
+        config.voters(),
+        FeedOptions.VOTER_FAN_OUT,
+        FeedOptions.REPLICA_FAN_OUT,
+        Math.min(machine.maxMemory() / 8, MAX_RING_BYTES),
+        Math.min(machine.availableProcessors(), 3));
+  }
+}

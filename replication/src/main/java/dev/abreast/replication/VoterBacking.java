@@ -1,0 +1,124 @@
+package dev.abreast.replication;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Consensus;
+import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.feed.FeedOptions;
+import dev.abreast.replication.feed.VoterFeed;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerNetwork;
+import dev.abreast.replication.raft.RaftConfig;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.Voter;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a {@link Voter} to its feed, moving each of Raft's callbacks to the feed's thread. */
+final class VoterBacking implements Backing, Consensus {
+  private final DataFolder folder;
+  private final PeerNetwork network;
+  private final VoterFeed feed;
+  private final Voter voter;
+
+  VoterBacking(
+      ReplicationConfig config,
+      FeedOptions options,
+      DataFolder folder,
+      PeerNetwork network,
+      GraphHost host)
+      throws IOException {
+    this.folder = folder;
+    this.network = network;
+    feed = new VoterFeed(new SocketEnvironment(network), host, options, this);
+    RaftConfig raft =
+        new RaftConfig(
+            config.advertise(), config.listen(), config.voters(), folder, config.security());
+    voter = Voter.start(raft, config.graphOptions(), new Events(host));
+  }
+
+  @Override
+  public Feed feed() {
+    return feed;
+  }
+
+  @Override
+  public @Nullable String clusterId() {
+    return folder.clusterId();
+  }
+
+  @Override
+  public Voter voter() {
+    return voter;
+  }
+
+  @Override
+  public @Nullable Address leader() {
+    return voter.leader();
+  }
+
+  @Override
+  public List<Address> voters() {
+    return voter.voters();
+  }
+
+  @Override
+  public @Nullable String waitingFor() {
+    return voter.waitingFor();
+  }
+
+  @Override
+  public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
+    voter.submit(commits, outcomes -> network.execute(() -> answer.accept(outcomes)));
+  }
+
+  @Override
+  public void confirm(LongConsumer answer) {
+    // A request that fails is made good by the next, which the feed sends within a pulse.
+    var _ = voter.confirm().thenAccept(revision -> network.execute(() -> answer.accept(revision)));
+  }
+
+  @Override
+  public void close() {
+    voter.close();
+  }
+
+  private final class Events implements Voter.Listener {
+    private final GraphHost host;
+    private @Nullable Graph standIn;
+
+    Events(GraphHost host) {
+      this.host = host;
+      standIn = host.graph();
+    }
+
+    @Override
+    public void onGraph(Graph graph) {
+      host.replace(graph, feed::onGraph);
+      if (standIn != null) {
+        standIn.close();
+        standIn = null;
+      }
+    }
+
+    @Override
+    public void onBlock(Block block) {
+      network.execute(() -> feed.onBlock(block));
+      host.onBlock(block);
+    }
+
+    @Override
+    public void onChange() {
+      network.execute(feed::onConsensusChange);
+    }
+
+    @Override
+    public void onFatal(Throwable cause) {
+      PeerNetwork.escalate(cause);
+    }
+  }
+}

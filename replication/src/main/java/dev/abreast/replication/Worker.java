@@ -1,0 +1,58 @@
+package dev.abreast.replication;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A thread that runs tasks in order, and exists only while it has had some lately. Its users bound
+ * what they queue. What a task throws goes to the uncaught-exception handler.
+ */
+final class Worker implements AutoCloseable {
+  private static final long IDLE_SECONDS = 30;
+
+  private final ThreadPoolExecutor executor;
+
+  @FunctionalInterface
+  interface Task {
+    void run() throws IOException;
+  }
+
+  Worker(String name) {
+    executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+  }
+
+  /** Queues the task, unless the worker is closed. */
+  void execute(Task task) {
+    executor.execute(() -> {
+      try {
+        task.run();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    });
+  }
+
+  /** Waits for the tasks queued so far. */
+  void awaitIdle() {
+    CompletableFuture.runAsync(() -> {}, executor).join();
+  }
+
+  /** Finishes the queued tasks. */
+  @Override
+  public void close() {
+    executor.close();
+  }
+}

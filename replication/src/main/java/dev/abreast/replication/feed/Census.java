@@ -1,0 +1,74 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.replication.feed.Message.Overview;
+import dev.abreast.replication.feed.Summary.Offer;
+import dev.abreast.replication.peer.Address;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node has heard of the whole cluster: the leader's summary, and where to send clients.
+ */
+final class Census {
+  /** How often each node reports, and the leader sums up. */
+  static final long PERIOD = 500 * Timing.MILLISECOND;
+
+  /** Offers are pooled over this many summaries, so that a crowd is not sent to the same few. */
+  private static final int POOLED_SUMMARIES = 6;
+
+  private static final int HINTS = 8;
+
+  private final Environment environment;
+  private final String ownUrl;
+  private final ArrayDeque<List<Offer>> recentOffers = new ArrayDeque<>();
+  private volatile List<Offer> pool = List.of();
+  private volatile @Nullable Summary cluster;
+  private volatile long clusterNanos;
+  private volatile List<Address> voters;
+
+  Census(Environment environment, FeedOptions options) {
+    this.environment = environment;
+    ownUrl = options.url();
+    voters = options.voters();
+  }
+
+  void onOverview(Overview overview) {
+    clusterNanos = environment.nanoTime();
+    cluster = overview.summary();
+    voters = overview.voters();
+    recentOffers.add(overview.summary().offers());
+    if (recentOffers.size() > POOLED_SUMMARIES) {
+      recentOffers.remove();
+    }
+    Map<String, Offer> newest = new LinkedHashMap<>();
+    recentOffers.forEach(offers -> offers.forEach(offer -> newest.put(offer.url(), offer)));
+    newest.remove(ownUrl);
+    pool = List.copyOf(newest.values());
+  }
+
+  /** The leader's summary, unless it is out of date. Any thread may ask. */
+  @Nullable Summary cluster() {
+    Summary summary = cluster;
+    return environment.nanoTime() - clusterNanos < Timing.LOST ? summary : null;
+  }
+
+  /** Any thread may ask. */
+  List<Address> voters() {
+    return voters;
+  }
+
+  /** A draw from the pool, weighted to nodes with few consoles. Any thread may ask. */
+  List<String> hints(RandomGenerator random) {
+    return pool.stream()
+        .map(offer -> Offer.draw(offer.url(), offer.consoles(), random))
+        .sorted(Comparator.comparingDouble(Offer::ticket))
+        .limit(HINTS)
+        .map(Offer::url)
+        .toList();
+  }
+}

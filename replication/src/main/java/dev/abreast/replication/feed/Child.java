@@ -1,0 +1,137 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.graph.Block;
+import dev.abreast.replication.feed.Message.Blocks;
+import dev.abreast.replication.feed.Message.Confirm;
+import dev.abreast.replication.feed.Message.Confirmed;
+import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Forward;
+import dev.abreast.replication.feed.Message.Outcomes;
+import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.feed.Message.Report;
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The link from a node further from the leader: a replica, or on the leader a follower. */
+final class Child implements Connection.Handler {
+  private static final int MESSAGE_BYTES = 256 << 10;
+
+  enum Kind {
+    /** A replica with a place in the tree. */
+    PLACED,
+    /** A replica that is catching up here, and will then look for a place. */
+    GUEST,
+    /** Another voter, which takes no blocks. */
+    FOLLOWER
+  }
+
+  private final Feed feed;
+  private final Connection connection;
+  private final Kind kind;
+  private final Address address;
+  private long sentRevision;
+  private long creditBytes;
+  private @Nullable Report report;
+  private @Nullable Place placeSent;
+
+  Child(Feed feed, Connection connection, Kind kind, Address address, long revision) {
+    this.feed = feed;
+    this.connection = connection;
+    this.kind = kind;
+    this.address = address;
+    sentRevision = revision;
+    connection.handWith(this);
+  }
+
+  Kind kind() {
+    return kind;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  boolean isSilent() {
+    return connection.silenceNanos() >= Timing.SILENT;
+  }
+
+  @Nullable Summary summary() {
+    return report == null ? null : report.summary();
+  }
+
+  /** How far below the child the nearest free place is. */
+  int opening() {
+    return report == null ? 0 : report.opening();
+  }
+
+  /** Sends what the child lacks, as far as its credit goes. */
+  void relay() {
+    if (kind == Kind.FOLLOWER) {
+      return;
+    }
+    if (!feed.ring.reaches(sentRevision)) {
+      connection.close("it fell too far behind");
+      return;
+    }
+    while (creditBytes > 0 && sentRevision < feed.ring.head().revision()) {
+      List<Block> blocks = feed.ring.after(sentRevision, Math.min(creditBytes, MESSAGE_BYTES));
+      for (Block block : blocks) {
+        creditBytes -= block.bytes().length;
+      }
+      sentRevision = blocks.getLast().lastRevision();
+      connection.send(new Blocks(blocks));
+    }
+  }
+
+  /** Sends the place if it is news, or if the child has heard nothing for a while. */
+  void tell(Place place) {
+    if (!place.equals(placeSent) || connection.nanosSinceSend() >= Timing.PULSE) {
+      placeSent = place;
+      connection.send(place);
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    // A voter that passed on another's requests could be sent them back.
+    boolean served = kind != Kind.FOLLOWER || feed.role() == Role.LEADER;
+    switch (message) {
+      case Forward(long id, List<byte[]> commits) -> {
+        if (served) {
+          feed.forwarder.submit(commits, outcomes -> connection.send(new Outcomes(id, outcomes)));
+        } else {
+          connection.send(new Outcomes(id, Forwarder.unavailable(commits.size())));
+        }
+      }
+      case Confirm(long id, boolean urgent) -> {
+        if (served) {
+          feed.freshness.ask(urgent, revision -> answer(id, revision));
+        }
+      }
+      case Credit credit -> {
+        creditBytes += credit.bytes();
+        relay();
+      }
+      case Report next -> report = next;
+      default -> connection.close("it sent " + message.getClass().getSimpleName() + " as a child");
+    }
+  }
+
+  @Override
+  public void onClose(String reason) {
+    feed.downstream.remove(this);
+  }
+
+  private void answer(long id, long revision) {
+    if (revision != Freshness.UNCONFIRMED) {
+      // The read is waiting for these blocks too, so they must not sit out the relay's pause.
+      relay();
+      connection.send(new Confirmed(id, revision));
+    }
+  }
+}

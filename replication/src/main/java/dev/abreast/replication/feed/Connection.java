@@ -1,0 +1,95 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.Link;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link that carries {@link Message}s, knows how long it has been silent, and can change hands.
+ */
+final class Connection implements Link.Listener {
+  /** Whoever is using the connection. */
+  interface Handler {
+    void onMessage(Message message);
+
+    /** The last event, whichever end closed it. */
+    void onClose(String reason);
+  }
+
+  private final Environment environment;
+  private final Link link;
+  private @Nullable Handler handler;
+  private long bytesHeard;
+  private long heardNanos;
+  private long sentNanos;
+
+  private Connection(Environment environment, Function<Link.Listener, Link> opener) {
+    this.environment = environment;
+    heardNanos = environment.nanoTime();
+    sentNanos = heardNanos;
+    link = opener.apply(this);
+  }
+
+  static Connection dial(Environment environment, Address node) {
+    return new Connection(environment, listener -> environment.dial(node, listener));
+  }
+
+  static Connection accepted(Environment environment, Link link) {
+    return new Connection(environment, _ -> link);
+  }
+
+  void handWith(Handler next) {
+    handler = next;
+  }
+
+  void send(Message message) {
+    sentNanos = environment.nanoTime();
+    link.send(MessageWriter.encode(message));
+  }
+
+  /** Closes it, and tells the handler before returning. */
+  void close(String reason) {
+    link.close();
+    onClose(link, reason);
+  }
+
+  /** How long nothing has arrived, not even part of a message. */
+  long silenceNanos() {
+    if (link.receivedBytes() != bytesHeard) {
+      heard();
+    }
+    return environment.nanoTime() - heardNanos;
+  }
+
+  long nanosSinceSend() {
+    return environment.nanoTime() - sentNanos;
+  }
+
+  /** The other end's cluster, unless it had none yet when the link opened. */
+  @Nullable String clusterId() {
+    return link.remoteClusterId();
+  }
+
+  @Override
+  public void onMessage(Link from, byte[] message) {
+    if (handler != null) {
+      heard();
+      handler.onMessage(MessageReader.decode(message));
+    }
+  }
+
+  @Override
+  public void onClose(Link from, String reason) {
+    Handler last = handler;
+    handler = null;
+    if (last != null) {
+      last.onClose(reason);
+    }
+  }
+
+  private void heard() {
+    bytesHeard = link.receivedBytes();
+    heardNanos = environment.nanoTime();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's part in Raft. No call blocks, and callbacks use the feed's thread. */
+public interface Consensus {
+  /** Any thread may ask. */
+  @Nullable Address leader();
+
+  /** Any thread may ask. */
+  List<Address> voters();
+
+  /** Why this voter may not vote yet, or null if it may. Any thread may ask. */
+  @Nullable String waitingFor();
+
+  /** Commits on the leader, in order, and always answers. */
+  void submit(List<byte[]> commits, Consumer<List<Outcome>> answer);
+
+  /** Gives a revision at least as new as any committed before the call, or never answers. */
+  void confirm(LongConsumer answer);
+}

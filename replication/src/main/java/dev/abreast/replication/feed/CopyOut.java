@@ -1,0 +1,54 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.replication.feed.Message.Chunk;
+import dev.abreast.replication.feed.Message.CopyEnd;
+import dev.abreast.replication.feed.Message.Credit;
+import org.jspecify.annotations.Nullable;
+
+/** Streams a checkpoint of this node's graph to a replica, as fast as the replica writes it. */
+final class CopyOut implements Connection.Handler {
+  private final Feed feed;
+  private final Connection connection;
+  private Host.@Nullable Export export;
+
+  CopyOut(Feed feed, Connection connection) {
+    this.feed = feed;
+    this.connection = connection;
+    connection.handWith(this);
+  }
+
+  void onTick() {
+    if (connection.silenceNanos() >= CopyIn.PATIENCE) {
+      connection.close("it stopped reading");
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (!(message instanceof Credit credit)) {
+      connection.close("it sent " + message.getClass().getSimpleName() + " during a copy");
+      return;
+    }
+    // A replica may be accepted by two nodes at once, and gives credit only to the one it chose.
+    if (export == null) {
+      export = feed.host.export(chunk -> connection.send(new Chunk(chunk)), this::onEnded);
+    }
+    export.allow(credit.bytes());
+  }
+
+  @Override
+  public void onClose(String reason) {
+    if (export != null) {
+      export.cancel();
+    }
+    feed.downstream.remove(this);
+  }
+
+  private void onEnded(boolean complete) {
+    if (complete) {
+      connection.send(new CopyEnd());
+    } else {
+      connection.close("the checkpoint could not be written");
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.replication.feed.Message.Accept;
+import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.Copy;
+import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Lead;
+import dev.abreast.replication.feed.Message.Overview;
+import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.feed.Message.Reason;
+import dev.abreast.replication.feed.Message.Refuse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node's children: whom it takes, where it sends the others, and what it passes down. */
+final class Downstream {
+  /** The distance to an opening, where there is none. */
+  static final int NO_OPENING = 1_000;
+
+  private static final int MAX_GUESTS = 4;
+
+  /**
+   * Under load the relay waits this long for each child between rounds. That holds it to 5,000
+   * socket writes a second, whatever the fan-out and the rate of blocks.
+   */
+  private static final long RELAY_GAP_FOR_EACH_CHILD = 200 * Timing.MICROSECOND;
+
+  private final Feed feed;
+  private final Pacer relay;
+  private final List<CopyOut> copies = new ArrayList<>();
+  private long copiesServed;
+
+  /** Replaced on each change, so that a child may close while the list is being walked. */
+  private List<Child> children = List.of();
+
+  private volatile int replicas;
+
+  Downstream(Feed feed, Environment environment) {
+    this.feed = feed;
+    relay = new Pacer(environment, () -> children.forEach(Child::relay));
+  }
+
+  /** Waits for a new link's first message, which says what the other end wants. */
+  void greet(Connection connection) {
+    connection.handWith(
+        new Connection.Handler() {
+          @Override
+          public void onMessage(Message message) {
+            switch (message) {
+              case Follow follow -> onFollow(connection, follow);
+              case Copy _ -> onCopy(connection);
+              case Attach _ ->
+                  add(new Child(feed, connection, Child.Kind.FOLLOWER, feed.options.self(), 0));
+              default -> connection.close("it opened with " + message.getClass().getSimpleName());
+            }
+          }
+
+          @Override
+          public void onClose(String reason) {}
+        });
+  }
+
+  /** The ring has grown. */
+  void onBlocks() {
+    if (replicas > 0) {
+      relay.request(replicas * RELAY_GAP_FOR_EACH_CHILD);
+    }
+  }
+
+  void onTick() {
+    for (Child child : children) {
+      if (child.connection().silenceNanos() >= Timing.LOST) {
+        child.connection().close("it fell silent");
+      }
+    }
+    List.copyOf(copies).forEach(CopyOut::onTick);
+  }
+
+  /** Keeps each child told where this node stands. */
+  void announce() {
+    Place place = feed.place();
+    Place toFollowers = feed.role() == Role.LEADER ? place : new Place(List.of(), false);
+    children.forEach(
+        child -> child.tell(child.kind() == Child.Kind.FOLLOWER ? toFollowers : place));
+  }
+
+  void passDown(Overview overview) {
+    for (Child child : children) {
+      if (child.kind() != Child.Kind.FOLLOWER || feed.role() == Role.LEADER) {
+        child.connection().send(overview);
+      }
+    }
+  }
+
+  /** This node and all that report through it. */
+  Summary sum(Summary own) {
+    Summary sum = own;
+    for (Child child : children) {
+      Summary below = child.summary();
+      if (below != null && !child.isSilent()) {
+        sum =
+            child.kind() != Child.Kind.FOLLOWER || feed.role() == Role.LEADER
+                ? sum.plus(below)
+                : sum;
+      }
+    }
+    return sum;
+  }
+
+  /** How far below this node the nearest free place is. */
+  int opening() {
+    if (!feed.takesChildren()) {
+      return NO_OPENING;
+    }
+    return count(Child.Kind.PLACED) < feed.fanOut()
+        ? 0
+        : leads().stream().mapToInt(lead -> lead.opening() - feed.depth()).min().orElse(NO_OPENING);
+  }
+
+  /** The replicas that this node feeds. Any thread may ask. */
+  int replicas() {
+    return replicas;
+  }
+
+  long copiesServed() {
+    return copiesServed;
+  }
+
+  void dropReplicas() {
+    for (Child child : children) {
+      if (child.kind() != Child.Kind.FOLLOWER) {
+        child.connection().close("this node's graph is being replaced");
+      }
+    }
+  }
+
+  void remove(Child child) {
+    setChildren(children.stream().filter(other -> !other.equals(child)).toList());
+  }
+
+  void remove(CopyOut copy) {
+    copies.remove(copy);
+  }
+
+  private void onFollow(Connection connection, Follow follow) {
+    boolean ahead = follow.head().revision() > feed.ring.head().revision();
+    boolean hasPlace = count(Child.Kind.PLACED) < feed.fanOut() && feed.depth() < follow.maxDepth();
+    // A verified replica that is ahead of this node checks the first block that it is sent.
+    if (!feed.takesChildren()
+        || feed.place().path().contains(follow.node())
+        || (ahead && !follow.verified())) {
+      connection.send(new Refuse(Reason.UNFIT, List.of()));
+    } else if (!feed.ring.reaches(follow.head().revision())) {
+      connection.send(new Refuse(Reason.TOO_OLD, leads()));
+    } else if (!ahead && !feed.ring.passesThrough(follow.head())) {
+      connection.send(new Refuse(Reason.DIVERGED, List.of()));
+    } else if (hasPlace || (follow.asGuest() && count(Child.Kind.GUEST) < MAX_GUESTS)) {
+      connection.send(new Accept(!hasPlace));
+      Child.Kind kind = hasPlace ? Child.Kind.PLACED : Child.Kind.GUEST;
+      add(new Child(feed, connection, kind, follow.node(), follow.head().revision()));
+    } else {
+      connection.send(new Refuse(Reason.FULL, leads()));
+    }
+  }
+
+  private void onCopy(Connection connection) {
+    // A leader of several has a follower that is up to date, and better things to do.
+    boolean spared = feed.role() == Role.LEADER && feed.voters().size() > 1;
+    if (!feed.takesChildren()) {
+      connection.send(new Refuse(Reason.UNFIT, List.of()));
+    } else if (spared || copies.size() >= feed.options.copies()) {
+      connection.send(new Refuse(Reason.FULL, leads()));
+    } else {
+      connection.send(new Accept(true));
+      copies.add(new CopyOut(feed, connection));
+      copiesServed++;
+    }
+  }
+
+  private List<Lead> leads() {
+    int depth = feed.depth() + 1;
+    return children.stream()
+        .filter(child -> child.kind() == Child.Kind.PLACED && !child.isSilent())
+        .map(child -> new Lead(child.address(), depth, depth + child.opening()))
+        .toList();
+  }
+
+  private void add(Child child) {
+    List<Child> all = new ArrayList<>(children);
+    all.add(child);
+    setChildren(all);
+    announce();
+  }
+
+  private void setChildren(List<Child> all) {
+    children = all;
+    replicas = all.size() - count(Child.Kind.FOLLOWER);
+  }
+
+  private int count(Child.Kind kind) {
+    return (int) children.stream().filter(child -> child.kind() == kind).count();
+  }
+}

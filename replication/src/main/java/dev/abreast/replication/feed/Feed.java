@@ -1,0 +1,317 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Head;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Message.Overview;
+import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.feed.Message.Report;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.Link;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node of the feed. Voters and replicas differ only in where their blocks come from and how
+ * they find their way to the leader. All calls are for the feed's thread, unless they say
+ * otherwise.
+ */
+public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
+  /** Given in place of a revision when no leader answers. */
+  public static final long UNCONFIRMED = Freshness.UNCONFIRMED;
+
+  /** How long commits in flight on a route that has been replaced may take to land. */
+  private static final long DRAIN = 300 * Timing.MILLISECOND;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  final Environment environment;
+  final Host host;
+  final FeedOptions options;
+  final BlockRing ring;
+  final Forwarder forwarder;
+  final Freshness freshness;
+  final Census census;
+  final Downstream downstream;
+
+  private final AtomicLong emptyCommits = new AtomicLong();
+
+  private @Nullable Parent parent;
+  private @Nullable Upstream upstream;
+  private boolean leaving;
+  private boolean stopped;
+  private boolean emptyCommitOpen;
+  private long ticks;
+  private long parentChanges;
+  private volatile @Nullable Summary subtree;
+  private volatile FeedStats stats = new FeedStats(0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  Feed(Environment environment, Host host, FeedOptions options) {
+    this.environment = environment;
+    this.host = host;
+    this.options = options;
+    ring = new BlockRing(options.ringBytes());
+    forwarder = new Forwarder(environment);
+    freshness = new Freshness(environment, host, ring);
+    census = new Census(environment, options);
+    downstream = new Downstream(this, environment);
+  }
+
+  /** Starts the node's timer. */
+  public void start() {
+    onTick();
+  }
+
+  /** Takes a link that another node has dialled. */
+  public Link.Listener accept(Link link) {
+    Connection connection = Connection.accepted(environment, link);
+    downstream.greet(connection);
+    return connection;
+  }
+
+  /** The node has another graph, whose history ends here. */
+  public void onGraph(Head head) {
+    ring.reset(head);
+    freshness.reset();
+    downstream.dropReplicas();
+  }
+
+  /** Sends commits to the leader, after all earlier ones, and answers within 13 s. */
+  public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
+    if (stopped) {
+      answer.accept(Forwarder.unavailable(commits.size()));
+    } else {
+      forwarder.submit(commits, answer);
+    }
+  }
+
+  /** Makes an empty commit, unless the last one is still on its way. */
+  public void requestEmptyCommit() {
+    if (!emptyCommitOpen) {
+      emptyCommitOpen = true;
+      submit(
+          List.of(CommitCodec.encode(Commit.of())),
+          outcomes -> {
+            emptyCommitOpen = false;
+            if (outcomes.getFirst() instanceof Committed) {
+              emptyCommits.incrementAndGet();
+            }
+          });
+    }
+  }
+
+  /** Answers with the revision that a fresh read must reach, or with {@link #UNCONFIRMED}. */
+  public void confirm(LongConsumer answer) {
+    if (stopped) {
+      answer.accept(UNCONFIRMED);
+    } else {
+      freshness.ask(true, answer);
+    }
+  }
+
+  /** Asks the children to move, and takes no more. They are served until they have gone. */
+  public void retire() {
+    leaving = true;
+    downstream.announce();
+  }
+
+  /** Whether stopping now would cut off no replica and no commit. */
+  public boolean isDrained() {
+    return downstream.replicas() == 0 && forwarder.pendingCommits() == 0;
+  }
+
+  /** Answers every open commit and read, and stops the timer. */
+  public void stop() {
+    stopped = true;
+    forwarder.stop();
+    freshness.stop();
+  }
+
+  /** Any thread may ask. */
+  public abstract Role role();
+
+  /** Any thread may ask. */
+  public abstract List<Address> voters();
+
+  /** Why the node is not ready, or null if it is. Any thread may ask. */
+  public @Nullable String waitingFor() {
+    if (freshness.lagNanos() < Timing.LOST) {
+      return null;
+    }
+    return freshness.silenceNanos() < Timing.LOST
+        ? "Waiting for the graph to catch up with the leader's"
+        : "Waiting for word from a leader that a quorum confirms";
+  }
+
+  /** Whether the graph has caught up since it was loaded. Any thread may ask. */
+  public boolean verified() {
+    return freshness.hasCaughtUp();
+  }
+
+  /** Any thread may ask. */
+  public long lagMillis() {
+    return freshness.lagNanos() / Timing.MILLISECOND;
+  }
+
+  /** Any thread may ask. */
+  public long silenceMillis() {
+    return freshness.silenceNanos() / Timing.MILLISECOND;
+  }
+
+  /** Any thread may ask. */
+  public NodeStatus status() {
+    return new NodeStatus(
+        options.name(),
+        options.url(),
+        role(),
+        waitingFor() == null,
+        host.appliedRevision(),
+        lagMillis(),
+        depth(),
+        downstream.replicas(),
+        emptyCommits.get(),
+        host.load());
+  }
+
+  /**
+   * The cluster, or without a leader this node's subtree. Any thread may ask once it has started.
+   */
+  public Summary summary() {
+    Summary cluster = census.cluster();
+    return cluster != null ? cluster : Objects.requireNonNull(subtree);
+  }
+
+  /** Other nodes that take consoles. Any thread may ask. */
+  public List<String> hints(RandomGenerator random) {
+    return census.hints(random);
+  }
+
+  /** As of the last tick. Any thread may ask. */
+  public FeedStats stats() {
+    return stats;
+  }
+
+  /** The node's distance from a voter. Any thread may ask. */
+  abstract int depth();
+
+  abstract int fanOut();
+
+  /** The nodes from a voter down to this one, or none while it has no way up. */
+  abstract List<Address> path();
+
+  /** Looks at the way to the leader, changes it if need be, and returns it if it can be used. */
+  abstract @Nullable Upstream chooseUpstream();
+
+  abstract void onBlocks(Parent from, List<Block> blocks);
+
+  abstract long unappliedBytes();
+
+  /** Reacts to whatever may have changed on the way to the leader. */
+  final void review() {
+    if (stopped) {
+      return;
+    }
+    Upstream next = chooseUpstream();
+    if (!Objects.equals(next, upstream)) {
+      upstream = next;
+      forwarder.use(next);
+      freshness.use(next);
+    }
+    downstream.announce();
+  }
+
+  final Place place() {
+    return new Place(path(), leaving);
+  }
+
+  boolean takesChildren() {
+    return !leaving && !path().isEmpty() && freshness.lagNanos() < Timing.BEHIND;
+  }
+
+  final @Nullable Parent parent() {
+    return parent;
+  }
+
+  /** Changes parent. Commits in flight through the old one get a moment to land, if it is alive. */
+  final void setParent(@Nullable Parent next) {
+    Parent old = parent;
+    parent = next;
+    if (old != null) {
+      boolean alive = old.connection().silenceNanos() < 2 * Timing.PULSE;
+      environment.schedule(alive ? DRAIN : 0, () -> old.connection().close("it was replaced"));
+    }
+  }
+
+  /** Gives up, after a moment, on commits in flight on a route that is not a link. */
+  final void drain(Upstream route) {
+    environment.schedule(DRAIN, () -> forwarder.abandon(route));
+  }
+
+  final void countParentChange() {
+    parentChanges++;
+  }
+
+  void onParentClosed(Parent closed, String reason) {
+    if (closed.equals(parent)) {
+      if (!closed.place().path().isEmpty()) {
+        LOG.info("Lost the link to {}: {}", closed.address(), reason);
+      }
+      parent = null;
+      review();
+    }
+    forwarder.abandon(closed);
+  }
+
+  final void onOverview(Overview overview) {
+    census.onOverview(overview);
+    downstream.passDown(overview);
+  }
+
+  void onTick() {
+    if (stopped) {
+      return;
+    }
+    environment.schedule(Timing.TICK, this::onTick);
+    if (parent != null && parent.connection().silenceNanos() >= Timing.LOST) {
+      parent.connection().close("it fell silent");
+    }
+    freshness.onTick();
+    review();
+    forwarder.onTick(freshness.silenceNanos() >= Timing.LOST);
+    downstream.onTick();
+    if (ticks++ % (Census.PERIOD / Timing.TICK) == 0) {
+      report();
+    }
+    stats =
+        new FeedStats(
+            forwarder.pendingCommits(),
+            forwarder.pendingBytes(),
+            freshness.pendingReads(),
+            ring.bytes(),
+            unappliedBytes(),
+            forwarder.refused(),
+            forwarder.unknown(),
+            parentChanges,
+            downstream.copiesServed());
+  }
+
+  private void report() {
+    Summary sum = downstream.sum(Summary.of(status(), environment.random()));
+    subtree = sum;
+    if (role() == Role.LEADER) {
+      onOverview(new Overview(sum, voters()));
+    } else if (parent != null) {
+      parent.connection().send(new Report(sum, downstream.opening()));
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries commits toward the leader, this node's and its children's, and their outcomes back.
+ *
+ * <p>A commit is either queued or in flight. One that fails while queued never left, so it gets
+ * {@code unavailable}; one that fails in flight gets {@code unknown_outcome}. None is sent twice.
+ * All flights use one route, and a new route waits until they have landed or been given up, so no
+ * commit overtakes another that goes on to succeed.
+ */
+final class Forwarder {
+  /** Past either bound, queued and in flight together, commits get {@code overloaded}. */
+  static final int MAX_PENDING_COMMITS = 1 << 16;
+
+  static final long MAX_PENDING_BYTES = 64L << 20;
+
+  private static final long FLIGHT_BYTES = 1 << 20;
+  private static final long FLIGHT_GAP = 250 * Timing.MICROSECOND;
+  private static final long QUEUE_TIMEOUT = 2_500 * Timing.MILLISECOND;
+  private static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;
+
+  private static final Failure OVERLOADED =
+      new Failure(ErrorCode.OVERLOADED, "too many commits are waiting for the leader")
+          .retryAfter(100);
+  private static final Failure NO_LEADER =
+      new Failure(ErrorCode.UNAVAILABLE, "this node cannot reach a leader; nothing was applied")
+          .retryAfter(100);
+  private static final Failure UNKNOWN =
+      new Failure(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "the way to the leader failed after the commit was sent; send it again with the same"
+              + " writer and seq");
+
+  private record Batch(
+      List<byte[]> commits, long bytes, long arrivedNanos, Consumer<List<Outcome>> answer) {}
+
+  private record Flight(List<Batch> batches, long sentNanos) {}
+
+  private final Environment environment;
+  private final Pacer pacer;
+  private final ArrayDeque<Batch> queue = new ArrayDeque<>();
+  private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
+  private @Nullable Upstream upstream;
+  private @Nullable Upstream routeOfFlights;
+  private long nextId;
+  private long pendingCommits;
+  private long pendingBytes;
+  private long refused;
+  private long unknown;
+
+  Forwarder(Environment environment) {
+    this.environment = environment;
+    pacer = new Pacer(environment, this::flush);
+  }
+
+  void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
+    if (pendingCommits >= MAX_PENDING_COMMITS || pendingBytes >= MAX_PENDING_BYTES) {
+      refused += commits.size();
+      answer.accept(Collections.nCopies(commits.size(), OVERLOADED));
+      return;
+    }
+    long bytes = 0;
+    for (byte[] commit : commits) {
+      bytes += commit.length;
+    }
+    pendingCommits += commits.size();
+    pendingBytes += bytes;
+    queue.add(new Batch(commits, bytes, environment.nanoTime(), answer));
+    // Raft batches by itself, and a call to it costs no packet.
+    pacer.request(upstream instanceof Parent ? FLIGHT_GAP : 0);
+  }
+
+  /** Sets where commits go next; with null, they wait. */
+  void use(@Nullable Upstream next) {
+    upstream = next;
+    flush();
+  }
+
+  void onOutcomes(long id, List<Outcome> outcomes) {
+    Flight flight = flights.remove(id);
+    if (flight == null) {
+      return;
+    }
+    int from = 0;
+    for (Batch batch : flight.batches()) {
+      int to = from + batch.commits().size();
+      finish(batch, outcomes.subList(from, to));
+      from = to;
+    }
+    if (flights.isEmpty() && !Objects.equals(routeOfFlights, upstream)) {
+      flush();
+    }
+  }
+
+  /** Gives up on whatever is in flight on this route. */
+  void abandon(Upstream route) {
+    if (route.equals(routeOfFlights)) {
+      giveUpFlights(0);
+    }
+  }
+
+  void onTick(boolean leaderLost) {
+    giveUpFlights(leaderLost ? Timing.LOST : FLIGHT_TIMEOUT);
+    refuseQueued(QUEUE_TIMEOUT);
+  }
+
+  /** Answers everything, for good. */
+  void stop() {
+    upstream = null;
+    giveUpFlights(0);
+    refuseQueued(0);
+  }
+
+  long pendingCommits() {
+    return pendingCommits;
+  }
+
+  long pendingBytes() {
+    return pendingBytes;
+  }
+
+  long refused() {
+    return refused;
+  }
+
+  long unknown() {
+    return unknown;
+  }
+
+  private void flush() {
+    while (upstream != null
+        && !queue.isEmpty()
+        && (flights.isEmpty() || upstream.equals(routeOfFlights))) {
+      List<Batch> batches = new ArrayList<>();
+      List<byte[]> commits = new ArrayList<>();
+      for (long bytes = 0; bytes < FLIGHT_BYTES && !queue.isEmpty(); ) {
+        Batch batch = queue.remove();
+        batches.add(batch);
+        commits.addAll(batch.commits());
+        bytes += batch.bytes();
+      }
+      routeOfFlights = upstream;
+      flights.put(++nextId, new Flight(batches, environment.nanoTime()));
+      upstream.forward(nextId, commits);
+    }
+  }
+
+  private void giveUpFlights(long ageNanos) {
+    long now = environment.nanoTime();
+    while (!flights.isEmpty() && now - flights.firstEntry().getValue().sentNanos() >= ageNanos) {
+      for (Batch batch : flights.pollFirstEntry().getValue().batches()) {
+        unknown += batch.commits().size();
+        finish(batch, Collections.nCopies(batch.commits().size(), UNKNOWN));
+      }
+    }
+    flush();
+  }
+
+  private void refuseQueued(long ageNanos) {
+    long now = environment.nanoTime();
+    while (!queue.isEmpty() && now - queue.getFirst().arrivedNanos() >= ageNanos) {
+      Batch batch = queue.remove();
+      refused += batch.commits().size();
+      finish(batch, unavailable(batch.commits().size()));
+    }
+  }
+
+  static List<Outcome> unavailable(int commits) {
+    return Collections.nCopies(commits, NO_LEADER);
+  }
+
+  private void finish(Batch batch, List<Outcome> outcomes) {
+    pendingCommits -= batch.commits().size();
+    pendingBytes -= batch.bytes();
+    batch.answer().accept(outcomes);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.abreast.replication.feed;
+
+import java.util.function.Consumer;
+
+/**
+ * What the feed needs of the node it runs in. No call blocks, and callbacks use the feed's thread.
+ */
+public interface Host {
+  /** The revision that the graph has reached. Any thread may ask. */
+  long appliedRevision();
+
+  /** Any thread may ask. */
+  Load load();
+
+  /**
+   * Starts to write a checkpoint of the graph as it is now. Nothing is produced until allowed.
+   *
+   * @param chunks takes the checkpoint's bytes, in order
+   * @param ended hears whether all of it was written
+   */
+  Export export(Consumer<byte[]> chunks, Consumer<Boolean> ended);
+
+  /** A checkpoint that is being written. */
+  interface Export {
+    /** Lets it produce this many more bytes. */
+    void allow(int bytes);
+
+    void cancel();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Head;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+
+/** What nodes say to each other on a feed link. The child dials, and speaks first. */
+sealed interface Message {
+  /**
+   * A replica asks for the blocks after its own.
+   *
+   * @param verified whether a parent has already found this history to be the cluster's
+   * @param asGuest whether it will take blocks, to catch up, from a node with no place for it
+   * @param maxDepth the deepest place that it wants
+   */
+  record Follow(Address node, Head head, boolean verified, boolean asGuest, int maxDepth)
+      implements Message {}
+
+  /** A replica asks for a checkpoint. */
+  record Copy() implements Message {}
+
+  /** A follower opens its way to the leader. It gets its blocks through Raft. */
+  record Attach() implements Message {}
+
+  record Forward(long id, List<byte[]> commits) implements Message {}
+
+  /**
+   * Asks for the leader's revision.
+   *
+   * @param urgent whether a client waits, and not only a measurement of lag
+   */
+  record Confirm(long id, boolean urgent) implements Message {}
+
+  /** The child has room for this many more bytes of blocks or of a checkpoint. */
+  record Credit(int bytes) implements Message {}
+
+  /**
+   * The child's subtree.
+   *
+   * @param opening how far below the child the nearest node with a free place is
+   */
+  record Report(Summary summary, int opening) implements Message {}
+
+  /** Grants a {@link Follow} or a {@link Copy}. */
+  record Accept(boolean asGuest) implements Message {}
+
+  record Refuse(Reason reason, List<Lead> leads) implements Message {}
+
+  /**
+   * Where the parent stands. It is sent on any change, and as a heartbeat.
+   *
+   * @param path the nodes from a voter down to the parent; empty while it has no way to the leader
+   * @param leaving whether it is about to stop, so that the child should move
+   */
+  record Place(List<Address> path, boolean leaving) implements Message {}
+
+  record Blocks(List<Block> blocks) implements Message {}
+
+  record Outcomes(long id, List<Outcome> outcomes) implements Message {}
+
+  record Confirmed(long id, long revision) implements Message {}
+
+  /** The whole cluster, as the leader sees it. */
+  record Overview(Summary summary, List<Address> voters) implements Message {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Bulk data that is handed on, and never compared.
+  record Chunk(byte[] bytes) implements Message {}
+
+  record CopyEnd() implements Message {}
+
+  /** Why a node refuses a replica. */
+  enum Reason {
+    /** It is itself behind, cut off or leaving, or it is below the replica in the tree. */
+    UNFIT,
+    /** It could serve the replica, but has no room. */
+    FULL,
+    /** Its ring does not reach back to the replica's revision. */
+    TOO_OLD,
+    /** Its history differs from the replica's. */
+    DIVERGED
+  }
+
+  /**
+   * A node to ask next.
+   *
+   * @param opening the depth of the nearest node with a free place, at or below this one
+   */
+  record Lead(Address node, int depth, int opening) {}
+}

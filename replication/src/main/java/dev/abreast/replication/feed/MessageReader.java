@@ -1,0 +1,164 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Head;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Message.Accept;
+import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.Blocks;
+import dev.abreast.replication.feed.Message.Chunk;
+import dev.abreast.replication.feed.Message.Confirm;
+import dev.abreast.replication.feed.Message.Confirmed;
+import dev.abreast.replication.feed.Message.Copy;
+import dev.abreast.replication.feed.Message.CopyEnd;
+import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Forward;
+import dev.abreast.replication.feed.Message.Lead;
+import dev.abreast.replication.feed.Message.Outcomes;
+import dev.abreast.replication.feed.Message.Overview;
+import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.feed.Message.Reason;
+import dev.abreast.replication.feed.Message.Refuse;
+import dev.abreast.replication.feed.Message.Report;
+import dev.abreast.replication.feed.Summary.Offer;
+import dev.abreast.replication.peer.Address;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Decodes what {@link MessageWriter} wrote. */
+final class MessageReader {
+  private final ByteBuffer in;
+
+  private MessageReader(byte[] bytes) {
+    in = ByteBuffer.wrap(bytes);
+  }
+
+  /**
+   * Reads one whole message.
+   *
+   * @throws IllegalArgumentException if it is malformed, or a block in it is damaged
+   */
+  static Message decode(byte[] bytes) {
+    try {
+      return new MessageReader(bytes).message();
+    } catch (BufferUnderflowException | ArithmeticException e) {
+      throw new IllegalArgumentException("a feed message is malformed", e);
+    }
+  }
+
+  private Message message() {
+    byte tag = in.get();
+    return switch (tag) {
+      case 'F' -> new Follow(address(), head(), flag(), flag(), integer());
+      case 'C' -> new Copy();
+      case 'A' -> new Attach();
+      case 'W' -> new Forward(number(), list(this::bytes));
+      case 'Q' -> new Confirm(number(), flag());
+      case 'K' -> new Credit(integer());
+      case 'S' -> new Report(summary(), integer());
+      case 'a' -> new Accept(flag());
+      case 'r' -> new Refuse(Reason.valueOf(text()), list(this::lead));
+      case 'p' -> new Place(list(this::address), flag());
+      case 'b' -> new Blocks(list(() -> Block.of(bytes())));
+      case 'w' -> new Outcomes(number(), list(this::outcome));
+      case 'q' -> new Confirmed(number(), number());
+      case 's' -> new Overview(summary(), list(this::address));
+      case 'c' -> new Chunk(bytes());
+      case 'e' -> new CopyEnd();
+      default -> throw new IllegalArgumentException("a feed message has the unknown tag " + tag);
+    };
+  }
+
+  private Outcome outcome() {
+    return flag()
+        ? new Committed(number(), number())
+        : new Failure(ErrorCode.valueOf(text()), text(), integer(), number(), number());
+  }
+
+  private Summary summary() {
+    return new Summary(
+        integer(),
+        integer(),
+        integer(),
+        number(),
+        number(),
+        number(),
+        number(),
+        list(this::node),
+        list(this::node),
+        list(() -> new Offer(text(), integer(), in.getFloat())));
+  }
+
+  private NodeStatus node() {
+    return new NodeStatus(
+        text(),
+        text(),
+        Role.valueOf(text()),
+        flag(),
+        number(),
+        number(),
+        integer(),
+        integer(),
+        number(),
+        new Load(integer(), integer(), flag()));
+  }
+
+  private Lead lead() {
+    return new Lead(address(), integer(), integer());
+  }
+
+  private Head head() {
+    return new Head(number(), number(), number());
+  }
+
+  private Address address() {
+    return new Address(text(), integer());
+  }
+
+  private <T> List<T> list(Supplier<T> item) {
+    int size = size();
+    List<T> items = new ArrayList<>(size);
+    for (int i = 0; i < size; i++) {
+      items.add(item.get());
+    }
+    return items;
+  }
+
+  private String text() {
+    return new String(bytes(), StandardCharsets.UTF_8);
+  }
+
+  private byte[] bytes() {
+    byte[] bytes = new byte[size()];
+    in.get(bytes);
+    return bytes;
+  }
+
+  private int size() {
+    int size = in.getInt();
+    if (size < 0 || size > in.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    return size;
+  }
+
+  private int integer() {
+    return Math.toIntExact(number());
+  }
+
+  private long number() {
+    return in.getLong();
+  }
+
+  private boolean flag() {
+    return in.get() == '1';
+  }
+}

@@ -1,0 +1,144 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.graph.Head;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Message.Accept;
+import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.Blocks;
+import dev.abreast.replication.feed.Message.Chunk;
+import dev.abreast.replication.feed.Message.Confirm;
+import dev.abreast.replication.feed.Message.Confirmed;
+import dev.abreast.replication.feed.Message.Copy;
+import dev.abreast.replication.feed.Message.CopyEnd;
+import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Forward;
+import dev.abreast.replication.feed.Message.Lead;
+import dev.abreast.replication.feed.Message.Outcomes;
+import dev.abreast.replication.feed.Message.Overview;
+import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.feed.Message.Refuse;
+import dev.abreast.replication.feed.Message.Report;
+import dev.abreast.replication.feed.Summary.Offer;
+import dev.abreast.replication.peer.Address;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Encodes a message, as {@link MessageReader} reads it. The link's handshake gives the version. */
+final class MessageWriter {
+  private ByteBuffer out = ByteBuffer.allocate(128);
+
+  private MessageWriter() {}
+
+  static byte[] encode(Message message) {
+    MessageWriter writer = new MessageWriter();
+    writer.message(message);
+    return Arrays.copyOf(writer.out.array(), writer.out.position());
+  }
+
+  private void message(Message message) {
+    switch (message) {
+      case Follow m -> {
+        tag('F').address(m.node()).head(m.head());
+        flag(m.verified()).flag(m.asGuest()).number(m.maxDepth());
+      }
+      case Copy _ -> tag('C');
+      case Attach _ -> tag('A');
+      case Forward m -> tag('W').number(m.id()).list(m.commits(), this::bytes);
+      case Confirm m -> tag('Q').number(m.id()).flag(m.urgent());
+      case Credit m -> tag('K').number(m.bytes());
+      case Report m -> tag('S').summary(m.summary()).number(m.opening());
+      case Accept m -> tag('a').flag(m.asGuest());
+      case Refuse m -> tag('r').text(m.reason().name()).list(m.leads(), this::lead);
+      case Place m -> tag('p').list(m.path(), this::address).flag(m.leaving());
+      case Blocks m -> tag('b').list(m.blocks(), block -> bytes(block.bytes()));
+      case Outcomes m -> tag('w').number(m.id()).list(m.outcomes(), this::outcome);
+      case Confirmed m -> tag('q').number(m.id()).number(m.revision());
+      case Overview m -> tag('s').summary(m.summary()).list(m.voters(), this::address);
+      case Chunk m -> tag('c').bytes(m.bytes());
+      case CopyEnd _ -> tag('e');
+    }
+  }
+
+  private void outcome(Outcome outcome) {
+    switch (outcome) {
+      case Committed done -> flag(true).number(done.revision()).number(done.timeMillis());
+      case Failure failure -> {
+        flag(false).text(failure.code().name()).text(failure.message());
+        number(failure.index()).number(failure.revision()).number(failure.retryAfterMillis());
+      }
+    }
+  }
+
+  private MessageWriter summary(Summary summary) {
+    number(summary.replicas()).number(summary.ready()).number(summary.depth());
+    number(summary.consoles()).number(summary.groups()).number(summary.maxLagMillis());
+    number(summary.emptyCommits());
+    list(summary.voters(), this::node).list(summary.worstReplicas(), this::node);
+    return list(summary.offers(), this::offer);
+  }
+
+  private void node(NodeStatus node) {
+    text(node.name()).text(node.url()).text(node.role().name()).flag(node.ready());
+    number(node.revision()).number(node.lagMillis()).number(node.depth()).number(node.children());
+    number(node.emptyCommits());
+    number(node.load().consoles()).number(node.load().groups()).flag(node.load().full());
+  }
+
+  private void offer(Offer offer) {
+    text(offer.url()).number(offer.consoles()).room(Float.BYTES).putFloat(offer.ticket());
+  }
+
+  private void lead(Lead lead) {
+    address(lead.node()).number(lead.depth()).number(lead.opening());
+  }
+
+  private MessageWriter head(Head head) {
+    return number(head.revision()).number(head.timeMillis()).number(head.digest());
+  }
+
+  private MessageWriter address(Address address) {
+    return text(address.host()).number(address.port());
+  }
+
+  private <T> MessageWriter list(List<T> items, Consumer<T> item) {
+    room(Integer.BYTES).putInt(items.size());
+    items.forEach(item);
+    return this;
+  }
+
+  private MessageWriter text(String text) {
+    return bytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private MessageWriter bytes(byte[] bytes) {
+    room(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
+    return this;
+  }
+
+  private MessageWriter number(long number) {
+    room(Long.BYTES).putLong(number);
+    return this;
+  }
+
+  private MessageWriter flag(boolean flag) {
+    return tag(flag ? '1' : '0');
+  }
+
+  private MessageWriter tag(char tag) {
+    room(1).put((byte) tag);
+    return this;
+  }
+
+  private ByteBuffer room(int bytes) {
+    if (out.remaining() < bytes) {
+      out = ByteBuffer.allocate(2 * out.capacity() + bytes).put(out.flip());
+    }
+    return out;
+  }
+}

@@ -1,0 +1,340 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Head;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.replication.feed.Message.Copy;
+import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Lead;
+import dev.abreast.replication.feed.Message.Reason;
+import dev.abreast.replication.peer.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The feed on a replica. It takes blocks from a parent, relays them before it applies them, and
+ * looks for another parent whenever this one will not do. The old one serves until a new one
+ * accepts, so a false alarm costs next to nothing.
+ */
+public final class ReplicaFeed extends Feed {
+  /** The most bytes of blocks on their way here or waiting to be applied. */
+  private static final int WINDOW_BYTES = 8 << 20;
+
+  /**
+   * Each level waits this much longer before it gives up on a parent that lags: the top moves
+   * first.
+   */
+  private static final long PATIENCE_FOR_EACH_LEVEL = 300 * Timing.MILLISECOND;
+
+  private static final long FIRST_BACK_OFF = 50 * Timing.MILLISECOND;
+  private static final long FIRST_DIAL_PATIENCE = 400 * Timing.MILLISECOND;
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFeed.class);
+
+  /** What the node asks others for. */
+  private enum Want {
+    PLACE,
+    /** A place, or else blocks as a guest: not every node reaches back far enough. */
+    BLOCKS,
+    COPY
+  }
+
+  /** Why the node looks for a parent. */
+  private enum Motive {
+    NO_PARENT,
+    BAD_PARENT,
+    /** It is a guest that has caught up, or its parent is leaving. */
+    MOVE_ON,
+    TOO_DEEP
+  }
+
+  private final ReplicaStore store;
+  private boolean loading = true;
+  private boolean accepted;
+  private boolean guest;
+  private Want want = Want.PLACE;
+  private @Nullable Motive motive;
+  private @Nullable Search search;
+  private @Nullable CopyIn copy;
+  private @Nullable Address lastSource;
+  private int failedSearches;
+  private long nextSearchNanos;
+  private long adoptedNanos;
+  private long creditBytes;
+  private volatile int depth;
+  private volatile @Nullable String activity = "the graph to load from disk";
+
+  /** The node does nothing until {@link #onGraph} says where its history ends. */
+  public ReplicaFeed(Environment environment, Host host, FeedOptions options, ReplicaStore store) {
+    super(environment, host, options);
+    this.store = store;
+  }
+
+  @Override
+  public void onGraph(Head head) {
+    super.onGraph(head);
+    loading = false;
+    accepted = false;
+    want = lastSource == null ? Want.PLACE : Want.BLOCKS;
+    activity = "a parent in the feed";
+    review();
+  }
+
+  @Override
+  public Role role() {
+    return Role.REPLICA;
+  }
+
+  @Override
+  public List<Address> voters() {
+    return census.voters();
+  }
+
+  @Override
+  public @Nullable String waitingFor() {
+    String symptom = super.waitingFor();
+    String cause = activity;
+    return symptom != null && cause != null ? "Waiting for " + cause : symptom;
+  }
+
+  @Override
+  int depth() {
+    return depth;
+  }
+
+  @Override
+  int fanOut() {
+    return options.replicaFanOut();
+  }
+
+  @Override
+  boolean takesChildren() {
+    return !guest && super.takesChildren();
+  }
+
+  @Override
+  List<Address> path() {
+    Parent parent = parent();
+    if (parent == null || !parent.isUsable()) {
+      return List.of();
+    }
+    List<Address> path = new ArrayList<>(parent.place().path());
+    path.add(options.self());
+    return path;
+  }
+
+  @Override
+  @Nullable Upstream chooseUpstream() {
+    Parent parent = parent();
+    if (parent != null && parent.isUsable()) {
+      depth = parent.place().path().size();
+    }
+    Motive now = loading || copy != null ? null : motive(parent);
+    if (now != motive) {
+      motive = now;
+      failedSearches = 0;
+      nextSearchNanos = environment.nanoTime();
+      if (search != null) {
+        search.cancel();
+        search = null;
+      }
+    }
+    if (now != null && search == null && environment.nanoTime() - nextSearchNanos >= 0) {
+      startSearch(now, parent);
+    }
+    return parent != null && parent.isUsable() ? parent : null;
+  }
+
+  @Override
+  void onBlocks(Parent from, List<Block> blocks) {
+    // A replaced parent still has credit, which the window no longer counts.
+    if (!from.equals(parent())) {
+      return;
+    }
+    List<Block> fresh = new ArrayList<>(blocks.size());
+    for (Block block : blocks) {
+      creditBytes -= block.bytes().length;
+      if (block.lastRevision() > ring.head().revision()) {
+        ring.add(block);
+        fresh.add(block);
+      }
+    }
+    downstream.onBlocks();
+    store.apply(fresh);
+    freshness.checkApplied();
+    grantCredit();
+  }
+
+  @Override
+  long unappliedBytes() {
+    return store.unappliedBytes();
+  }
+
+  @Override
+  void onTick() {
+    super.onTick();
+    grantCredit();
+    if (copy != null) {
+      copy.onTick();
+    }
+  }
+
+  private void grantCredit() {
+    Parent parent = parent();
+    long room = WINDOW_BYTES - store.unappliedBytes() - creditBytes;
+    if (parent != null && room >= WINDOW_BYTES / 8) {
+      creditBytes += room;
+      parent.connection().send(new Credit(Math.toIntExact(room)));
+    }
+  }
+
+  private @Nullable Motive motive(@Nullable Parent parent) {
+    if (parent == null) {
+      return Motive.NO_PARENT;
+    }
+    long patience = Timing.BEHIND + depth * PATIENCE_FOR_EACH_LEVEL;
+    long waited = store.unappliedBytes() > 0 ? freshness.silenceNanos() : freshness.lagNanos();
+    if (parent.isSilent() || Math.min(waited, environment.nanoTime() - adoptedNanos) > patience) {
+      return Motive.BAD_PARENT;
+    }
+    if (parent.place().leaving() || (guest && freshness.lagNanos() < Timing.BEHIND)) {
+      return Motive.MOVE_ON;
+    }
+    // Only the topmost nodes that are too deep move. They take their subtrees with them.
+    return !guest && depth - 1 == depthLimit() ? Motive.TOO_DEEP : null;
+  }
+
+  private int depthLimit() {
+    Summary cluster = census.cluster();
+    return cluster == null
+        ? Downstream.NO_OPENING
+        : options.depthLimit(cluster.voters().size(), cluster.replicas());
+  }
+
+  private void startSearch(Motive why, @Nullable Parent parent) {
+    Want asked = parent == null ? want : Want.PLACE;
+    int maxDepth = why == Motive.TOO_DEEP ? depth - 1 : Downstream.NO_OPENING;
+    Supplier<Message> request =
+        () ->
+            asked == Want.COPY
+                ? new Copy()
+                : new Follow(options.self(), ring.head(), accepted, asked == Want.BLOCKS, maxDepth);
+    List<Lead> leads = new ArrayList<>();
+    if (asked == Want.BLOCKS && lastSource != null) {
+      leads.add(new Lead(lastSource, 0, -1));
+    }
+    census.voters().forEach(voter -> leads.add(new Lead(voter, 0, 0)));
+    // Voters that have left the cluster are asked only if the present ones do not help.
+    options.voters().forEach(voter -> leads.add(new Lead(voter, -1, Downstream.NO_OPENING)));
+    search =
+        new Search(
+            environment,
+            request,
+            asked == Want.COPY ? Search.DEEPEST : Search.SHALLOWEST,
+            why == Motive.BAD_PARENT && parent != null
+                ? List.of(options.self(), parent.address())
+                : List.of(options.self()),
+            FIRST_DIAL_PATIENCE << Math.min(failedSearches, 3),
+            new Ending(why, asked));
+    search.pursue(leads);
+  }
+
+  private void adopt(Address node, Connection connection, boolean asGuest) {
+    LOG.info("Following {} from revision {}", node, ring.head().revision());
+    setParent(new Parent(this, node, connection));
+    countParentChange();
+    accepted = true;
+    guest = asGuest;
+    want = Want.PLACE;
+    activity = null;
+    adoptedNanos = environment.nanoTime();
+    creditBytes = 0;
+    grantCredit();
+  }
+
+  private void startCopy(Address source, Connection connection) {
+    LOG.info("Copying the graph from {}", source);
+    activity = "a copy of the graph from " + source;
+    downstream.dropReplicas();
+    copy =
+        new CopyIn(
+            connection,
+            store,
+            complete -> {
+              copy = null;
+              if (complete) {
+                loading = true;
+                lastSource = source;
+                activity = "the copy of the graph to load";
+                freshness.reset();
+                store.installCopy();
+              } else {
+                store.abandonCopy();
+              }
+            });
+  }
+
+  /** What to ask for next, given why the last request was refused. */
+  private Want escalate(Want asked, Set<Reason> refusals) {
+    if (asked == Want.COPY || refusals.contains(Reason.DIVERGED)) {
+      return Want.COPY;
+    }
+    if (refusals.contains(Reason.TOO_OLD)) {
+      return refusals.contains(Reason.FULL) ? Want.BLOCKS : Want.COPY;
+    }
+    return asked;
+  }
+
+  /** Acts on the end of a search. */
+  private final class Ending implements Search.Listener {
+    private final Motive why;
+    private final Want asked;
+
+    Ending(Motive why, Want asked) {
+      this.why = why;
+      this.asked = asked;
+    }
+
+    @Override
+    public void onAccepted(Address node, Connection connection, boolean asGuest) {
+      search = null;
+      motive = null;
+      store.join(Objects.requireNonNull(connection.clusterId()));
+      if (asked == Want.COPY) {
+        startCopy(node, connection);
+      } else {
+        adopt(node, connection, asGuest);
+      }
+    }
+
+    @Override
+    public void onExhausted(Set<Reason> refusals, @Nullable String trouble) {
+      search = null;
+      if (accepted && refusals.contains(Reason.DIVERGED)) {
+        throw new BrokenInvariant("the feed's history does not pass through " + ring.head());
+      }
+      if (why == Motive.NO_PARENT) {
+        want = escalate(asked, refusals);
+        activity =
+            (want == Want.COPY ? "a node to copy the graph from" : "a parent in the feed")
+                + (refusals.isEmpty() && trouble != null ? " (" + trouble + ")" : "");
+        if (want != asked) {
+          review();
+          return;
+        }
+      }
+      // A node that is being served can afford to leave the voters alone for longer.
+      int doublings = why == Motive.TOO_DEEP ? 6 : Math.min(failedSearches++, 4);
+      long backOff = FIRST_BACK_OFF << doublings;
+      backOff = environment.random().nextLong(backOff / 2, backOff * 3 / 2);
+      nextSearchNanos = environment.nanoTime() + backOff;
+      environment.schedule(backOff, ReplicaFeed.this::review);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.replication.feed.Message.Accept;
+import dev.abreast.replication.feed.Message.Lead;
+import dev.abreast.replication.feed.Message.Reason;
+import dev.abreast.replication.feed.Message.Refuse;
+import dev.abreast.replication.peer.Address;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One walk down the tree, until a node grants a request. Each refusal names the refuser's children,
+ * and the most promising node is asked next. One that is slow to answer does not hold up the rest.
+ */
+final class Search {
+  /** Toward the shallowest opening. */
+  static final Comparator<Lead> SHALLOWEST =
+      Comparator.comparingInt(Lead::opening).thenComparingInt(lead -> -lead.depth());
+
+  /** Toward the leaves, which are the newest nodes and the least likely to be busy with a copy. */
+  static final Comparator<Lead> DEEPEST = Comparator.comparingInt(lead -> -lead.depth());
+
+  private static final int MAX_DIALS = 16;
+  private static final long HEDGE = 100 * Timing.MILLISECOND;
+
+  /** Hears how the search ends, once, unless it is cancelled. */
+  interface Listener {
+    void onAccepted(Address node, Connection connection, boolean asGuest);
+
+    /**
+     * Nobody accepted.
+     *
+     * @param trouble what went wrong with the last node that could not be asked, if any
+     */
+    void onExhausted(Set<Reason> refusals, @Nullable String trouble);
+  }
+
+  private record Candidate(Lead lead, double tieBreak) {}
+
+  private final Environment environment;
+  private final Supplier<Message> request;
+  private final long patienceNanos;
+  private final Listener listener;
+  private final PriorityQueue<Candidate> candidates;
+  private final Set<Address> seen;
+  private final List<Connection> unanswered = new ArrayList<>();
+  private final Set<Reason> refusals = EnumSet.noneOf(Reason.class);
+  private @Nullable String trouble;
+  private int dials;
+  private boolean over;
+
+  /**
+   * Prepares a search.
+   *
+   * @param avoid nodes not to ask
+   * @param patienceNanos how long a node has to answer
+   */
+  Search(
+      Environment environment,
+      Supplier<Message> request,
+      Comparator<Lead> order,
+      List<Address> avoid,
+      long patienceNanos,
+      Listener listener) {
+    this.environment = environment;
+    this.request = request;
+    this.patienceNanos = patienceNanos;
+    this.listener = listener;
+    seen = new HashSet<>(avoid);
+    candidates =
+        new PriorityQueue<>(
+            Comparator.comparing(Candidate::lead, order).thenComparingDouble(Candidate::tieBreak));
+  }
+
+  /** Adds nodes to ask, and asks the best. */
+  void pursue(List<Lead> leads) {
+    if (over) {
+      return;
+    }
+    for (Lead lead : leads) {
+      if (seen.add(lead.node())) {
+        candidates.add(new Candidate(lead, environment.random().nextDouble()));
+      }
+    }
+    if (!candidates.isEmpty() && dials < MAX_DIALS) {
+      ask(candidates.remove().lead().node());
+    } else if (unanswered.isEmpty()) {
+      over = true;
+      listener.onExhausted(refusals, trouble);
+    }
+  }
+
+  void cancel() {
+    over = true;
+    List.copyOf(unanswered).forEach(connection -> connection.close("the search is over"));
+  }
+
+  private void ask(Address node) {
+    dials++;
+    Connection connection = Connection.dial(environment, node);
+    unanswered.add(connection);
+    connection.handWith(
+        new Connection.Handler() {
+          @Override
+          public void onMessage(Message message) {
+            unanswered.remove(connection);
+            onAnswer(node, connection, message);
+          }
+
+          @Override
+          public void onClose(String reason) {
+            if (unanswered.remove(connection)) {
+              trouble = node + ": " + reason;
+              pursue(List.of());
+            }
+          }
+        });
+    connection.send(request.get());
+    ifUnanswered(connection, HEDGE, () -> pursue(List.of()));
+    ifUnanswered(connection, patienceNanos, () -> connection.close("it did not answer"));
+  }
+
+  private void onAnswer(Address node, Connection connection, Message answer) {
+    if (answer instanceof Accept accept && connection.clusterId() != null) {
+      cancel();
+      listener.onAccepted(node, connection, accept.asGuest());
+      return;
+    }
+    connection.close("it refused");
+    if (answer instanceof Refuse refuse) {
+      refusals.add(refuse.reason());
+      pursue(refuse.leads());
+    } else {
+      pursue(List.of());
+    }
+  }
+
+  private void ifUnanswered(Connection connection, long delayNanos, Runnable action) {
+    environment.schedule(
+        delayNanos,
+        () -> {
+          if (unanswered.contains(connection)) {
+            action.run();
+          }
+        });
+  }
+}

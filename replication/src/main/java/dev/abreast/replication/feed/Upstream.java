@@ -1,0 +1,13 @@
+package dev.abreast.replication.feed;
+
+import java.util.List;
+
+/**
+ * A way to the leader: a link to a parent, or on the leader Raft itself. Answers come back through
+ * {@link Forwarder#onOutcomes} and {@link Freshness#onConfirmed}, or never.
+ */
+interface Upstream {
+  void forward(long id, List<byte[]> commits);
+
+  void confirm(long id, boolean urgent);
+}
