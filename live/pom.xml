@@ -18,6 +18,10 @@
       <artifactId>abreast-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-oracle</artifactId>
       <scope>test</scope>

@@ -1,0 +1,89 @@
+package dev.abreast.live;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Sends advances to a pool of threads, a chunk at a time, and hands them back as they end. An
+ * advance that outlasts one slice goes on alone in the slow lane, so it holds up no other.
+ *
+ * <p>Only the coordinator calls this.
+ */
+final class Errands {
+  private final Context context;
+  private final LiveOptions.Pacing pacing;
+  private final Executor pool;
+  private final Consumer<List<Advance>> handBack;
+  private final AtomicInteger chunksOut = new AtomicInteger();
+  private List<Advance> chunk = new ArrayList<>();
+
+  /** Makes errands that call {@code handBack} from any thread, at least once for each chunk. */
+  Errands(Context context, Executor pool, Consumer<List<Advance>> handBack) {
+    this.context = context;
+    this.pacing = context.options.pacing();
+    this.pool = pool;
+    this.handBack = handBack;
+  }
+
+  void add(Advance advance) {
+    advance.recordNewWatches();
+    chunk.add(advance);
+    if (chunk.size() == pacing.chunkViews()) {
+      flush();
+    }
+  }
+
+  /** Sends the chunk that is not yet full. */
+  void flush() {
+    if (!chunk.isEmpty()) {
+      List<Advance> full = chunk;
+      chunk = new ArrayList<>();
+      chunksOut.incrementAndGet();
+      pool.execute(() -> run(full));
+    }
+  }
+
+  /** How many chunks wait or run. */
+  int chunksOut() {
+    return chunksOut.get();
+  }
+
+  private void run(List<Advance> advances) {
+    var ended = new ArrayList<Advance>(advances.size());
+    long work = 0;
+    for (Advance advance : advances) {
+      if (work >= pacing.sliceWork() && !ended.isEmpty()) {
+        finish(ended);
+        ended = new ArrayList<>();
+        work = 0;
+      }
+      boolean done = advance.run(pacing.sliceWork());
+      work += advance.work;
+      if (done) {
+        ended.add(advance);
+      } else {
+        context.counters.slowAdvances.increment();
+        context.slowLane.grind(() -> slice(advance));
+      }
+    }
+    chunksOut.decrementAndGet();
+    finish(ended);
+  }
+
+  private boolean slice(Advance advance) {
+    boolean done = advance.run(pacing.sliceWork());
+    if (done) {
+      finish(List.of(advance));
+    }
+    return done;
+  }
+
+  private void finish(List<Advance> ended) {
+    ended.forEach(Advance::encodeAhead);
+    MissedChanges.find(context, ended);
+    handBack.accept(ended);
+  }
+}

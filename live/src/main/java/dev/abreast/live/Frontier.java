@@ -1,0 +1,39 @@
+package dev.abreast.live;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Snapshot;
+
+/** How far the coordinator has routed changes to views. Only it uses this. */
+final class Frontier {
+  Graph graph;
+
+  /** The end of the newest batch: the node's revision, as far as groups are concerned. */
+  Snapshot newest;
+
+  /** Where this turn's batch began. It is {@link #newest} in a turn that has no batch. */
+  Snapshot previous;
+
+  /** The monotonic time at which this turn was asked for. */
+  long turnMillis;
+
+  Frontier(Graph graph) {
+    this.graph = graph;
+    newest = graph.pinNewest();
+    previous = newest;
+  }
+
+  long revision() {
+    return newest.revision();
+  }
+
+  /** The graph at some revision from {@code least} to {@code most}. */
+  Snapshot pinBetween(long least, long most) {
+    if (least <= revision() && revision() <= most) {
+      return newest;
+    }
+    if (least <= previous.revision() && previous.revision() <= most) {
+      return previous;
+    }
+    return graph.pin(most);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.abreast.live;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * The threads and clocks that the engine runs on. Each executor must queue a task, never run it
+ * inside {@code execute} or refuse it; the engine bounds what it submits. Whatever a task throws is
+ * a broken invariant, and should halt the node.
+ *
+ * @param coordinator one thread of its own, on which every push waits
+ * @param workers a first-in, first-out pool with a thread for each core, for large batches
+ * @param slowLane a first-in, first-out pool for reads, first evaluations and expensive views,
+ *     which run in short slices. About half of the cores leaves room for the rest
+ * @param slowLaneThreads the size of that pool
+ * @param monotonicMillis a clock that never jumps
+ * @param wallMillis Unix time, which only decides when to ask the cluster for an empty commit
+ */
+public record Host(
+    Executor coordinator,
+    Executor workers,
+    Executor slowLane,
+    int slowLaneThreads,
+    LongSupplier monotonicMillis,
+    LongSupplier wallMillis) {}

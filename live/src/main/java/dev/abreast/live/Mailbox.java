@@ -1,0 +1,84 @@
+package dev.abreast.live;
+
+import dev.abreast.model.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a group on the coordinator meets its subscription on a lane. It holds one cut: a newer one
+ * replaces what the console has not taken.
+ */
+final class Mailbox {
+  private static final long NOT_BEHIND = Long.MAX_VALUE;
+
+  final Lane lane;
+  final Subscription subscription;
+
+  /** The coordinator's own. */
+  @Nullable Group group;
+
+  private @Nullable Cut cut;
+  private long dueSinceMillis;
+  private volatile @Nullable Failure failure;
+  private volatile long behindSinceMillis;
+
+  Mailbox(Lane lane, Subscription subscription, long nowMillis) {
+    this.lane = lane;
+    this.subscription = subscription;
+    behindSinceMillis = nowMillis;
+  }
+
+  /**
+   * Leaves a cut, and says whether the lane must be told.
+   *
+   * @param sinceMillis when the node learnt of the revisions in it
+   */
+  synchronized boolean put(Cut newer, long sinceMillis, Counters counters) {
+    if (cut == null) {
+      cut = newer;
+      dueSinceMillis = sinceMillis;
+      return true;
+    }
+    counters.mergedCuts.increment();
+    cut = newer.after(cut);
+    return false;
+  }
+
+  synchronized @Nullable Cut take() {
+    Cut taken = cut;
+    cut = null;
+    return taken;
+  }
+
+  /** When the node learnt of the oldest revision in the cut that waits here. */
+  synchronized long dueSinceMillis() {
+    return dueSinceMillis;
+  }
+
+  void fail(Failure reason) {
+    failure = reason;
+  }
+
+  @Nullable Failure failure() {
+    return failure;
+  }
+
+  /** Notes that the newest revision at which the group is known was the node's at that time. */
+  void behindSince(long millis) {
+    behindSinceMillis = millis;
+  }
+
+  void caughtUp() {
+    if (isBehind()) {
+      behindSinceMillis = NOT_BEHIND;
+    }
+  }
+
+  boolean isBehind() {
+    return behindSinceMillis != NOT_BEHIND;
+  }
+
+  long behindMillis(long nowMillis) {
+    long since = behindSinceMillis;
+    return since == NOT_BEHIND ? 0 : nowMillis - since;
+  }
+}

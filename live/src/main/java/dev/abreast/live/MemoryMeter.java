@@ -1,0 +1,50 @@
+package dev.abreast.live;
+
+import dev.abreast.model.AbreastException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The estimated memory of all views and running reads. Past the limit the node starts nothing new.
+ * A quarter past it, large views that still grow are stopped too.
+ */
+final class MemoryMeter {
+  /** Smaller changes are not reported, so that most advances leave the shared total alone. */
+  private static final long STEP_BYTES = 1024;
+
+  private final long limitBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+
+  MemoryMeter(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  long bytes() {
+    return totalBytes.get();
+  }
+
+  boolean isFull() {
+    return bytes() > limitBytes;
+  }
+
+  /**
+   * Takes note of one holder's size.
+   *
+   * @param chargedBytes what the last call for this holder returned, or 0
+   * @throws AbreastException {@code overloaded} if the holder must stop; its charge is unchanged
+   */
+  long charge(long chargedBytes, long bytes) {
+    long growth = bytes - chargedBytes;
+    if (Math.abs(growth) < STEP_BYTES) {
+      return chargedBytes;
+    }
+    if (growth > 0 && bytes > limitBytes / 1024 && bytes() + growth - limitBytes > limitBytes / 4) {
+      throw new AbreastException(Refusals.outOfMemory());
+    }
+    totalBytes.addAndGet(growth);
+    return bytes;
+  }
+
+  void release(long chargedBytes) {
+    totalBytes.addAndGet(-chargedBytes);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.abreast.live;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.View;
+import dev.abreast.view.ViewKey;
+import dev.abreast.view.Watches;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shared view that moves between threads: its operators, and their entries in the
+ * watch index. Whichever thread has the view's {@link Advance} owns it.
+ */
+final class Runner implements Watches {
+  /** The mean cost of an entry in the watch index. */
+  private static final int BYTES_A_WATCH = 32;
+
+  private final Context context;
+  private final ViewKey key;
+  private final int id;
+  private @Nullable View view;
+  private long watches;
+  private long countedWatches;
+  private long chargedBytes;
+
+  /** While not null, gets the key and mask of each new watch. */
+  @Nullable LongArrayList newWatches;
+
+  Runner(Context context, ViewKey key, int id) {
+    this.context = context;
+    this.key = key;
+    this.id = id;
+  }
+
+  /** The operators, which the first call plans with the statistics of {@code snapshot}. */
+  View view(Snapshot snapshot) {
+    if (view == null) {
+      view = context.planner.watch(key, snapshot, this);
+    }
+    return view;
+  }
+
+  @Override
+  public void watch(long key, long mask) {
+    context.watches.add(key, mask, id);
+    watches++;
+    if (newWatches != null) {
+      newWatches.add(key);
+      newWatches.add(mask);
+    }
+  }
+
+  @Override
+  public void unwatch(long key, long mask) {
+    context.watches.remove(key, mask, id);
+    watches--;
+  }
+
+  /** Reports the view's size to the node, which throws if it has no room for it. */
+  long account(View running) {
+    countWatches();
+    long bytes = running.memoryBytes() + watches * BYTES_A_WATCH;
+    chargedBytes = context.memory.charge(chargedBytes, bytes);
+    return bytes;
+  }
+
+  void close() {
+    context.memory.release(chargedBytes);
+    if (view != null) {
+      view.close();
+    }
+    countWatches();
+  }
+
+  private void countWatches() {
+    if (watches != countedWatches) {
+      context.counters.watches.add(watches - countedWatches);
+      countedWatches = watches;
+    }
+  }
+}

@@ -1,0 +1,361 @@
+package dev.abreast.live;
+
+import dev.abreast.graph.KeyVisitor;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.SharedView.Footing;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.view.Result;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for each view that is behind, to which revision it goes next and on which thread.
+ * Coordinator only.
+ *
+ * <p>A cheap view is advanced on the spot. One that was expensive last time, passes its budget, or
+ * comes in a large batch goes to the workers. A view that must be evaluated from nothing waits in
+ * line for the slow lane, and takes its revision only when its turn comes.
+ */
+final class Scheduler implements KeyVisitor {
+  /** What an advance costs besides the work that the view reports. */
+  private static final int WORK_TO_START = 40;
+
+  /** What it costs to tell a group, or a dependent view, that a view has gone away. */
+  private static final int WORK_TO_TELL = 4;
+
+  private static final int MOST_SETBACKS = 3;
+
+  final Cutter cutter;
+  final Alarms alarms;
+  private final Context context;
+  private final LiveOptions.Pacing pacing;
+  private final Frontier frontier;
+  private final Views views;
+  private final Inboxes inboxes;
+  private final Errands toWorkers;
+  private final Errands toSlowLane;
+  private final BiConsumer<SharedView, Failure> fail;
+  private final IntArrayList watchers = new IntArrayList();
+
+  /** Parts go first, so that a dependent view never finds its part merely waiting for its turn. */
+  private final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
+
+  private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
+  private final ArrayDeque<SharedView> line = new ArrayDeque<>();
+  private long workInTurn;
+
+  /**
+   * Makes a scheduler.
+   *
+   * @param handBack gets, on any thread, the advances for {@link #settle}
+   * @param fail must end the groups of a view, and drop it
+   */
+  Scheduler(
+      Context context,
+      Frontier frontier,
+      Views views,
+      Consumer<List<Advance>> handBack,
+      BiConsumer<SharedView, Failure> fail) {
+    this.context = context;
+    this.frontier = frontier;
+    this.views = views;
+    this.fail = fail;
+    pacing = context.options.pacing();
+    inboxes = new Inboxes(context.options);
+    toWorkers = new Errands(context, context.host.workers(), handBack);
+    toSlowLane = new Errands(context, context.slowLane, handBack);
+    cutter = new Cutter(context, frontier, this::await);
+    alarms = new Alarms(context, frontier, cutter);
+  }
+
+  @Override
+  public void touched(long key, long mask, long detail, long revision) {
+    watchers.clear();
+    context.watches.collect(key, mask, watchers);
+    for (int i = 0; i < watchers.size(); i++) {
+      SharedView view = views.byId(watchers.getInt(i));
+      if (view != null && (view.footing == Footing.SOUND || view.footing == Footing.ADMITTED)) {
+        putBehind(view, revision - 1);
+        if (!inboxes.add(view, key, mask, detail, revision)) {
+          loseFooting(view);
+        }
+      }
+    }
+  }
+
+  /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
+  void startOver() {
+    views
+        .all()
+        .forEach(view -> {
+          putBehind(view, frontier.previous.revision());
+          loseFooting(view);
+        });
+  }
+
+  /** Advances views and cuts groups until nothing more can be done in this turn. */
+  void work() {
+    boolean large = (long) queuedViews.size() * WORK_TO_START > pacing.batchWork();
+    workInTurn = large ? pacing.batchWork() : 0;
+    do {
+      for (SharedView view; (view = nextQueued()) != null; ) {
+        view.queued = false;
+        dispatch(view);
+      }
+      toWorkers.flush();
+    } while (admit() || cutter.review());
+    toSlowLane.flush();
+  }
+
+  /** Takes back a view that another thread has advanced. */
+  void takeBack(Advance advance) {
+    advance.shared.away = false;
+    context.counters.viewsAway.decrementAndGet();
+    if (advance.shared.dropped) {
+      discard(advance.shared);
+    } else {
+      settle(advance, true);
+    }
+  }
+
+  /** Frees what a dropped view holds, as soon as no other thread has it. */
+  void discard(SharedView view) {
+    inboxes.clear(view);
+    if (!view.away) {
+      context.slowLane.execute(view.runner::close);
+    }
+  }
+
+  private void await(SharedView view) {
+    view.awaited = true;
+    putBehind(view, frontier.revision());
+  }
+
+  private void putBehind(SharedView view, long knownThrough) {
+    view.knownThrough = Math.min(view.knownThrough, knownThrough);
+    if (!view.queued && !view.away) {
+      view.queued = true;
+      (view.isPart() ? queuedParts : queuedViews).add(view);
+    }
+  }
+
+  private void loseFooting(SharedView view) {
+    inboxes.clear(view);
+    view.footing = view.footing == Footing.IN_LINE ? Footing.IN_LINE : Footing.NONE;
+  }
+
+  private @Nullable SharedView nextQueued() {
+    return queuedParts.isEmpty() ? queuedViews.poll() : queuedParts.poll();
+  }
+
+  private void dispatch(SharedView view) {
+    if (view.dropped || view.away || view.isCurrent() || view.footing == Footing.IN_LINE) {
+      return;
+    }
+    if (view.footing == Footing.NONE) {
+      joinLine(view);
+      return;
+    }
+    Advance advance = prepare(view);
+    if (advance == null) {
+      return;
+    }
+    long users = (long) view.groups.size() + view.dependents().size();
+    long budget = pacing.viewWork() + users * WORK_TO_TELL;
+    boolean busy = workInTurn >= pacing.batchWork() + (users - 1) / 64 * pacing.batchWork();
+    if (advance.from == null) {
+      sendAway(advance, toSlowLane);
+    } else if (busy || view.lastWork > budget || advance.touchCount() > budget) {
+      sendAway(advance, toWorkers);
+    } else {
+      runHere(advance, budget);
+    }
+  }
+
+  private void joinLine(SharedView view) {
+    if (!view.isUsed()) {
+      fail.accept(view, Refusals.overloaded("nobody uses this view"));
+      return;
+    }
+    leaveFastPath(view);
+    // A part that is evaluated from nothing may take long. It calls this view when it is done.
+    if (view.parts.stream().allMatch(part -> part.version != null)) {
+      view.footing = Footing.IN_LINE;
+      line.add(view);
+    }
+  }
+
+  /** Gives the next views in line their turn, if the slow lane has room. */
+  private boolean admit() {
+    if (line.isEmpty() || toSlowLane.chunksOut() > context.host.slowLaneThreads()) {
+      return false;
+    }
+    for (int i = 0; i < pacing.chunkViews() && !line.isEmpty(); i++) {
+      SharedView view = line.remove();
+      if (view.dropped) {
+        continue;
+      }
+      if (view.version == null && context.memory.isFull()) {
+        fail.accept(view, Refusals.outOfMemory());
+      } else {
+        view.footing = Footing.ADMITTED;
+        view.admittedAt = frontier.revision();
+        putBehind(view, frontier.revision());
+      }
+    }
+    return true;
+  }
+
+  /** The view's next advance, or null if it must wait for a part or has lost its footing. */
+  private @Nullable Advance prepare(SharedView view) {
+    Group group = cutter.oldestAwaiting(view);
+    long target = group == null ? frontier.revision() : group.openRevision();
+    List<Result> parts = view.parts.isEmpty() ? List.of() : partsAt(view, group);
+    if (parts == null) {
+      return null;
+    }
+    try {
+      Snapshot to = frontier.pinBetween(target, target);
+      Snapshot from =
+          view.footing == Footing.SOUND
+              ? frontier.pinBetween(view.advancedTo, Math.min(view.knownThrough, target))
+              : null;
+      Touches touches = inboxes.takeUpTo(view, target);
+      view.footing = Footing.SOUND;
+      return new Advance(view, from, to, from == null ? null : touches, parts);
+    } catch (AbreastException compacted) {
+      setBack(view);
+      return null;
+    }
+  }
+
+  /** The results of a view's parts in the group's open cut, or else at the node's revision. */
+  private static @Nullable List<Result> partsAt(SharedView view, @Nullable Group group) {
+    var results = new ArrayList<Result>(view.parts.size());
+    for (SharedView part : view.parts) {
+      Version version = group != null ? group.held(part) : part.isCurrent() ? part.version : null;
+      if (version == null) {
+        return null;
+      }
+      results.add(version.result);
+    }
+    return results;
+  }
+
+  private void runHere(Advance advance, long budget) {
+    boolean late = advance.to.revision() < frontier.revision();
+    if (late) {
+      advance.recordNewWatches();
+    }
+    boolean done = advance.run(budget);
+    workInTurn += advance.work + WORK_TO_START;
+    if (!done) {
+      sendAway(advance, toWorkers);
+      return;
+    }
+    if (late) {
+      MissedChanges.find(context, List.of(advance));
+    }
+    settle(advance, false);
+  }
+
+  private void sendAway(Advance advance, Errands errands) {
+    advance.shared.away = true;
+    context.counters.viewsAway.incrementAndGet();
+    leaveFastPath(advance.shared);
+    errands.add(advance);
+  }
+
+  private void leaveFastPath(SharedView view) {
+    cutter.fellBehind(view);
+    putDependentsBehind(view);
+  }
+
+  private void putDependentsBehind(SharedView part) {
+    if (part.isPart()) {
+      part.dependents().forEach(dependent -> putBehind(dependent, part.knownThrough));
+    }
+  }
+
+  private void settle(Advance advance, boolean wasAway) {
+    SharedView view = advance.shared;
+    view.lastWork = advance.from == null ? 0 : advance.work;
+    view.totalWork += advance.work;
+    view.memoryBytes = advance.memoryBytes;
+    view.advances++;
+    context.counters.advances.increment();
+    if (advance.failure == null) {
+      publish(advance, wasAway);
+    } else if (advance.failure.code() == ErrorCode.COMPACTED) {
+      setBack(view);
+    } else {
+      fail.accept(view, advance.failure);
+    }
+  }
+
+  private void publish(Advance advance, boolean wasAway) {
+    SharedView view = advance.shared;
+    Version before = view.version;
+    Version version = advance.version;
+    if (version == null) {
+      throw new BrokenInvariant("an advance ended with no outcome");
+    }
+    boolean changed = before == null || version.differsInDataFrom(before);
+    if (changed || wasAway) {
+      putDependentsBehind(view);
+    }
+    if (advance.lostTrack) {
+      loseFooting(view);
+    } else if (advance.missed != null && view.footing == Footing.SOUND) {
+      inboxes.addUpTo(view, advance.missed, frontier.revision());
+    }
+    view.version = version;
+    view.partResults = advance.parts;
+    view.setbacks = 0;
+    // A second advance in one turn must not hide the gap that the first one left.
+    boolean again = view.advancedTo > frontier.previous.revision();
+    view.knownBefore = again ? view.knownBefore : view.knownThrough;
+    view.advancedTo = advance.to.revision();
+    view.knownThrough = knownThrough(view);
+    alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
+    cutter.advanced(view, changed);
+    if (!view.isCurrent() || view.awaited) {
+      putBehind(view, frontier.revision());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
+  private static long knownThrough(SharedView view) {
+    if (view.footing != Footing.SOUND) {
+      return view.advancedTo;
+    }
+    for (int i = 0; i < view.parts.size(); i++) {
+      SharedView part = view.parts.get(i);
+      if (!part.isCurrent()
+          || part.version == null
+          || part.version.result != view.partResults.get(i)) {
+        return view.advancedTo;
+      }
+    }
+    return view.inbox == null ? SharedView.CURRENT : view.inbox.oldestRevision() - 1;
+  }
+
+  /** A revision that the view needed has left history. */
+  private void setBack(SharedView view) {
+    if (++view.setbacks > MOST_SETBACKS) {
+      String reason = "evaluating it takes longer than this node keeps history";
+      fail.accept(view, new Failure(ErrorCode.TOO_EXPENSIVE, reason));
+    } else {
+      loseFooting(view);
+      putBehind(view, frontier.revision());
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package dev.abreast.live;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Failure;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group as its console sees it, from {@code subscribe} to its end. Its lane's thread owns it.
+ *
+ * <p>A group on the coordinator never changes its members. A modify opens a new one, with a new
+ * mailbox, and the cursor bridges the two.
+ */
+final class Subscription {
+  private static final long LAGGING_MILLIS = 1000;
+
+  /** With the lane's sweep, this keeps the pushes of an untouched group under 5 s apart. */
+  private static final long HEARTBEAT_MILLIS = 4000;
+
+  /** Modifies past this many unanswered ones end the group as overloaded. */
+  private static final int MOST_MODIFIES = 1024;
+
+  /** Of more pending syncs than this, the latest two are served as one. */
+  private static final int MOST_SYNCS = 1024;
+
+  final long id;
+  final Console console;
+  private final Lane lane;
+  private final Context context;
+  private final Coordinator coordinator;
+
+  /** Null until the group has opened. */
+  private @Nullable Cursor cursor;
+
+  private @Nullable Mailbox mailbox;
+
+  /** The opening or the modify that is on another thread. */
+  private @Nullable Call call;
+
+  /** Modifies, valid or not, which are answered in order. */
+  private final ArrayDeque<Request> modifies = new ArrayDeque<>(0);
+
+  private final LongSortedSet syncs = new LongAVLTreeSet();
+  private long pushedMillis;
+  private long lagNoticeMillis;
+  private boolean starting = true;
+  private boolean behind;
+  private boolean ended;
+
+  /** Whether it is on its console's list of groups that wait for the socket. */
+  boolean blocked;
+
+  Subscription(long id, Console console, Lane lane) {
+    this.id = id;
+    this.console = console;
+    this.lane = lane;
+    context = lane.engine.context;
+    coordinator = lane.engine.coordinator;
+    context.counters.groups.incrementAndGet();
+    context.counters.groupsStarting.incrementAndGet();
+    pushedMillis = context.nowMillis();
+    lagNoticeMillis = pushedMillis - LAGGING_MILLIS;
+  }
+
+  void open(Request.Subscribe request) {
+    Call opening = newCall(failure -> fail(Refusals.unlessCompacted(failure)));
+    new Opening(context, lane.engine.reads, request, opening, c -> onLane(() -> opened(c))).start();
+  }
+
+  private void opened(Cursor start) {
+    call = null;
+    cursor = start;
+    console.send(new Response.Subscribed(id));
+    openGroup(start);
+    nextModify();
+  }
+
+  /** Opens the new group before it closes the old one, so that no shared view loses its user. */
+  private void openGroup(Cursor at) {
+    Mailbox old = mailbox;
+    mailbox = new Mailbox(lane, this, context.nowMillis());
+    coordinator.open(at.roster(), mailbox);
+    if (old != null) {
+      coordinator.close(old);
+    }
+  }
+
+  void sync(long min) {
+    if (cursor != null && min <= cursor.revision()) {
+      return;
+    }
+    if (syncs.size() == MOST_SYNCS && !syncs.contains(min)) {
+      long latest = syncs.lastLong();
+      syncs.remove(latest);
+      syncs.add(Math.max(latest, min));
+    } else if (syncs.add(min) && syncs.firstLong() == min && mailbox != null) {
+      coordinator.want(mailbox, min);
+    }
+  }
+
+  /** Takes a {@link Request.Modify}, or a {@link Request.Invalid} that was meant as one. */
+  void modify(Request request) {
+    if (modifies.size() == MOST_MODIFIES) {
+      fail(Refusals.overloaded("this group has too many modifies in progress"));
+    } else {
+      modifies.add(request);
+      nextModify();
+    }
+  }
+
+  private void nextModify() {
+    while (call == null && cursor != null && !modifies.isEmpty()) {
+      Cursor at = cursor;
+      Request request = modifies.remove();
+      if (request instanceof Request.Modify modify) {
+        Roster old = at.roster();
+        lane.engine.reads.plan(
+            modify.set(),
+            newCall(this::refuseModify),
+            set -> {
+              Roster next = old.modified(set, modify.drop());
+              String fingerprint = next.fingerprint(context.cluster.clusterId());
+              onLane(() -> acceptModify(at, next, fingerprint));
+            });
+      } else if (request instanceof Request.Invalid invalid) {
+        console.send(invalid.answer());
+      }
+    }
+  }
+
+  private void acceptModify(Cursor at, Roster next, String fingerprint) {
+    call = null;
+    at.modify(next, fingerprint);
+    openGroup(at);
+    nextModify();
+  }
+
+  private void refuseModify(Failure failure) {
+    call = null;
+    console.send(Response.Refused.modify(id, Refusals.unlessCompacted(failure)));
+    nextModify();
+  }
+
+  /** Sends what the mailbox holds, if the socket can take it. */
+  void deliver() {
+    if (ended || mailbox == null || cursor == null) {
+      return;
+    }
+    Failure failure = mailbox.failure();
+    if (failure != null) {
+      fail(failure);
+    } else if (!console.isWritable()) {
+      console.block(this);
+    } else {
+      lane.sampleFreshness(mailbox);
+      Cut cut = mailbox.take();
+      if (cut != null) {
+        deliver(cut, cursor, mailbox);
+      }
+    }
+  }
+
+  private void deliver(Cut cut, Cursor at, Mailbox from) {
+    if (starting) {
+      starting = false;
+      context.counters.groupsStarting.decrementAndGet();
+    }
+    if (cut.revision() <= at.revision()) {
+      at.recognize(cut);
+      if (at.isOwedPush()) {
+        coordinator.want(from, at.revision() + 1);
+        context.requestRevision(at.revision() + 1);
+      }
+    } else if (!push(cut, at)) {
+      return;
+    }
+    while (!syncs.isEmpty() && syncs.firstLong() <= at.revision()) {
+      syncs.remove(syncs.firstLong());
+    }
+    if (!syncs.isEmpty()) {
+      coordinator.want(from, syncs.firstLong());
+    }
+  }
+
+  private boolean push(Cut cut, Cursor at) {
+    (at.needsSnapshot() ? context.counters.snapshots : context.counters.deltas).increment();
+    int length;
+    try {
+      length = at.advance(cut, lane.writer, lane.bodies);
+    } catch (AbreastException tooLarge) {
+      fail(tooLarge.failure());
+      return false;
+    }
+    context.counters.pushedBytes.add(length);
+    pushedMillis = lane.nowMillis();
+    console.send(lane.writer.bytes(), length);
+    return !ended;
+  }
+
+  /**
+   * Does what is due with time: a notice of lag, or a push that nothing else would cause.
+   *
+   * @param nodeLagMillis how far the whole node is behind the cluster
+   */
+  void sweep(long nowMillis, long nodeLagMillis, long nodeRevision) {
+    if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
+      return;
+    }
+    long ownLagMillis = mailbox.behindMillis(nowMillis);
+    noteBehind(!starting && ownLagMillis > LAGGING_MILLIS);
+    if (!console.isWritable()) {
+      return;
+    }
+    if (nodeRevision == cursor.revision() && cursor.isOwedPush()) {
+      context.requestRevision(nodeRevision + 1);
+    } else if (nodeRevision > cursor.revision() && nowMillis - pushedMillis >= HEARTBEAT_MILLIS) {
+      coordinator.want(mailbox, cursor.revision() + 1);
+    }
+    long lagMillis = Math.max(nodeLagMillis, ownLagMillis);
+    long sinceNotice = nowMillis - lagNoticeMillis;
+    if (lagMillis > LAGGING_MILLIS && sinceNotice >= LAGGING_MILLIS - LiveEngine.TIMER_MILLIS) {
+      lagNoticeMillis = nowMillis;
+      context.counters.laggingNotices.increment();
+      console.send(new Response.Lagging(id, lagMillis));
+    }
+  }
+
+  private void noteBehind(boolean now) {
+    if (now != behind) {
+      behind = now;
+      context.counters.groupsBehind.addAndGet(now ? 1 : -1);
+    }
+  }
+
+  void fail(Failure failure) {
+    if (!ended) {
+      end();
+      console.send(Refusals.answer(context, id, failure));
+    }
+  }
+
+  /** Ends the group with no message. */
+  void end() {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    console.forget(this);
+    context.counters.groups.decrementAndGet();
+    context.counters.groupsStarting.addAndGet(starting ? -1 : 0);
+    noteBehind(false);
+    if (call != null) {
+      var _ = call.end();
+    }
+    if (mailbox != null) {
+      coordinator.close(mailbox);
+    }
+    cursor = null;
+    mailbox = null;
+  }
+
+  private Call newCall(Consumer<Failure> refuse) {
+    call = new Call(failure -> onLane(() -> refuse.accept(failure)), () -> {});
+    return call;
+  }
+
+  private void onLane(Runnable step) {
+    lane.execute(() -> {
+      if (!ended) {
+        step.run();
+      }
+    });
+  }
+}

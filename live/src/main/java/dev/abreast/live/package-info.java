@@ -1,0 +1,28 @@
+/**
+ * Everything between "the graph reached revision R" and "these bytes go to this console".
+ *
+ * <p>Three kinds of thread take part, and each piece of mutable state belongs to one of them.
+ *
+ * <ul>
+ *   <li>The <b>coordinator</b> takes new revisions in batches, finds the views that they concern in
+ *       the watch index, advances the cheap ones itself, and cuts groups.
+ *   <li><b>Workers</b> and the <b>slow lane</b> borrow views from it: workers the many views of a
+ *       large batch, the slow lane first evaluations and views that passed their budget. The
+ *       coordinator never waits for either.
+ *   <li>Each {@link dev.abreast.live.Lane} serves the consoles of one socket thread. It holds their
+ *       cursors, and turns the newest cut of a group into a snapshot or a delta.
+ * </ul>
+ *
+ * <p>A view is <b>current</b> when its newest version holds at the node's revision, and otherwise
+ * <b>behind</b>. A <b>cut</b> is one revision with the version of every member at that revision. A
+ * group with a member behind has one cut in progress, whose revision is the target of that member's
+ * next advance. A console has a cursor and no queue, so one that stalls holds two cuts for each
+ * group and nothing of the graph.
+ *
+ * <p>The package owns no socket, thread or clock. All are handed in as {@link
+ * dev.abreast.live.Host}, so a test can run it on one thread in any order.
+ */
+@NullMarked
+package dev.abreast.live;
+
+import org.jspecify.annotations.NullMarked;
