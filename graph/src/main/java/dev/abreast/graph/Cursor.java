@@ -1,24 +1,150 @@
 package dev.abreast.graph;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
 /**
  * Walks vertices or edges of a {@link Snapshot}, in an order that differs between nodes. Make one
  * and point it again and again: walking allocates nothing. One thread uses it at a time, and may
  * put it aside and go on later, while the snapshot is readable.
  */
-@SuppressWarnings("DoNotCallSuggester") // The bodies come with the store.
 public final class Cursor {
+  /** What follows when the current tree ends. */
+  private enum Source {
+    ONE_TREE,
+    ALL_LISTS,
+    ALL_LABELS,
+    INDEX
+  }
+
+  private final TreeWalk walk = new TreeWalk();
+  private final Entity record = new Entity();
+  private final EdgeLists lists = new EdgeLists(record);
+
+  private Source source = Source.ONE_TREE;
+  private @Nullable StoreSnapshot snapshot;
+  private int vertex;
+
+  private int nearEnd;
+  private Direction direction = Direction.OUT;
+  private long firstKey;
+  private long lastKey;
+
+  private int nextLabel;
+
+  private @Nullable Name property;
+  private @Nullable Object value;
+
   /** Moves to the next vertex or edge, and returns false at the end. */
   public boolean next() {
-    throw new UnsupportedOperationException();
+    if (source == Source.INDEX) {
+      return nextWithValue();
+    }
+    while (!walk.next()) {
+      if (source == Source.ONE_TREE || !openNextTree()) {
+        return false;
+      }
+    }
+    vertex = Node.high(walk.key());
+    return true;
   }
 
   /** The current vertex. For edges it is the far end. */
   public int vertex() {
-    throw new UnsupportedOperationException();
+    return vertex;
   }
 
   /** The current edge. */
   public long edge() {
-    throw new UnsupportedOperationException();
+    int cell = (int) walk.key();
+    if (cell != 0) {
+      return Edges.ofCell(cell);
+    }
+    return direction == Direction.OUT
+        ? Edges.pack(nearEnd, lists.type(), vertex)
+        : Edges.pack(vertex, lists.type(), nearEnd);
+  }
+
+  Cursor openNothing() {
+    source = Source.ONE_TREE;
+    walk.close();
+    return this;
+  }
+
+  /** Walks the entries from {@code first} to {@code last} of the lists of one type, or of all. */
+  Cursor openEdges(
+      StoreSnapshot snapshot,
+      int nearEnd,
+      Names.@Nullable Entry type,
+      Direction direction,
+      long first,
+      long last) {
+    this.snapshot = snapshot;
+    this.nearEnd = nearEnd;
+    this.direction = direction;
+    firstKey = first;
+    lastKey = last;
+    openNothing();
+    lists.rewind(snapshot.read(nearEnd, record));
+    if (type == null) {
+      source = Source.ALL_LISTS;
+    } else if (lists.seek(EdgeLists.code(type.number, direction))) {
+      lists.open(walk, snapshot.store.parts, snapshot.position, first, last);
+    }
+    return this;
+  }
+
+  /** Walks the vertices of one label, or of all. */
+  Cursor openVertices(StoreSnapshot snapshot, Names.@Nullable Entry label) {
+    this.snapshot = snapshot;
+    openNothing();
+    if (label == null) {
+      source = Source.ALL_LABELS;
+      nextLabel = 0;
+    } else {
+      openMembers(snapshot, label);
+    }
+    return this;
+  }
+
+  Cursor openIndex(StoreSnapshot snapshot, PropertyIndex index, Object value) {
+    this.snapshot = snapshot;
+    this.property = index.property;
+    this.value = value;
+    source = Source.INDEX;
+    index.open(walk, value, snapshot.position);
+    return this;
+  }
+
+  private void openMembers(StoreSnapshot at, Names.Entry label) {
+    walk.open(at.store.parts, label.members, at.position, 0, TreeWalk.END);
+  }
+
+  private boolean openNextTree() {
+    StoreSnapshot at = requireNonNull(snapshot);
+    if (source == Source.ALL_LABELS && nextLabel < at.store.labels.acceptedSize()) {
+      openMembers(at, at.store.labels.get(nextLabel++));
+      return true;
+    }
+    while (source == Source.ALL_LISTS && lists.next()) {
+      if (lists.code == EdgeLists.code(lists.type(), direction)) {
+        lists.open(walk, at.store.parts, at.position, firstKey, lastKey);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An index holds only hashes, so each vertex is checked. */
+  private boolean nextWithValue() {
+    while (walk.next()) {
+      vertex = (int) walk.key();
+      Object stored = requireNonNull(snapshot).vertexProperty(vertex, requireNonNull(property));
+      if (stored != null && Values.equal(stored, value)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

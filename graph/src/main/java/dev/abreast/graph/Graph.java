@@ -10,14 +10,25 @@ import java.util.List;
  * The graph with its recent history. Any thread may call any method. Those that write take turns on
  * one lock; those that read never wait.
  */
-@SuppressWarnings("DoNotCallSuggester") // The bodies come with the store.
 public final class Graph implements AutoCloseable {
+  private final WriterLock lock = new WriterLock();
+  private final Store store;
+  private final Writer writer;
+
   /** An empty graph at revision 0, with the default history. */
   public Graph() {
     this(GraphOptions.DEFAULT);
   }
 
-  public Graph(GraphOptions options) {}
+  public Graph(GraphOptions options) {
+    store = new Store(options, Head.EMPTY, 0);
+    writer = new Writer(store, new RetryTable(store, 0, 0), 0);
+  }
+
+  private Graph(Store store, Writer writer) {
+    this.store = store;
+    this.writer = writer;
+  }
 
   /**
    * Loads a checkpoint from a blocking channel, and reads no byte past its end.
@@ -25,7 +36,13 @@ public final class Graph implements AutoCloseable {
    * @throws IOException also if the checkpoint is damaged, cut short or of another version
    */
   public static Graph read(ReadableByteChannel channel, GraphOptions options) throws IOException {
-    throw new UnsupportedOperationException();
+    CheckpointLoader loader = new CheckpointLoader(channel, options);
+    try {
+      return new Graph(loader.store, loader.load());
+    } catch (IOException failure) {
+      loader.store.close();
+      throw failure;
+    }
   }
 
   /**
@@ -34,7 +51,7 @@ public final class Graph implements AutoCloseable {
    * @param commits each from {@link CommitCodec#encode}
    */
   public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
-    throw new UnsupportedOperationException();
+    return lock.get(() -> openWriter().apply(leaderTimeMillis, commits));
   }
 
   /** Applies a log entry of one commit. */
@@ -49,12 +66,12 @@ public final class Graph implements AutoCloseable {
    *     the head and has the effect that it had on the voters; nothing of it is published then
    */
   public void replay(Block block) {
-    throw new UnsupportedOperationException();
+    lock.run(() -> openWriter().replay(block));
   }
 
   /** The end of the last whole block. */
   public Head head() {
-    throw new UnsupportedOperationException();
+    return store.history.head();
   }
 
   /** The newest revision that can be read. */
@@ -64,7 +81,7 @@ public final class Graph implements AutoCloseable {
 
   /** The oldest revision that can be read. */
   public long oldestRevision() {
-    throw new UnsupportedOperationException();
+    return store.horizon.revision();
   }
 
   /**
@@ -73,12 +90,12 @@ public final class Graph implements AutoCloseable {
    * @throws dev.abreast.model.AbreastException {@code compacted} if it has left history
    */
   public Snapshot pin(long revision) {
-    throw new UnsupportedOperationException();
+    return store.history.pin(revision);
   }
 
   /** The graph at its newest revision. */
   public Snapshot pinNewest() {
-    throw new UnsupportedOperationException();
+    return store.history.pinNewest();
   }
 
   /**
@@ -88,16 +105,21 @@ public final class Graph implements AutoCloseable {
    *     which may happen part of the way through
    */
   public void changes(long after, long upTo, KeyVisitor visitor) {
-    throw new UnsupportedOperationException();
+    store.touches.visitKeys(after, store.history.pin(upTo), visitor);
   }
 
   /**
    * Builds one slice of a property index, holding up commits for well under a millisecond. Call it
    * until it returns true: the newest revision and all later ones then {@linkplain
    * Snapshot#hasIndex have the index}.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if the graph is closed
    */
   public boolean buildIndex(Name label, Name property) {
-    throw new UnsupportedOperationException();
+    return lock.get(() -> {
+      store.horizon.checkRevision(revision());
+      return store.indexes.findOrStart(label, property).buildSlice();
+    });
   }
 
   /**
@@ -107,11 +129,19 @@ public final class Graph implements AutoCloseable {
    *     backup does not
    */
   public Checkpoint checkpoint(boolean withRetries) {
-    throw new UnsupportedOperationException();
+    return lock.get(() -> new Checkpoint(store, writer, lock, withRetries));
   }
 
+  /** Sizes as of about now. It never waits, so they may be from the middle of a commit. */
   public GraphStats stats() {
-    throw new UnsupportedOperationException();
+    return new GraphStats(
+        store.labels.totalCount(),
+        store.types.totalCount(),
+        store.memory.bytesInUse(),
+        store.history.bytes(),
+        Math.max(0, revision() - oldestRevision() + 1),
+        writer.retries.size(),
+        store.indexes.count());
   }
 
   /**
@@ -119,5 +149,14 @@ public final class Graph implements AutoCloseable {
    * and throw {@code compacted}.
    */
   @Override
-  public void close() {}
+  public void close() {
+    lock.run(store::close);
+  }
+
+  private Writer openWriter() {
+    if (store.isClosed()) {
+      throw new IllegalStateException("the graph is closed");
+    }
+    return writer;
+  }
 }

@@ -10,6 +10,7 @@ final class Hashes {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final long ODD = 0xD6E8FEB86659FD93L;
 
   private Hashes() {}
 
@@ -22,7 +23,7 @@ final class Hashes {
     long hash = (long) to - from;
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
-      hash = combine(hash, (long) LONGS.get(bytes, at));
+      hash = Long.rotateLeft((hash ^ (long) LONGS.get(bytes, at)) * GOLDEN_RATIO, 29) * ODD;
     }
     long rest = 0;
     for (; at < to; at++) {

@@ -21,6 +21,9 @@ public final class Keys {
   /** Every aspect but {@link #EXISTENCE}. */
   public static final long ALL_PROPERTIES = ~EXISTENCE;
 
+  /** In the middle, as hash tables take a key's high or low bits. */
+  private static final long OF_EDGES = 1L << 31;
+
   private enum Kind {
     VERTEX,
     OUT_EDGES,
@@ -76,6 +79,11 @@ public final class Keys {
     return key(Kind.PROPERTY_NAME, 0, property);
   }
 
+  /** Whether the key is one of {@link #edges}, so that its detail is an edge. This is exact. */
+  public static boolean concernsEdges(long key) {
+    return (key & OF_EDGES) != 0;
+  }
+
   /** The bit of the property with this number in the graph's dictionary. */
   static long bit(int property) {
     return 2L << (property % (Long.SIZE - 1));
@@ -83,7 +91,8 @@ public final class Keys {
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
   private static long key(Kind kind, long subject, @Nullable Name name) {
-    return combine((name == null ? 0 : name.hash()) + kind.ordinal(), subject);
+    long hash = combine((name == null ? 0 : name.hash()) + kind.ordinal(), subject);
+    return kind == Kind.OUT_EDGES || kind == Kind.IN_EDGES ? hash | OF_EDGES : hash & ~OF_EDGES;
   }
 
   /** Values that are equal in Cypher have the same hash. */

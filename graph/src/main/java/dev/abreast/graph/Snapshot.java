@@ -4,6 +4,7 @@ import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ public interface Snapshot {
    * the name}.
    */
   long mask(Name property);
+
+  /** Every label of this revision, and maybe some that have no vertex here. */
+  List<Name> labels();
 
   /** The vertex with this label and id, or {@link #NONE}. Only a Long or a String finds one. */
   int findVertex(Name label, Object id);

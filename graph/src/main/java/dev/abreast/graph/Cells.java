@@ -1,0 +1,216 @@
+package dev.abreast.graph;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/**
+ * Numbered byte strings that can be read as of any position in history. This is the only place
+ * where versions exist: vertices, trees and indexes are plain data structures made of cells.
+ *
+ * <p>A cell holds its newest value, and points to its newest entry in the {@link UndoLog}. The
+ * writer saves the old value there, moves the pointer, and only then overwrites. A reader copies
+ * the value and then looks at the pointer again: if it is still before the reader's position, the
+ * copy is good, and if not, the value is in the log. Neither ever waits or starts over.
+ */
+final class Cells {
+  /** The position at which the writer reads its own writes. */
+  static final long NEWEST = Long.MAX_VALUE;
+
+  static final int LENGTH_BITS = 26;
+  static final int MAX_LENGTH = (1 << LENGTH_BITS) - 1;
+
+  // The tables, as the undo log and checkpoints number them.
+  static final int ENTITIES = 0;
+  static final int PARTS = 1;
+  static final int WRITERS = 2;
+  static final int INDEX = 3;
+
+  // A cell's slot: its newest undo entry, then its value's address and length.
+  private static final int VALUE_AT = 8;
+  private static final int SLOT_BYTES = 16;
+  private static final int SLOTS_IN_PAGE = Memory.PAGE_BYTES / SLOT_BYTES;
+
+  private final Memory memory;
+  private final Allocator allocator;
+  private final UndoLog undo;
+  private final Horizon horizon;
+  private final int table;
+
+  /** The address of each page of slots, or 0. */
+  private volatile long[] pages = new long[0];
+
+  private final Space space = new Space();
+
+  /** What only the writer uses, kept off the cache line that readers need. */
+  private static final class Space {
+    final IntArrayList free = new IntArrayList();
+    final IntArrayList allocatedInStep = new IntArrayList();
+    final IntArrayList freedInStep = new IntArrayList();
+    final Bytes old = new Bytes();
+    int limit = 1;
+    boolean keepsHistory = true;
+  }
+
+  Cells(Memory memory, Allocator allocator, UndoLog undo, Horizon horizon, int table) {
+    this.memory = memory;
+    this.allocator = allocator;
+    this.undo = undo;
+    this.horizon = horizon;
+    this.table = table;
+  }
+
+  /**
+   * Reads a cell as of {@code position} into {@code out}. A cell that was not in use is empty.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted}
+   */
+  Bytes read(int cell, long position, Bytes out) {
+    long slot = slot(cell);
+    if (!readIfUnchanged(slot, position, out.clear())) {
+      undo.read(memory.getAcquire(slot), position, out);
+    }
+    horizon.checkPosition(position);
+    return out;
+  }
+
+  /**
+   * Appends the cell's value to {@code out} and returns true, if it is unchanged since {@code
+   * position}. This needs no history. On false, garbage may have been appended.
+   */
+  boolean readIfUnchanged(int cell, long position, Bytes out) {
+    return readIfUnchanged(slot(cell), position, out);
+  }
+
+  private boolean readIfUnchanged(long slot, long position, Bytes out) {
+    if (memory.getAcquire(slot) >= position) {
+      return false;
+    }
+    long value = memory.getAcquire(slot + VALUE_AT);
+    memory.read(address(value), length(value), out);
+    VarHandle.acquireFence();
+    return memory.getAcquire(slot) < position;
+  }
+
+  boolean changedSince(int cell, long position) {
+    return memory.getLong(slot(cell)) >= position;
+  }
+
+  boolean isEmpty(int cell) {
+    return length(memory.getLong(slot(cell) + VALUE_AT)) == 0;
+  }
+
+  /** Loads the cell's slot into the cache, and returns its value's address. */
+  long addressOf(int cell) {
+    return address(memory.getLong(slot(cell) + VALUE_AT));
+  }
+
+  void write(int cell, Bytes value) {
+    write(cell, value.data, 0, value.length);
+  }
+
+  void write(int cell, byte[] source, int from, int length) {
+    long slot = slot(cell);
+    long newestEntry = memory.getLong(slot);
+    long old = memory.getLong(slot + VALUE_AT);
+    if (newestEntry < undo.stepStart() && space.keepsHistory) {
+      memory.read(address(old), length(old), space.old.clear());
+      memory.setRelease(slot, undo.save(table, cell, newestEntry, space.old));
+      VarHandle.storeStoreFence();
+    }
+    long address = address(old);
+    int oldSize = Allocator.sizeFor(length(old));
+    int size = Allocator.sizeFor(length);
+    if (size != oldSize) {
+      if (oldSize > 0) {
+        allocator.free(address, oldSize);
+      }
+      address = size > 0 ? allocator.allocate(size) : 0;
+    }
+    memory.write(address, source, from, length);
+    memory.setRelease(slot + VALUE_AT, ((address / Long.BYTES) << LENGTH_BITS) | length);
+  }
+
+  /** An empty cell, which is never cell 0. */
+  int allocate() {
+    if (space.free.isEmpty()) {
+      return allocateUnused();
+    }
+    int cell = space.free.popInt();
+    space.allocatedInStep.add(cell);
+    return cell;
+  }
+
+  /** A cell that is empty throughout history. */
+  int allocateUnused() {
+    int cell = space.limit;
+    if (cell == Integer.MAX_VALUE) {
+      throw new OutOfMemoryError("a graph holds at most " + cell + " vertices");
+    }
+    growTo(cell + 1);
+    space.allocatedInStep.add(cell);
+    return cell;
+  }
+
+  void free(int cell) {
+    write(cell, space.old.data, 0, 0);
+    space.freedInStep.add(cell);
+  }
+
+  /** Ends a step whose writes are kept, or else have been undone. */
+  void endStep(boolean kept) {
+    IntArrayList unused = kept ? space.freedInStep : space.allocatedInStep;
+    if (!unused.isEmpty()) {
+      space.free.addAll(unused);
+    }
+    space.allocatedInStep.clear();
+    space.freedInStep.clear();
+  }
+
+  /** Every cell in use is below this. */
+  int limit() {
+    return space.limit;
+  }
+
+  void growTo(int limit) {
+    for (int page = (limit - 1) / SLOTS_IN_PAGE; page >= 0; page--) {
+      long[] known = pages;
+      if (page < known.length && known[page] != 0) {
+        break;
+      }
+      long[] grown = page < known.length ? known : Arrays.copyOf(known, page * 2 + 1);
+      grown[page] = memory.allocateZeroedPage();
+      pages = grown;
+    }
+    space.limit = limit;
+  }
+
+  /** While nobody reads a table, filling it needs no history. */
+  void keepHistory(boolean keep) {
+    space.keepsHistory = keep;
+  }
+
+  /** After loading: makes the empty cells available, lowest first. */
+  void collectEmptyCells() {
+    for (int cell = space.limit - 1; cell > 0; cell--) {
+      if (isEmpty(cell)) {
+        space.free.add(cell);
+      }
+    }
+  }
+
+  /** A cell that never existed gets a slot in page 0, which is all zeros. */
+  private long slot(int cell) {
+    long[] known = pages;
+    int page = Integer.divideUnsigned(cell, SLOTS_IN_PAGE);
+    return page < known.length ? known[page] + (cell & (SLOTS_IN_PAGE - 1L)) * SLOT_BYTES : 0;
+  }
+
+  private static long address(long value) {
+    return (value >>> LENGTH_BITS) * Long.BYTES;
+  }
+
+  private static int length(long value) {
+    return (int) value & MAX_LENGTH;
+  }
+}

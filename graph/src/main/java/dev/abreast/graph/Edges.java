@@ -1,0 +1,54 @@
+package dev.abreast.graph;
+
+/**
+ * Edge handles. Most edges have no record of their own: their handle is their type and both ends,
+ * packed. One that has a key, or whose numbers don't fit, is an {@link Entity}, and its handle
+ * holds that cell.
+ */
+final class Edges {
+  private static final int VERTEX_BITS = 28;
+  private static final int MAX_PACKED_VERTEX = (1 << VERTEX_BITS) - 1;
+  private static final int TYPE_SHIFT = 2 * VERTEX_BITS;
+
+  /** In the place of the type, marks an edge that has a cell. */
+  private static final int HAS_CELL = 127;
+
+  /** Starts an edge's identity. A vertex's starts with its label's number plus one. */
+  static final int IDENTITY_MARK = 0;
+
+  private Edges() {}
+
+  static boolean canPack(int from, int type, int to) {
+    return type < HAS_CELL && (from | to) <= MAX_PACKED_VERTEX;
+  }
+
+  static long pack(int from, int type, int to) {
+    return (long) type << TYPE_SHIFT | (long) from << VERTEX_BITS | to;
+  }
+
+  static long ofCell(int cell) {
+    return (long) HAS_CELL << TYPE_SHIFT | cell;
+  }
+
+  /** The edge's cell, or 0 if it is packed. */
+  static int cell(long edge) {
+    return packedType(edge) == HAS_CELL ? (int) edge : 0;
+  }
+
+  static int packedType(long edge) {
+    return (int) (edge >>> TYPE_SHIFT);
+  }
+
+  static int packedFrom(long edge) {
+    return (int) (edge >>> VERTEX_BITS) & MAX_PACKED_VERTEX;
+  }
+
+  static int packedTo(long edge) {
+    return (int) edge & MAX_PACKED_VERTEX;
+  }
+
+  /** Starts the identity of an edge that has a cell. Its sized key follows. */
+  static Bytes startIdentity(int from, int type, int to, Bytes out) {
+    return out.clear().writeByte(IDENTITY_MARK).writeVarint(from).writeVarint(type).writeVarint(to);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.abreast.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Commit;
+import dev.abreast.model.VertexId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable reader of what {@link CommitCodec} wrote. Opening it reads the header and the lists of
+ * names and vertices, and leaves {@link #in} at the changes.
+ */
+final class EncodedCommit {
+  /** For a vertex that has not been looked up. */
+  static final int UNKNOWN = -2;
+
+  final Bytes in = new Bytes(0);
+
+  long deadlineMillis;
+  boolean hasRetryKey;
+  int writerFrom;
+  int writerTo;
+  long seq;
+  long contentHash;
+
+  /** The size and the body, as a block holds them, are {@code [sizeAt, guardsAt)}. */
+  int sizeAt;
+
+  int changesAt;
+  int guardsAt;
+
+  int vertexCount;
+
+  /** For each vertex: its handle, {@link Snapshot#NONE} if it is absent, or {@link #UNKNOWN}. */
+  int[] handles = new int[0];
+
+  private int[] labels = new int[0];
+  private int[] idFrom = new int[0];
+  private int[] idTo = new int[0];
+
+  private int[] nameFrom = new int[0];
+  private int[] nameTo = new int[0];
+  private long[] nameHashes = new long[0];
+
+  void open(byte[] commit) {
+    in.wrap(commit);
+    BrokenInvariant.check(
+        in.readByte() == CommitCodec.VERSION, "the log holds a commit of another version");
+    int flags = in.readByte();
+    deadlineMillis = (flags & CommitCodec.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
+    hasRetryKey = (flags & CommitCodec.HAS_RETRY_KEY) != 0;
+    if (hasRetryKey) {
+      writerFrom = in.skipSized();
+      writerTo = in.at;
+      seq = in.readVarlong();
+      contentHash = in.readLong();
+    }
+    readBody();
+  }
+
+  /** Opens the body at {@code offset} of a block. The next one starts at {@link #guardsAt}. */
+  void openBody(byte[] block, int offset) {
+    in.wrap(block).seek(offset);
+    hasRetryKey = false;
+    readBody();
+  }
+
+  private void readBody() {
+    sizeAt = in.at;
+    int size = in.readVarint();
+    guardsAt = in.at + size;
+    readNames();
+    readVertices();
+    changesAt = in.at;
+  }
+
+  private void readNames() {
+    int count = in.readVarint();
+    if (count > nameFrom.length) {
+      nameFrom = new int[count * 2];
+      nameTo = new int[count * 2];
+      nameHashes = new long[count * 2];
+    }
+    for (int i = 0; i < count; i++) {
+      nameFrom[i] = in.skipSized();
+      nameTo[i] = in.at;
+      nameHashes[i] = Hashes.of(in.data, nameFrom[i], nameTo[i]);
+    }
+  }
+
+  private void readVertices() {
+    vertexCount = in.readVarint();
+    if (vertexCount > handles.length) {
+      handles = new int[vertexCount * 2];
+      labels = new int[vertexCount * 2];
+      idFrom = new int[vertexCount * 2];
+      idTo = new int[vertexCount * 2];
+    }
+    for (int i = 0; i < vertexCount; i++) {
+      handles[i] = UNKNOWN;
+      labels[i] = in.readVarint();
+      idFrom[i] = in.at;
+      Values.skip(in.readByte(), in);
+      idTo[i] = in.at;
+    }
+  }
+
+  String name(int place) {
+    return new String(in.data, nameFrom[place], nameTo[place] - nameFrom[place], UTF_8);
+  }
+
+  Names.@Nullable Entry find(int place, Names names) {
+    return names.find(nameHashes[place], in.data, nameFrom[place], nameTo[place]);
+  }
+
+  /** The place of a vertex's label among the names. */
+  int label(int vertex) {
+    return labels[vertex];
+  }
+
+  /** Writes a vertex's identity, as {@link Entities} knows it. */
+  Bytes identity(int vertex, Names.Entry label, Bytes out) {
+    return out.clear().writeVarint(label.number + 1L).write(in.data, idFrom[vertex], idTo[vertex]);
+  }
+
+  Object id(int vertex) {
+    int resumeAt = in.at;
+    Object id = Values.read(in.seek(idFrom[vertex]).readByte(), in);
+    in.seek(resumeAt);
+    return id;
+  }
+
+  VertexId vertexId(int vertex) {
+    return new VertexId(name(labels[vertex]), id(vertex));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.abreast.graph;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of a checkpoint: a mark and a version, and then frames of a length, a checksum, a
+ * kind and content. The checksum runs on from frame to frame, so none can go missing or move.
+ */
+final class Frames {
+  /** The heads, the clocks and the sizes of the tables. */
+  static final int HEADER = 1;
+
+  /** Names, each with its dictionary, in order of number. */
+  static final int NAMES = 2;
+
+  /** Cells, each with its table and number, in any order. One may come twice. */
+  static final int CELLS = 3;
+
+  /** The next bytes of the retry table's log. */
+  static final int OUTCOMES = 4;
+
+  static final int END = 5;
+
+  /** A frame is closed once it has this many bytes. */
+  static final int TARGET_BYTES = 1 << 20;
+
+  private static final int MAX_BYTES = TARGET_BYTES + Cells.MAX_LENGTH + 64;
+
+  /** "Abreast", and a byte that no text has. */
+  private static final long MARK = 0x00_74_73_61_65_72_62_41L;
+
+  /** Covers the layout of records and the hash function too, since cells are copied as they are. */
+  private static final int VERSION = 1;
+
+  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  private final CRC32C checksum = new CRC32C();
+  private final Bytes frame = new Bytes();
+
+  void writeStart(WritableByteChannel channel) throws IOException {
+    frame.clear().writeLong(MARK).writeInt(VERSION);
+    send(channel);
+  }
+
+  /** Starts a frame, to which the caller appends content. */
+  Bytes start(int kind) {
+    frame.clear().extend(PREFIX_BYTES);
+    return frame.writeByte(kind);
+  }
+
+  void write(WritableByteChannel channel) throws IOException {
+    checksum.update(frame.data, PREFIX_BYTES, frame.length - PREFIX_BYTES);
+    frame.setInt(0, frame.length - PREFIX_BYTES);
+    frame.setInt(Integer.BYTES, (int) checksum.getValue());
+    send(channel);
+  }
+
+  void readStart(ReadableByteChannel channel) throws IOException {
+    if (receive(channel, Long.BYTES + Integer.BYTES).readLong() != MARK) {
+      throw new IOException("this is not an Abreast checkpoint or backup");
+    }
+    int version = frame.readInt();
+    if (version != VERSION) {
+      throw new IOException(
+          "the checkpoint has format " + version + ", and this version reads " + VERSION);
+    }
+  }
+
+  /** The next frame, checked, and about to read its kind. */
+  Bytes read(ReadableByteChannel channel) throws IOException {
+    int length = receive(channel, PREFIX_BYTES).readInt();
+    int expected = frame.readInt();
+    if (length > 0 && length <= MAX_BYTES) {
+      checksum.update(receive(channel, length).data, 0, length);
+      if ((int) checksum.getValue() == expected) {
+        return frame;
+      }
+    }
+    throw new IOException("the checkpoint is damaged: a checksum does not match");
+  }
+
+  private void send(WritableByteChannel channel) throws IOException {
+    for (ByteBuffer out = ByteBuffer.wrap(frame.data, 0, frame.length); out.hasRemaining(); ) {
+      channel.write(out);
+    }
+  }
+
+  private Bytes receive(ReadableByteChannel channel, int length) throws IOException {
+    frame.clear().extend(length);
+    for (ByteBuffer in = ByteBuffer.wrap(frame.data, 0, length); in.hasRemaining(); ) {
+      if (channel.read(in) < 0) {
+        throw new EOFException("the checkpoint is cut short");
+      }
+    }
+    return frame;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.abreast.graph;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A graph's property indexes. They change only when a commit is kept, so never need undoing. */
+final class Indexes {
+  private record Move(
+      PropertyIndex index, int vertex, @Nullable Object from, @Nullable Object to) {}
+
+  private final Store store;
+  private final Map<Name, List<PropertyIndex>> byLabel = new ConcurrentHashMap<>();
+  private final List<Move> movesInStep = new ArrayList<>();
+  private int count;
+
+  Indexes(Store store) {
+    this.store = store;
+  }
+
+  int count() {
+    return count;
+  }
+
+  @Nullable PropertyIndex find(Name label, Name property) {
+    List<PropertyIndex> indexes = of(label);
+    for (int i = 0; i < indexes.size(); i++) {
+      if (indexes.get(i).property.equals(property)) {
+        return indexes.get(i);
+      }
+    }
+    return null;
+  }
+
+  PropertyIndex findOrStart(Name label, Name property) {
+    PropertyIndex index = find(label, property);
+    if (index == null) {
+      index = new PropertyIndex(store, label, property);
+      byLabel.put(label, Stream.concat(of(label).stream(), Stream.of(index)).toList());
+      count++;
+    }
+    return index;
+  }
+
+  /** Notes that the properties in {@code mask} of a vertex have changed. */
+  void changed(Name label, int vertex, long mask, Properties before, Properties after) {
+    List<PropertyIndex> indexes = of(label);
+    for (int i = 0; i < indexes.size(); i++) {
+      PropertyIndex index = indexes.get(i);
+      Names.Entry property = store.propertyNames.find(index.property);
+      if (property != null && (mask & Keys.bit(property.number)) != 0) {
+        Object from = before.get(property.number);
+        Object to = after.get(property.number);
+        if (!Objects.equals(from, to)) {
+          movesInStep.add(new Move(index, vertex, from, to));
+        }
+      }
+    }
+  }
+
+  void endStep(boolean kept) {
+    for (int i = 0; kept && i < movesInStep.size(); i++) {
+      Move move = movesInStep.get(i);
+      move.index().move(move.vertex(), move.from(), move.to());
+      touch(move, move.from());
+      touch(move, move.to());
+    }
+    movesInStep.clear();
+  }
+
+  private void touch(Move move, @Nullable Object value) {
+    if (value != null) {
+      store.touches.key(move.index().key(value), move.vertex());
+    }
+  }
+
+  private List<PropertyIndex> of(Name label) {
+    return byLabel.getOrDefault(label, List.of());
+  }
+}

@@ -1,0 +1,147 @@
+package dev.abreast.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.model.ErrorCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the labels, the edge types or the property names, in order of first use by an accepted
+ * commit. So the numbers, and the limit, are the same on every node.
+ *
+ * <p>A reader may find a name that is being added, and is then taken back. That is harmless: its
+ * number occurs in no revision that the reader can have pinned.
+ */
+final class Names {
+  /** A name in use. */
+  static final class Entry {
+    final Name name;
+    final byte[] utf8;
+    final int number;
+
+    /** For a label, the root of the tree of its vertices; else 0. */
+    final int members;
+
+    /** How many vertices or edges have the name. Readers take it as an estimate. */
+    long count;
+
+    private long countInStep;
+
+    private Entry(String text, int number, int members) {
+      this.name = Name.of(text);
+      this.utf8 = text.getBytes(UTF_8);
+      this.number = number;
+      this.members = members;
+    }
+  }
+
+  private final String plural;
+  private final int maxSize;
+  private final List<Entry> countedInStep = new ArrayList<>();
+
+  /** Linear probing, filled in order of number, so that the newest can simply be cleared. */
+  private volatile @Nullable Entry[] byHash = new Entry[8];
+
+  private volatile Entry[] byNumber = new Entry[4];
+  private volatile int acceptedSize;
+  private int size;
+  private long totalCount;
+
+  Names(String plural, int maxSize) {
+    this.plural = plural;
+    this.maxSize = maxSize;
+  }
+
+  /** How many names accepted commits have used. Their numbers are final. */
+  int acceptedSize() {
+    return acceptedSize;
+  }
+
+  long totalCount() {
+    return totalCount;
+  }
+
+  Entry get(int number) {
+    return byNumber[number];
+  }
+
+  @Nullable Entry find(Name name) {
+    @Nullable Entry[] table = byHash;
+    for (int slot = (int) name.hash(); ; slot++) {
+      Entry entry = table[slot & (table.length - 1)];
+      if (entry == null || entry.name.equals(name)) {
+        return entry;
+      }
+    }
+  }
+
+  @Nullable Entry find(long hash, byte[] utf8, int from, int to) {
+    @Nullable Entry[] table = byHash;
+    for (int slot = (int) hash; ; slot++) {
+      Entry entry = table[slot & (table.length - 1)];
+      if (entry == null
+          || (entry.name.hash() == hash
+              && Arrays.equals(entry.utf8, 0, entry.utf8.length, utf8, from, to))) {
+        return entry;
+      }
+    }
+  }
+
+  Entry add(String text, int members) {
+    if (size == maxSize) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "a graph has at most " + maxSize + " " + plural);
+    }
+    if (size == byNumber.length) {
+      Entry[] entries = Arrays.copyOf(byNumber, size * 2);
+      @Nullable Entry[] table = new Entry[size * 4];
+      for (int number = 0; number < size; number++) {
+        table[slotOf(entries[number], table)] = entries[number];
+      }
+      byNumber = entries;
+      byHash = table;
+    }
+    Entry entry = new Entry(text, size, members);
+    byNumber[size++] = entry;
+    byHash[slotOf(entry, byHash)] = entry;
+    return entry;
+  }
+
+  void count(Entry entry, long change) {
+    if (entry.countInStep == 0) {
+      countedInStep.add(entry);
+    }
+    entry.countInStep += change;
+  }
+
+  /** Keeps this step's names and counts, or takes them back. */
+  void endStep(boolean kept) {
+    while (!countedInStep.isEmpty()) {
+      Entry entry = countedInStep.removeLast();
+      if (kept) {
+        entry.count += entry.countInStep;
+        totalCount += entry.countInStep;
+      }
+      entry.countInStep = 0;
+    }
+    if (kept && size != acceptedSize) {
+      acceptedSize = size;
+    }
+    while (size > acceptedSize) {
+      byHash[slotOf(byNumber[--size], byHash)] = null;
+    }
+  }
+
+  /** The slot that holds the entry, or else the one that it belongs in. */
+  private static int slotOf(Entry entry, @Nullable Entry[] table) {
+    for (int probe = (int) entry.name.hash(); ; probe++) {
+      int slot = probe & (table.length - 1);
+      Entry found = table[slot];
+      if (found == null || found.number == entry.number) {
+        return slot;
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.abreast.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks a range of keys in a B-tree as of one position, in ascending order. It holds one leaf, and
+ * goes down from the root again for the next.
+ */
+final class TreeWalk {
+  /** Above every key. */
+  static final long END = Long.MAX_VALUE;
+
+  private final Node leaf = new Node().clearToLeaf();
+  private @Nullable Cells cells;
+  private int root;
+  private long position;
+  private long last;
+
+  /** The least key that the next leaf may hold, or {@link #END}. */
+  private long nextLeaf = END;
+
+  private int index;
+  private int count;
+  private long key;
+
+  /** Walks the keys from {@code first} up to and with {@code last}. */
+  void open(Cells cells, int root, long position, long first, long last) {
+    this.cells = cells;
+    this.root = root;
+    this.position = position;
+    this.last = last;
+    seek(first);
+  }
+
+  /** The same, in a tree that is one leaf, stored in {@code [from, to)} of {@code source}. */
+  void openLeaf(Bytes source, int from, int to, long first, long last) {
+    this.last = last;
+    nextLeaf = END;
+    count = leaf.copy(source, from, to).count();
+    index = first == 0 ? 0 : leaf.search(first);
+  }
+
+  void close() {
+    nextLeaf = END;
+    count = 0;
+  }
+
+  boolean next() {
+    while (index >= count) {
+      if (nextLeaf == END || nextLeaf > last) {
+        return false;
+      }
+      seek(nextLeaf);
+    }
+    key = leaf.key(index++);
+    return key <= last;
+  }
+
+  long key() {
+    return key;
+  }
+
+  /** Views the properties of the current entry. */
+  Properties properties(Cells parts, long position, Properties out) {
+    return leaf.properties(index - 1, parts, position, out);
+  }
+
+  /** The product of the counts down the middle of a tree, which is exact for one leaf. */
+  long estimateSize(Cells cells, int root, long position) {
+    close();
+    long size = leaf.read(cells, root, position).count();
+    while (leaf.isInner()) {
+      size *= leaf.read(cells, leaf.child((leaf.count() - 1) / 2), position).count();
+    }
+    return size;
+  }
+
+  private void seek(long first) {
+    Cells nodes = requireNonNull(cells);
+    nextLeaf = END;
+    leaf.read(nodes, root, position);
+    while (leaf.isInner()) {
+      int child = leaf.childIndex(first);
+      if (child + 1 < leaf.count()) {
+        nextLeaf = leaf.key(child + 1);
+      }
+      leaf.read(nodes, leaf.child(child), position);
+    }
+    count = leaf.count();
+    index = leaf.search(first);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.abreast.graph;
+
+/**
+ * What each cell held before it was overwritten. A position in this log stands for a state of all
+ * {@link Cells}: a cell's value there is in its oldest entry at or after the position, or in the
+ * cell itself if it has no such entry.
+ *
+ * <p>A cell's entries form a list from newest to oldest. Each also has a jump that passes over
+ * 2<sup>rank</sup> - 1 entries, as in Myers' applicative random-access stack, so a search takes
+ * O(log versions) steps.
+ */
+final class UndoLog {
+  private static final int PREVIOUS_AT = 0;
+  private static final int JUMP_AT = 8;
+  private static final int DETAILS_AT = 16;
+  private static final int HEADER_BYTES = 24;
+
+  // The details, from the low bits up: length, rank, table, cell.
+  private static final int RANK_SHIFT = Cells.LENGTH_BITS;
+  private static final int MAX_RANK = 31;
+  private static final int TABLE_SHIFT = RANK_SHIFT + 5;
+  private static final int CELL_SHIFT = TABLE_SHIFT + 2;
+
+  /**
+   * An entry further back than this gets no long jump built on it, as reading it would cost the
+   * writer a cache miss. History has room for only a few dozen such gaps in one list.
+   */
+  private static final long NEAR_BYTES = 8 << 20;
+
+  private final PagedLog log;
+  private final Horizon horizon;
+  private long stepStart;
+
+  UndoLog(Memory memory, Horizon horizon) {
+    this.log = new PagedLog(memory);
+    this.horizon = horizon;
+    log.append(0); // so that position 0 means "no entry"
+  }
+
+  long head() {
+    return log.head();
+  }
+
+  /** Starts a run of writes inside which nobody reads, so each cell needs only one entry. */
+  void beginStep() {
+    stepStart = log.head();
+  }
+
+  long stepStart() {
+    return stepStart;
+  }
+
+  /** Saves a cell's value, and returns the new entry. */
+  long save(int table, int cell, long previous, Bytes value) {
+    long entry = log.head();
+    long jump = previous;
+    long rank = 1;
+    long oldestUseful = horizon.position();
+    if (previous >= oldestUseful && entry - previous < NEAR_BYTES) {
+      long previousJump = log.get(previous + JUMP_AT);
+      long previousRank = rank(previous);
+      if (previousJump >= oldestUseful && previousRank == rank(previousJump)) {
+        jump = log.get(previousJump + JUMP_AT);
+        rank = Math.min(previousRank + 1, MAX_RANK);
+      }
+    }
+    log.append(previous);
+    log.append(jump);
+    log.append(
+        (long) cell << CELL_SHIFT
+            | (long) table << TABLE_SHIFT
+            | rank << RANK_SHIFT
+            | value.length);
+    log.append(value.data, 0, value.length);
+    return entry;
+  }
+
+  /** Reads a cell's value at {@code position}, given its newest entry, which is not before that. */
+  void read(long newest, long position, Bytes out) {
+    long entry = newest;
+    while (true) {
+      long jump = log.get(entry + JUMP_AT);
+      long older = jump >= position ? jump : previous(entry);
+      int length = length(entry);
+      horizon.checkPosition(position);
+      if (older < position) {
+        readValue(entry, length, out.clear());
+        return;
+      }
+      entry = older;
+    }
+  }
+
+  /** Appends the value that an entry saved to {@code out}. */
+  void readValue(long entry, int length, Bytes out) {
+    log.read(entry + HEADER_BYTES, length, out);
+  }
+
+  /** The same cell's entry before this one, or 0. */
+  long previous(long entry) {
+    return log.get(entry + PREVIOUS_AT);
+  }
+
+  /** The entry that was saved next, for any cell. */
+  static long next(long entry, int length) {
+    return entry + HEADER_BYTES + PagedLog.padded(length);
+  }
+
+  int length(long entry) {
+    return (int) log.get(entry + DETAILS_AT) & Cells.MAX_LENGTH;
+  }
+
+  int table(long entry) {
+    return (int) (log.get(entry + DETAILS_AT) >>> TABLE_SHIFT) & 3;
+  }
+
+  int cell(long entry) {
+    return (int) (log.get(entry + DETAILS_AT) >>> CELL_SHIFT);
+  }
+
+  private long rank(long entry) {
+    return log.get(entry + DETAILS_AT) >>> RANK_SHIFT & MAX_RANK;
+  }
+
+  void dropBefore(long position) {
+    log.dropBefore(position);
+  }
+
+  PagedLog.Hold holdHead() {
+    return log.hold(log.head());
+  }
+}

@@ -1,0 +1,148 @@
+package dev.abreast.graph;
+
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns log entries and blocks into revisions. Its caller holds the graph's lock. */
+final class Writer {
+  /** How many commits are opened, and their vertices fetched, at a time. */
+  private static final int WINDOW = 32;
+
+  final RetryTable retries;
+
+  private final Store store;
+  private final Guards guards;
+  private final Editor editor;
+  private final Prefetcher prefetcher;
+  private final EncodedCommit[] window = new EncodedCommit[WINDOW];
+  private final Bytes block = new Bytes();
+
+  /**
+   * The latest time of any entry, even one that made no revision. So a commit that has expired
+   * stays expired under a leader whose clock is behind.
+   */
+  private long clockMillis;
+
+  private long revision;
+  private long digest;
+
+  Writer(Store store, RetryTable retries, long clockMillis) {
+    this.store = store;
+    this.retries = retries;
+    this.clockMillis = clockMillis;
+    revision = store.history.head().revision();
+    digest = store.history.head().digest();
+    Finder finder = new Finder(store);
+    guards = new Guards(store, finder);
+    editor = new Editor(store, finder);
+    prefetcher = new Prefetcher(store);
+    Arrays.setAll(window, _ -> new EncodedCommit());
+  }
+
+  long clockMillis() {
+    return clockMillis;
+  }
+
+  Applied apply(long leaderTimeMillis, List<byte[]> commits) {
+    Head before = store.history.head();
+    clockMillis = Math.max(clockMillis, leaderTimeMillis);
+    retries.age(leaderTimeMillis, commits.size());
+    block.clear().extend(Block.HEADER_BYTES);
+    List<Outcome> outcomes = new ArrayList<>(commits.size());
+    for (int first = 0; first < commits.size(); first += WINDOW) {
+      int count = Math.min(WINDOW, commits.size() - first);
+      for (int i = 0; i < count; i++) {
+        window[i].open(commits.get(first + i));
+      }
+      prefetcher.prefetch(window, count);
+      for (int i = 0; i < count; i++) {
+        outcomes.add(answer(window[i]));
+      }
+    }
+    if (revision == before.revision()) {
+      publish(before);
+      return new Applied(outcomes, null);
+    }
+    Head after = new Head(revision, clockMillis, digest);
+    publish(after);
+    return new Applied(outcomes, Block.seal(block.toArray(), before, after));
+  }
+
+  void replay(Block next) {
+    Head before = store.history.head();
+    if (!next.follows(before) || revision != before.revision()) {
+      throw new BrokenInvariant(
+          next + ", after digest " + next.previousDigest() + ", does not follow " + before);
+    }
+    clockMillis = next.timeMillis();
+    byte[] bytes = next.bytes();
+    for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
+      int count = 0;
+      for (; count < WINDOW && offset < bytes.length; count++) {
+        window[count].openBody(bytes, offset);
+        offset = window[count].guardsAt;
+      }
+      prefetcher.prefetch(window, count);
+      for (int i = 0; i < count; i++) {
+        if (change(window[i]) instanceof Failure failure) {
+          throw new BrokenInvariant("this node's data refuses " + next + ": " + failure.message());
+        }
+      }
+    }
+    Head after = new Head(revision, clockMillis, digest);
+    if (!after.equals(next.head())) {
+      throw new BrokenInvariant(next + " led to " + after + " here, not to " + next.head());
+    }
+    publish(after);
+  }
+
+  private Outcome answer(EncodedCommit commit) {
+    if (!commit.hasRetryKey) {
+      return decide(commit);
+    }
+    Outcome outcome = retries.lookUp(commit);
+    if (outcome == null) {
+      outcome = decide(commit);
+      retries.remember(commit, outcome);
+    }
+    return outcome;
+  }
+
+  private Outcome decide(EncodedCommit commit) {
+    if (clockMillis > commit.deadlineMillis) {
+      return new Failure(
+          ErrorCode.EXPIRED,
+          "the deadline was " + commit.deadlineMillis + ", and the time is " + clockMillis);
+    }
+    Failure failure = guards.check(commit, revision);
+    Outcome outcome = failure != null ? failure : change(commit);
+    if (outcome instanceof Committed) {
+      block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
+    }
+    return outcome;
+  }
+
+  private Outcome change(EncodedCommit commit) {
+    Failure failure = editor.apply(commit, revision);
+    if (failure != null) {
+      return failure;
+    }
+    long body = Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt);
+    digest = Hashes.combine(Hashes.combine(digest + clockMillis, body), editor.effect());
+    store.history.addRevision(clockMillis);
+    return new Committed(++revision, clockMillis);
+  }
+
+  private void publish(Head head) {
+    store.history.publish(head);
+    store.beginStep();
+    store.entities.releaseDeleted(store.horizon.position());
+    store.keepStep();
+  }
+}
