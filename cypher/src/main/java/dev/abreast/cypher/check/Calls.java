@@ -63,6 +63,17 @@ final class Calls {
     return found;
   }
 
+  /**
+   * What names an aggregate's variable. For a statistic that holds a list, so the phrase stops
+   * after the first argument, and matches no whole expression.
+   */
+  static Phrase phrase(CallAtomContext syntax) {
+    if (!STATISTICS.containsKey(name(syntax)) || syntax.expression().isEmpty()) {
+      return Phrase.of(syntax);
+    }
+    return Phrase.of(syntax.children.subList(0, syntax.children.indexOf(syntax.expression(0)) + 1));
+  }
+
   /** Checks an aggregate over rows of {@code scope}. {@code hold} gives its argument a variable. */
   Aggregation aggregation(CallAtomContext syntax, Scope scope, Function<Expr, Variable> hold) {
     String name = name(syntax);
@@ -137,7 +148,7 @@ final class Calls {
   }
 
   private Expr aggregateValue(CallAtomContext syntax, Scope scope) {
-    Variable result = scope.grouped().get(Phrase.of(syntax));
+    Variable result = scope.grouped().get(phrase(syntax));
     if (result == null) {
       throw Position.of(syntax)
           .bad(

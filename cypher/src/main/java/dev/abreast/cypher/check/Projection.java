@@ -161,7 +161,7 @@ final class Projection {
     List<Variable> collected = new ArrayList<>();
     List<Variable> sampled = new ArrayList<>();
     for (CallAtomContext call : calls) {
-      Phrase phrase = Phrase.of(call);
+      Phrase phrase = Calls.phrase(call);
       if (grouped.containsKey(phrase)) {
         continue;
       }

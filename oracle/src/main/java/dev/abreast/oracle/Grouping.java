@@ -1,0 +1,103 @@
+package dev.abreast.oracle;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Order;
+import dev.abreast.cypher.value.QueryError;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Groups rows, and aggregates each group from scratch. */
+final class Grouping {
+  private Grouping() {}
+
+  static List<Row> aggregate(Clause.Aggregate clause, List<Row> rows, Row imports, Errors errors) {
+    // Cypher's ascending order ties exactly the values that fall in one group.
+    Map<List<@Nullable Object>, List<Row>> groups = new TreeMap<>(Order.ASCENDING);
+    if (clause.keys().isEmpty()) {
+      groups.put(List.of(), new ArrayList<>());
+    }
+    for (Row row : rows) {
+      groups.computeIfAbsent(row.get(clause.keys()), _ -> new ArrayList<>()).add(row);
+    }
+    List<Row> output = new ArrayList<>();
+    for (List<Row> group : groups.values()) {
+      List<@Nullable Object> key =
+          group.stream().map(row -> row.get(clause.keys())).min(Order::rows).orElse(List.of());
+      Row result = imports.with(clause.keys(), key);
+      group.sort(Row.by(clause.collectOrder()));
+      for (Aggregation aggregation : clause.aggregations()) {
+        Object value = errors.<@Nullable Object>attempt(() -> compute(aggregation, group));
+        result = result.with(aggregation.result(), value);
+      }
+      output.add(result);
+    }
+    return output;
+  }
+
+  private static @Nullable Object compute(Aggregation aggregation, List<Row> group) {
+    Variable argument = aggregation.argument();
+    if (argument == null) {
+      return (long) group.size();
+    }
+    List<Object> values = new ArrayList<>();
+    for (Row row : group) {
+      Object value = row.get(argument);
+      if (value != null) {
+        values.add(value);
+      }
+    }
+    if (aggregation.kind() != Aggregation.Kind.COLLECT) {
+      values.sort(Order.TOTAL);
+    }
+    if (aggregation.distinct()) {
+      Set<Object> seen = new TreeSet<>(Order.ASCENDING);
+      values.removeIf(value -> !seen.add(value));
+    }
+    return switch (aggregation.kind()) {
+      case COUNT -> (long) values.size();
+      case MIN -> values.isEmpty() ? null : values.getFirst();
+      case MAX -> values.isEmpty() ? null : values.getLast();
+      case COLLECT -> Bounds.checked(values);
+      case SUM -> sum(values);
+      case AVG -> values.isEmpty() ? null : rounded("avg()", values) / values.size();
+    };
+  }
+
+  private static Object sum(List<Object> values) {
+    if (!values.stream().allMatch(Long.class::isInstance)) {
+      return rounded("sum()", values);
+    }
+    try {
+      return exact(values).longValueExact();
+    } catch (ArithmeticException _) {
+      throw new QueryError("integer overflow");
+    }
+  }
+
+  private static double rounded(String who, List<Object> values) {
+    double notFinite = 0;
+    for (Object value : values) {
+      if (!(value instanceof Number number)) {
+        throw new QueryError(who + " needs numbers");
+      }
+      notFinite += Double.isFinite(number.doubleValue()) ? 0 : number.doubleValue();
+    }
+    return Double.isFinite(notFinite) ? exact(values).doubleValue() : notFinite;
+  }
+
+  private static BigDecimal exact(List<Object> numbers) {
+    return numbers.stream()
+        .map(number ->
+            number instanceof Long n ? new BigDecimal(n) : new BigDecimal((Double) number))
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+}

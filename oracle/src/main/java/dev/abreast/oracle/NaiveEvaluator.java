@@ -1,0 +1,159 @@
+package dev.abreast.oracle;
+
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Clause.Binding;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Parameter;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.Logic;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a query from scratch, one whole clause after another, in the order written. */
+public final class NaiveEvaluator {
+  private final Handles graph;
+  private final Values values;
+
+  private NaiveEvaluator(NaiveGraph data, List<@Nullable Object> arguments) {
+    graph = new Handles(data);
+    values = new Values(graph, arguments, this::run);
+  }
+
+  /**
+   * The member's rows, or its {@code query_failed} or {@code too_many_rows}.
+   *
+   * @throws AbreastException if the query is refused
+   */
+  public static MemberResult evaluate(Member member, NaiveGraph graph) {
+    return evaluate(member, graph, Limits.ROWS_IN_MEMBER);
+  }
+
+  /** The same, with another limit on the rows returned. */
+  public static MemberResult evaluate(Member member, NaiveGraph graph, int rowLimit) {
+    Query query = Cypher.parse(member.query());
+    NaiveEvaluator evaluator = new NaiveEvaluator(graph, query.arguments(member.params()));
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    try {
+      for (List<@Nullable Object> row : evaluator.run(query.shape(), Row.EMPTY)) {
+        rows.add(Lists.map(row, value -> Entities.export(value, evaluator.graph)));
+      }
+    } catch (QueryError e) {
+      return e.failure();
+    }
+    return rows.size() > rowLimit
+        ? QueryError.tooManyRows(rowLimit)
+        : new Rows(query.columns(), rows);
+  }
+
+  /** The columns of each row of a block, in its order. */
+  private List<List<@Nullable Object>> run(Block block, Row outer) {
+    Row imports = Row.EMPTY.with(block.imports(), outer.get(block.imports()));
+    List<Row> rows = List.of(imports);
+    for (Clause clause : block.clauses()) {
+      Errors errors = new Errors(clause.stage());
+      rows = apply(clause, rows, imports, errors);
+      errors.throwLeast();
+    }
+    return rows.stream()
+        .sorted(Row.by(block.order()))
+        .map(row -> row.get(block.columns()))
+        .toList();
+  }
+
+  private List<Row> apply(Clause clause, List<Row> rows, Row imports, Errors errors) {
+    return switch (clause) {
+      case Clause.Match match ->
+          filter(
+              each(rows, row -> new Matcher(match, graph).matches(row)),
+              match.conditions(),
+              errors);
+      case Clause.Filter filter -> filter(rows, filter.conditions(), errors);
+      case Clause.Let let -> each(rows, row -> List.of(let(let, row, errors)));
+      case Clause.Unwind unwind -> each(rows, row -> unwind(unwind, row, errors));
+      case Clause.Aggregate aggregate -> Grouping.aggregate(aggregate, rows, imports, errors);
+      case Clause.Slice slice ->
+          rows.stream()
+              .sorted(Row.by(slice.order()))
+              .skip(count(slice.skip(), 0))
+              .limit(count(slice.limit(), Long.MAX_VALUE))
+              .toList();
+      case Clause.Apply apply -> each(rows, row -> call(apply, row, errors));
+      case Clause.Union union ->
+          each(union.branches(), branch -> extend(imports, branch, union.columns(), errors));
+    };
+  }
+
+  private static <T> List<Row> each(List<T> inputs, Function<T, List<Row>> step) {
+    List<Row> output = new ArrayList<>();
+    inputs.forEach(input -> output.addAll(step.apply(input)));
+    return output;
+  }
+
+  private List<Row> filter(List<Row> rows, List<Expr> conditions, Errors errors) {
+    List<Row> kept = new ArrayList<>();
+    for (Row row : rows) {
+      boolean rejected = false;
+      List<QueryError> failures = new ArrayList<>();
+      for (Expr condition : conditions) {
+        try {
+          rejected = rejected || !Logic.accepts(values.of(condition, row));
+        } catch (QueryError e) {
+          failures.add(e);
+        }
+      }
+      if (!rejected) {
+        failures.forEach(errors::add);
+        kept.add(row);
+      }
+    }
+    return kept;
+  }
+
+  private Row let(Clause.Let let, Row row, Errors errors) {
+    Row result = row;
+    for (Binding binding : let.bindings()) {
+      result = result.with(binding.variable(), valueOrNull(binding.value(), row, errors));
+    }
+    return result;
+  }
+
+  private List<Row> unwind(Clause.Unwind unwind, Row row, Errors errors) {
+    List<?> elements = Lists.unwind(valueOrNull(unwind.list(), row, errors));
+    return elements.stream().map(element -> row.with(unwind.element(), element)).toList();
+  }
+
+  private @Nullable Object valueOrNull(Expr expr, Row row, Errors errors) {
+    return errors.<@Nullable Object>attempt(() -> values.of(expr, row));
+  }
+
+  private List<Row> call(Clause.Apply apply, Row row, Errors errors) {
+    List<Variable> columns = apply.body().columns();
+    List<Row> rows = extend(row, apply.body(), columns, errors);
+    if (rows.isEmpty() && apply.optional()) {
+      return List.of(row.with(columns, Lists.map(columns, _ -> null)));
+    }
+    return rows;
+  }
+
+  private List<Row> extend(Row row, Block body, List<Variable> columns, Errors errors) {
+    List<List<@Nullable Object>> found = errors.attempt(() -> run(body, row));
+    return found == null ? List.of() : found.stream().map(more -> row.with(columns, more)).toList();
+  }
+
+  private long count(@Nullable Parameter count, long ifAbsent) {
+    return count == null ? ifAbsent : (Long) Objects.requireNonNull(values.of(count, Row.EMPTY));
+  }
+}

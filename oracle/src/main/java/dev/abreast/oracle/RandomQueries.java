@@ -1,0 +1,28 @@
+package dev.abreast.oracle;
+
+import dev.abreast.model.Member;
+
+/**
+ * Seeded queries over the graphs of {@link RandomCommits}. Between them they use every clause and
+ * every kind of expression. None is refused, most return rows that change, and some fail at some
+ * revisions.
+ */
+public final class RandomQueries {
+  private final Dice dice;
+  private final boolean mayUseClock;
+
+  /** Queries of which a few call {@code timestamp()}. */
+  public RandomQueries(long seed) {
+    this(seed, true);
+  }
+
+  public RandomQueries(long seed, boolean mayUseClock) {
+    // Not the sequence that RandomCommits draws from the same seed.
+    this.dice = new Dice(~seed);
+    this.mayUseClock = mayUseClock;
+  }
+
+  public Member next() {
+    return new QueryWriter(dice, mayUseClock).member();
+  }
+}
