@@ -1,67 +1,295 @@
 package dev.abreast.replication.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.peer.Address;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One voter's end of the replicated log. */
-@SuppressWarnings("DoNotCallSuggester") // The bodies come with the log store.
-public final class RaftNode {
+/**
+ * One voter's end of the replicated log, through its three stages: reading its folder, waiting to
+ * be admitted, and running. Any thread may call it, and only {@link #close} waits for long.
+ */
+public final class RaftNode implements AutoCloseable {
+  /** The answer of a voter that doesn't lead. Nothing was applied. */
   public static final Failure NOT_LEADER =
       new Failure(ErrorCode.UNAVAILABLE, "this voter is not the leader");
 
-  public RaftNode(RaftConfig config, StateMachine machine) throws IOException {}
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final long TICK_MILLIS = 100;
+  private static final long FLUSH_MILLIS = 500;
+  private static final long BRIEF_WAIT_NANOS = SECONDS.toNanos(1);
 
-  public void start() {
-    throw new UnsupportedOperationException();
+  private final RaftConfig config;
+  private final StateMachine machine;
+  private final long nonce = new SecureRandom().nextLong();
+  private final ClusterClock clock;
+  private final Transport transport;
+  private final ExecutorService workers = Threads.onDemand("worker");
+  private final Thread keeper = Threads.named("keeper").newThread(this::run);
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private final AtomicBoolean ended = new AtomicBoolean();
+  private volatile @Nullable RaftDisk disk;
+  private volatile @Nullable Admission admission;
+  private volatile @Nullable Consensus consensus;
+  private @Nullable String reportedWait;
+  private long waitingSinceNanos;
+  private @Nullable String loggedWait;
+  private @Nullable Address loggedLeader;
+
+  /** Nothing runs until {@link #start}. */
+  public RaftNode(RaftConfig config, StateMachine machine) {
+    this.config = config;
+    this.machine = machine;
+    clock = new ClusterClock(config.clockMillis());
+    transport = new Transport(config, clock);
   }
 
+  static <T> CompletableFuture<T> notLeader() {
+    return CompletableFuture.failedFuture(new AbreastException(NOT_LEADER));
+  }
+
+  /** Opens the Raft port. The rest goes on in the background. */
+  public void start() throws IOException {
+    transport.listen(new Requests());
+    keeper.start();
+  }
+
+  /**
+   * Adds an entry to the log, after those of earlier calls, unless this voter doesn't lead.
+   *
+   * @param entry at least one byte, of which the first is not zero
+   * @return false if it doesn't lead, and then {@code proposal} hears nothing
+   */
   public boolean propose(ByteBuffer entry, Proposal proposal) {
-    throw new UnsupportedOperationException();
+    Consensus running = consensus;
+    return running != null && running.propose(entry, proposal);
   }
 
+  /**
+   * Completes once a majority has confirmed this leader, and it has applied every entry that had
+   * committed before the call. It rests on no clock.
+   */
   public CompletableFuture<Void> readIndex() {
-    throw new UnsupportedOperationException();
-  }
-
-  public @Nullable Address leader() {
-    throw new UnsupportedOperationException();
-  }
-
-  public List<Address> voters() {
-    throw new UnsupportedOperationException();
-  }
-
-  public @Nullable String waitingFor() {
-    throw new UnsupportedOperationException();
-  }
-
-  public long clusterTimeMillis() {
-    throw new UnsupportedOperationException();
+    return onLeader(Consensus::readIndex);
   }
 
   public CompletableFuture<Void> addVoter(Address voter) {
-    throw new UnsupportedOperationException();
+    return onLeader(running -> running.changeVoter(voter, true));
   }
 
   public CompletableFuture<Void> removeVoter(Address voter) {
-    throw new UnsupportedOperationException();
+    return onLeader(running -> running.changeVoter(voter, false));
   }
 
   public CompletableFuture<Void> handOver() {
-    throw new UnsupportedOperationException();
+    Consensus running = consensus;
+    return running == null ? CompletableFuture.completedFuture(null) : running.handOver();
+  }
+
+  public @Nullable Address leader() {
+    Consensus running = consensus;
+    return running == null ? null : running.leader();
+  }
+
+  public List<Address> voters() {
+    Consensus running = consensus;
+    return running == null ? config.voters() : running.voters();
+  }
+
+  /** Why this voter may not vote yet, or null once it may. */
+  public @Nullable String waitingFor() {
+    Admission asking = admission;
+    Consensus running = consensus;
+    if (ended.get()) {
+      return "this voter has stopped";
+    } else if (asking == null) {
+      return "reading the data folder";
+    } else if (running == null) {
+      return asking.reason();
+    } else if (!running.voters().contains(config.self())) {
+      return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
+          .formatted(Peers.list(running.voters()));
+    }
+    return running.hasCaughtUp() ? null : "catching up with the other voters";
+  }
+
+  /** The time for a new entry: this machine's, unless most voters' clocks say otherwise. */
+  public long clusterTimeMillis() {
+    return clock.millis(voters());
   }
 
   public RaftStats stats() {
-    throw new UnsupportedOperationException();
+    Consensus running = consensus;
+    return running == null ? new RaftStats(0, 0, 0, 0, 0) : running.stats();
   }
 
+  /** Stops as a crash would, as far as other voters can tell. {@link #handOver} is gentler. */
+  @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    end();
+    transport.close();
+    try {
+      keeper.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    workers.shutdown();
+  }
+
+  private CompletableFuture<Void> onLeader(Function<Consensus, CompletableFuture<Void>> call) {
+    Consensus running = consensus;
+    return running == null ? notLeader() : call.apply(running);
+  }
+
+  /** The keeper thread: takes the voter through its stages, and closes what they opened. */
+  private void run() {
+    try (RaftDisk opened = new RaftDisk(config.folder(), machine, this::fail)) {
+      disk = opened;
+      if (opened.damage() != null) {
+        LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
+      }
+      Admission asking = new Admission(config, transport, () -> standing(opened));
+      admission = asking;
+      CompletableFuture<RestartRules.Admit> admitted = asking.start();
+      while (!admitted.isDone()) {
+        if (stopped.await(TICK_MILLIS / 10, MILLISECONDS)) {
+          return;
+        }
+        report();
+      }
+      takePart(opened, asking, admitted.join());
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private void takePart(RaftDisk disk, Admission asking, RestartRules.Admit terms)
+      throws IOException, InterruptedException {
+    disk.repair();
+    disk.vote().vote(Math.max(terms.term(), disk.vote().term()), config.self().toString());
+    if (!Position.FOUNDING.isBelow(terms.floor())) {
+      // A cluster that has not begun has nothing that this voter could have lost.
+      disk.vote().setWhole(true);
+    }
+    if (!terms.clusterId().isEmpty()) {
+      config.folder().adopt(terms.clusterId());
+    }
+    Consensus running =
+        new Consensus(
+            new Consensus.Parts(config, disk, asking, machine, transport, workers, this::fail),
+            terms.voters());
+    running.start();
+    consensus = running;
+    machine.onChange();
+    try {
+      do {
+        running.tick();
+        report();
+      } while (!stopped.await(TICK_MILLIS, MILLISECONDS));
+    } finally {
+      running.close();
+    }
+  }
+
+  private Standing standing(RaftDisk disk) {
+    Membership members = disk.membership();
+    return new Standing(
+        nonce,
+        disk.vote().term(),
+        disk.position(),
+        members == null ? config.voters() : members.everyone(),
+        Objects.requireNonNullElse(config.folder().clusterId(), ""),
+        disk.isWhole(),
+        config.self().equals(leader()));
+  }
+
+  /** Tells the operator and the machine what has changed. */
+  private void report() {
+    String wait = waitingFor();
+    if (!Objects.equals(wait, reportedWait)) {
+      reportedWait = wait;
+      waitingSinceNanos = System.nanoTime();
+      machine.onChange();
+    }
+    boolean lasting = wait == null || System.nanoTime() - waitingSinceNanos > BRIEF_WAIT_NANOS;
+    if (lasting && !Objects.equals(wait, loggedWait) && !ended.get()) {
+      loggedWait = wait;
+      LOG.info(
+          wait == null ? "This voter may vote." : "This voter may not vote yet: " + wait + ".");
+    }
+    Address leader = leader();
+    if (leader != null && !leader.equals(loggedLeader)) {
+      LOG.info("{} leads, in term {}.", leader, stats().term());
+    }
+    loggedLeader = leader;
+  }
+
+  private void fail(Throwable cause) {
+    if (end()) {
+      machine.onFatal(cause);
+    }
+  }
+
+  /** Falls silent at once, and says whether this is the first time. */
+  private boolean end() {
+    transport.mute();
+    boolean first = !ended.getAndSet(true);
+    Consensus running = consensus;
+    if (running != null) {
+      running.stop();
+    }
+    stopped.countDown();
+    return first;
+  }
+
+  private final class Requests implements Transport.Handler {
+    @Override
+    public void onRequest(Address from, Object request, Consumer<Object> reply) {
+      RaftDisk opened = disk;
+      Consensus running = consensus;
+      if (opened != null && request == Wire.Ask.STANDING) {
+        workers.execute(() -> reply.accept(flushedStanding(opened, running)));
+      } else if (running != null) {
+        running.onRequest(from, request, reply);
+      } else {
+        reply.accept(Wire.refusal("it is starting"));
+      }
+    }
+
+    @Override
+    public void onHangUp(Address from) {
+      Consensus running = consensus;
+      if (running != null) {
+        running.onHangUp(from);
+      }
+    }
+
+    /** A leader sends entries before it flushes them, and may still count an old answer to one. */
+    private Object flushedStanding(RaftDisk opened, @Nullable Consensus running) {
+      try {
+        return running == null || running.flush(FLUSH_MILLIS)
+            ? standing(opened)
+            : Wire.refusal("its disk is slow");
+      } catch (InterruptedException | IllegalStateException e) {
+        return Wire.refusal("it is stopping");
+      }
+    }
   }
 }

@@ -26,6 +26,7 @@ public final class Checkpoint implements ReadableByteChannel {
   private final String clusterId;
   private final byte[] label;
   private final long bodyStart;
+  private final long fileBytes;
   private ByteBuffer unread = ByteBuffer.allocate(0);
   private long nextChunk;
 
@@ -34,6 +35,7 @@ public final class Checkpoint implements ReadableByteChannel {
     this.channel = channel;
     ByteBuffer fields = FORMAT.readHeader(file, channel, 0);
     bodyStart = FileFormat.headerBytes(fields.remaining());
+    fileBytes = channel.size();
     byte[] id = new byte[fields.getInt()];
     label = new byte[fields.get(id).remaining()];
     fields.get(label);
@@ -70,13 +72,13 @@ public final class Checkpoint implements ReadableByteChannel {
   }
 
   /** The length of the file, which is a little more than the body's. */
-  public long fileBytes() throws IOException {
-    return channel.size();
+  public long fileBytes() {
+    return fileBytes;
   }
 
   /** How many chunks the file's length allows for. */
-  public long chunks() throws IOException {
-    return (fileBytes() - bodyStart) / (CHUNK_HEADER_BYTES + CHUNK_BYTES) + 1;
+  public long chunks() {
+    return (fileBytes - bodyStart) / (CHUNK_HEADER_BYTES + CHUNK_BYTES) + 1;
   }
 
   /** Reads and checks one chunk of the body. Any thread may call it. */

@@ -1,0 +1,173 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.RestartRules.Admit;
+import dev.abreast.replication.raft.RestartRules.Stuck;
+import dev.abreast.replication.raft.RestartRules.Unheard;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a starting voter its term and floor, by whichever way ends first:
+ *
+ * <ul>
+ *   <li>A leader commits a barrier that it logged after being asked, and so without this voter. The
+ *       barrier is the floor.
+ *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says.
+ * </ul>
+ *
+ * <p>The holder of a floor from the rounds may yet lose it, and then nobody could be elected. So
+ * rounds go on until the log reaches the floor, and each verdict may lower it. The state belongs to
+ * the transport's thread; any thread may read the floor and the reason.
+ */
+final class Admission {
+  private static final long ROUND_GAP_MILLIS = 100;
+  private static final long ANSWER_TIMEOUT_MILLIS = 1_000;
+  private static final long BARRIER_TIMEOUT_MILLIS = 5_000;
+
+  private final RaftConfig config;
+  private final Transport transport;
+  private final Supplier<Standing> own;
+  private final CompletableFuture<Admit> admitted = new CompletableFuture<>();
+  private final Set<Address> acquaintances = new LinkedHashSet<>();
+  private final Set<Address> askedForBarrier = new HashSet<>();
+  private final Map<Address, String> silences = new HashMap<>();
+  private Map<Address, Standing> previous = Map.of();
+  private volatile @Nullable Position floor;
+  private volatile String reason = "asking the other voters what this one may have missed";
+
+  Admission(RaftConfig config, Transport transport, Supplier<Standing> own) {
+    this.config = config;
+    this.transport = transport;
+    this.own = own;
+  }
+
+  /** Starts asking. The future completes on the transport's thread. */
+  CompletableFuture<Admit> start() {
+    transport.after(0, () -> new Round().ask());
+    return admitted;
+  }
+
+  /** Whether this voter may back a candidate whose log ends here. */
+  boolean allows(Position candidate) {
+    Position known = floor;
+    return known != null && !candidate.isBelow(known);
+  }
+
+  /** Why the voter has not been admitted. */
+  String reason() {
+    return reason;
+  }
+
+  private void askForBarrier(Address leader, Standing standing) {
+    if (admitted.isDone() || !askedForBarrier.add(leader)) {
+      return;
+    }
+    transport.call(
+        leader,
+        Transport.Lane.CONTROL,
+        Wire.Ask.BARRIER,
+        BARRIER_TIMEOUT_MILLIS,
+        answer -> {
+          askedForBarrier.remove(leader);
+          // Once admitted, this voter may have helped to commit it, and it proves nothing.
+          if (answer instanceof Position barrier && !admitted.isDone()) {
+            admit(new Admit(barrier.term(), barrier, standing.voters(), standing.clusterId()));
+          }
+        });
+  }
+
+  private void admit(Admit verdict) {
+    if (floor == null || verdict.floor().isBelow(floor)) {
+      floor = verdict.floor();
+    }
+    admitted.complete(verdict);
+  }
+
+  private String describe(List<Address> unheard) {
+    return unheard.stream()
+        .map(voter ->
+            silences.containsKey(voter) ? voter + " (" + silences.get(voter) + ")" : "" + voter)
+        .collect(
+            Collectors.joining(
+                ", ", "waiting for the other voters to have a leader, or else to hear from ", ""));
+  }
+
+  /** Asks everyone once. It ends as soon as the voter can be admitted, or when all have replied. */
+  private final class Round {
+    private final Map<Address, Standing> answers = new LinkedHashMap<>();
+    private int unanswered;
+    private boolean over;
+
+    void ask() {
+      Standing standing = own.get();
+      if (allows(standing.position())) {
+        return;
+      }
+      answers.put(config.self(), standing);
+      acquaintances.addAll(config.voters());
+      acquaintances.addAll(standing.voters());
+      acquaintances.remove(config.self());
+      unanswered = acquaintances.size();
+      for (Address voter : acquaintances) {
+        transport.call(
+            voter,
+            Transport.Lane.CONTROL,
+            Wire.Ask.STANDING,
+            ANSWER_TIMEOUT_MILLIS,
+            answer -> hear(voter, answer));
+      }
+      weigh();
+    }
+
+    private void hear(Address voter, Object answer) {
+      unanswered--;
+      if (answer instanceof Standing standing) {
+        silences.remove(voter);
+        answers.put(voter, standing);
+        acquaintances.addAll(standing.voters());
+        if (standing.leads()) {
+          askForBarrier(voter, standing);
+        }
+      } else if (answer instanceof ErrorResponse refusal) {
+        silences.put(voter, refusal.getErrorMsg());
+      }
+      weigh();
+    }
+
+    private void weigh() {
+      RestartRules.Verdict verdict =
+          RestartRules.judge(config.self(), config.voters(), previous, answers);
+      if (over || (unanswered > 0 && !(verdict instanceof Admit))) {
+        return;
+      }
+      over = true;
+      long gapMillis = ROUND_GAP_MILLIS;
+      switch (verdict) {
+        case Admit admit -> admit(admit);
+        case Stuck stuck -> reason = stuck.reason();
+        case Unheard unheard -> {
+          List<Address> silent =
+              unheard.voters().stream().filter(voter -> !answers.containsKey(voter)).toList();
+          if (silent.isEmpty()) {
+            gapMillis = 0;
+          } else {
+            reason = describe(silent);
+          }
+        }
+      }
+      previous = new LinkedHashMap<>(answers);
+      transport.after(gapMillis, () -> new Round().ask());
+    }
+  }
+}

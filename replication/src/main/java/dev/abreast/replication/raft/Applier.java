@@ -1,0 +1,234 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.replication.peer.Address;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What JRaft's apply thread does: entries, checkpoints and changes of leader, in log order. */
+final class Applier extends StateMachineAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+  private final StateMachine machine;
+  private final RaftDisk disk;
+  private final Snapshots snapshots;
+  private final CheckpointSchedule schedule;
+  private final Events events;
+  private boolean preloaded;
+  private boolean published;
+  private volatile long appliedIndex;
+  private volatile boolean stopping;
+  private volatile @Nullable Thread checkpointWriter;
+
+  /** What the rest of the node hears, on the apply thread. */
+  interface Events {
+    /** This voter leads, and has applied every entry of earlier terms. */
+    void onLeading(long term);
+
+    /** Another voter leads, or nobody is known to. */
+    void onFollowing(@Nullable Address leader);
+
+    /** An entry that this voter proposed has committed. */
+    void onCommitted(Position entry);
+
+    void onFatal(Throwable cause);
+  }
+
+  /** Goes through JRaft with an entry. JRaft runs it only if the entry fails. */
+  static final class Ticket implements Closure {
+    private final Proposal proposal;
+    private volatile Position position = Position.NONE;
+
+    Ticket(Proposal proposal) {
+      this.proposal = proposal;
+    }
+
+    /** Where the entry is, once it has committed. */
+    Position position() {
+      return position;
+    }
+
+    @Override
+    public void run(Status status) {
+      proposal.onFailed(
+          status.getRaftError() == RaftError.EBUSY
+              ? new Failure(ErrorCode.OVERLOADED, "the leader's log is busy").retryAfter(100)
+              : new Failure(
+                  ErrorCode.UNKNOWN_OUTCOME, "the leader changed before a majority answered"));
+    }
+  }
+
+  /** The machine already holds the disk's checkpoint, if there is one. */
+  Applier(
+      StateMachine machine,
+      RaftDisk disk,
+      Snapshots snapshots,
+      CheckpointSchedule schedule,
+      Events events) {
+    this.machine = machine;
+    this.disk = disk;
+    this.snapshots = snapshots;
+    this.schedule = schedule;
+    this.events = events;
+    preloaded = !disk.checkpointPosition().equals(Position.NONE);
+  }
+
+  /** Whether the log so far has named the cluster. For the apply thread. */
+  boolean isPublished() {
+    return published;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Cuts a long replay or a checkpoint short. Any thread may call it. */
+  void stop() {
+    stopping = true;
+    Thread writer = checkpointWriter;
+    if (writer != null) {
+      writer.interrupt();
+    }
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    for (; entries.hasNext(); entries.next()) {
+      try {
+        if (!stopping) {
+          apply(entries);
+          continue;
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        // JRaft would only log it.
+        events.onFatal(e);
+      }
+      entries.setErrorAndRollback(1, new Status(RaftError.ESTOP, "the voter has stopped"));
+      return;
+    }
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    StateMachine.Capture state = machine.capture();
+    schedule.onCut();
+    Thread thread =
+        Threads.named("checkpoint").newThread(() -> done.run(save(writer.getCurrentMeta(), state)));
+    checkpointWriter = thread;
+    thread.start();
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader snapshot) {
+    try (Snapshots.Reader reader = (Snapshots.Reader) snapshot) {
+      if (!preloaded) {
+        machine.load(reader.checkpoint());
+      }
+      preloaded = false;
+      published = true;
+      machine.publish();
+      schedule.onCut();
+      schedule.onCheckpoint(reader.checkpoint().fileBytes());
+      appliedIndex = reader.load().getLastIncludedIndex();
+      return true;
+    } catch (IOException | RuntimeException | Error e) {
+      events.onFatal(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    events.onLeading(term);
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    if (!stopping) {
+      LOG.info("No longer the leader: {}", status.getErrorMsg());
+    }
+    events.onFollowing(null);
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext leader) {
+    events.onFollowing(Peers.address(leader.getLeaderId().getEndpoint()));
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext leader) {
+    events.onFollowing(null);
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    events.onFatal(new IOException(error.getStatus().getErrorMsg(), error));
+  }
+
+  private void apply(Iterator entries) throws IOException {
+    long startNanos = System.nanoTime();
+    ByteBuffer entry = entries.getData().slice();
+    Ticket ticket = (Ticket) entries.done();
+    if (OwnEntry.is(entry)) {
+      join(OwnEntry.clusterId(entry));
+    }
+    if (ticket != null) {
+      // Followers apply this entry, and the next one travels, while it is applied here.
+      ticket.position = new Position(entries.getTerm(), entries.getIndex());
+      events.onCommitted(ticket.position);
+      ticket.proposal.onCommitted();
+    }
+    if (!OwnEntry.is(entry)) {
+      machine.apply(entry, ticket == null ? null : ticket.proposal);
+    }
+    appliedIndex = entries.getIndex();
+    // Otherwise reads and the log's memory would wait for the end of a long run of entries.
+    entries.commit();
+    schedule.onApplied(entry.limit(), System.nanoTime() - startNanos);
+  }
+
+  private void join(@Nullable String clusterId) throws IOException {
+    if (clusterId != null && !published) {
+      disk.folder().adopt(clusterId);
+      published = true;
+      machine.publish();
+      machine.onChange();
+    }
+  }
+
+  private Status save(SnapshotMeta label, StateMachine.Capture state) {
+    long startNanos = System.nanoTime();
+    try (state) {
+      long bytes = snapshots.write(label, state);
+      schedule.onCheckpoint(bytes);
+      LOG.info(
+          "Wrote a checkpoint of {} MiB in {} ms.",
+          bytes >> 20,
+          NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      return Status.OK();
+    } catch (IOException | RuntimeException e) {
+      if (!stopping) {
+        LOG.warn(
+            "Could not write a checkpoint, so the log grows until one succeeds: {}", e.toString());
+      }
+      // Any code but EIO, on which JRaft would stop the node.
+      return new Status(RaftError.EAGAIN, "the checkpoint was not written");
+    }
+  }
+}

@@ -1,0 +1,346 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.replication.peer.Address;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** JRaft, running: what a voter is once it has been admitted. Any thread may call it. */
+final class Consensus {
+  private static final long HAND_OVER_MILLIS = 3L * Tuning.ELECTION_TIMEOUT_MILLIS;
+
+  private final Address self;
+  private final RaftDisk disk;
+  private final Admission admission;
+  private final StateMachine machine;
+  private final Transport transport;
+  private final ExecutorService workers;
+  private final Consumer<Throwable> onFatal;
+  private final List<Address> firstVoters;
+  private final NodeImpl node;
+  private final Exchange exchange;
+  private final Snapshots snapshots;
+  private final CheckpointSchedule schedule;
+  private final Applier applier;
+  private final Succession succession;
+  private volatile List<Address> voters;
+  private volatile @Nullable Address followed;
+  private volatile boolean stopped;
+
+  /** The term in which this voter takes proposals, or 0. */
+  private volatile long leadingTerm;
+
+  private volatile CompletableFuture<Void> handedOver = CompletableFuture.completedFuture(null);
+
+  /** What an admitted voter brings along. */
+  record Parts(
+      RaftConfig config,
+      RaftDisk disk,
+      Admission admission,
+      StateMachine machine,
+      Transport transport,
+      ExecutorService workers,
+      Consumer<Throwable> onFatal) {}
+
+  /** {@code firstVoters} count until the disk names some. */
+  Consensus(Parts parts, List<Address> firstVoters) {
+    self = parts.config().self();
+    disk = parts.disk();
+    admission = parts.admission();
+    machine = parts.machine();
+    transport = parts.transport();
+    workers = parts.workers();
+    onFatal = parts.onFatal();
+    this.firstVoters = firstVoters;
+    voters = firstVoters;
+    node = new NodeImpl(Exchange.GROUP, Peers.id(self));
+    exchange = new Exchange(self, node, disk, admission, transport, workers);
+    snapshots = new Snapshots(self, disk, firstVoters, transport);
+    schedule = new CheckpointSchedule(parts.config().checkpointLogBytes());
+    applier = new Applier(machine, disk, snapshots, schedule, new Events());
+    succession = new Succession(self, disk, transport, this::voters, exchange::stand);
+  }
+
+  void start() throws IOException {
+    NodeOptions options = new RpcPlugin.Options(exchange);
+    Tuning.apply(options, workers);
+    options.setFsm(applier);
+    options.setInitialConf(new Configuration(Peers.ids(firstVoters)));
+    options.setServiceFactory(new Stores(self, disk, snapshots, this::hasCaughtUp, onFatal));
+    NodeManager.getInstance().addAddress(Peers.id(self).getEndpoint());
+    if (!node.init(options)) {
+      throw new IOException("Raft could not start on " + disk.folder().path());
+    }
+  }
+
+  /**
+   * Whether the log has reached the floor, so that this voter may stand and votes like any other.
+   */
+  boolean hasCaughtUp() {
+    return admission.allows(disk.position());
+  }
+
+  @Nullable Address leader() {
+    return leadingTerm != 0 ? self : followed;
+  }
+
+  List<Address> voters() {
+    return voters;
+  }
+
+  RaftStats stats() {
+    return new RaftStats(
+        disk.vote().term(),
+        disk.position().index(),
+        applier.appliedIndex(),
+        disk.log().bytes(),
+        schedule.written());
+  }
+
+  /** Housekeeping, a few times a second, on a thread that may wait. */
+  void tick() throws IOException {
+    Membership members = disk.membership();
+    if (members != null && !members.voters().equals(voters)) {
+      voters = members.voters();
+      machine.onChange();
+    }
+    if (hasCaughtUp()) {
+      disk.vote().setWhole(true);
+    }
+    if (snapshots.isDamaged() && applier.appliedIndex() == disk.checkpointPosition().index()) {
+      // JRaft writes no second checkpoint of the same entry.
+      var _ = barrier();
+    } else if (schedule.begin(snapshots.isDamaged(), snapshots.isBeingFetched())) {
+      node.snapshot(status -> schedule.end(status.isOk()));
+    }
+  }
+
+  void onRequest(Address from, Object request, Consumer<Object> reply) {
+    switch (request) {
+      case Wire.Ask _ -> {
+        var _ =
+            barrier().whenComplete((at, e) -> reply.accept(e == null ? at : Wire.refusal("" + e)));
+      }
+      case Wire.LeaderLost loss -> succession.onReport(from, loss);
+      case GetFileRequest chunk -> workers.execute(() -> reply.accept(snapshots.serve(chunk)));
+      default -> exchange.receive(request, reply);
+    }
+  }
+
+  void onHangUp(Address from) {
+    if (Peers.id(from).equals(node.getLeaderId()) && hasCaughtUp()) {
+      succession.onLeaderHungUp(from);
+    }
+  }
+
+  /** Waits until all that the log holds now is on disk, and says whether it got there in time. */
+  boolean flush(long timeoutMillis) throws InterruptedException {
+    return disk.log().awaitDurable(node.getLastLogIndex(), timeoutMillis);
+  }
+
+  boolean propose(ByteBuffer entry, Proposal proposal) {
+    return propose(entry, new Applier.Ticket(proposal), leadingTerm);
+  }
+
+  CompletableFuture<Void> readIndex() {
+    if (leadingTerm == 0) {
+      return RaftNode.notLeader();
+    }
+    CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    // It needs no timer of its own: it ends when its heartbeats do.
+    node.readIndex(
+        new byte[0],
+        new ReadIndexClosure(-1) {
+          @Override
+          public void run(Status status, long index, byte[] context) {
+            settle(confirmed, status, "a majority did not confirm the leader");
+          }
+        });
+    return confirmed;
+  }
+
+  /** Changes one voter at a time, which JRaft's read index needs: it asks only the new voters. */
+  CompletableFuture<Void> changeVoter(Address voter, boolean votes) {
+    CompletableFuture<Void> changed = new CompletableFuture<>();
+    Set<Address> next;
+    List<Address> alive;
+    try {
+      next = new LinkedHashSet<>(Peers.addresses(node.listPeers()));
+      alive = Peers.addresses(node.listAlivePeers());
+    } catch (IllegalStateException notLeader) {
+      return RaftNode.notLeader();
+    }
+    if (votes == next.contains(voter)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Closure done =
+        status ->
+            settle(
+                changed,
+                status,
+                status.getRaftError() == RaftError.ECATCHUP
+                    ? voter + " must be running, with itself among its voters"
+                    : "the voters may not have changed");
+    if (votes) {
+      node.addPeer(Peers.id(voter), done);
+      return changed;
+    }
+    next.remove(voter);
+    if (next.stream().filter(alive::contains).count() < Peers.majorityOf(next)) {
+      String problem = "without %s, too few voters would be up to commit".formatted(voter);
+      return CompletableFuture.failedFuture(new AbreastException(ErrorCode.BAD_REQUEST, problem));
+    }
+    node.removePeer(Peers.id(voter), done);
+    return changed;
+  }
+
+  synchronized CompletableFuture<Void> handOver() {
+    long term = leadingTerm;
+    if (term != 0 && voters.size() > 1) {
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      handedOver = done;
+      leadingTerm = 0;
+      machine.onChange();
+      // The barrier follows every commit taken so far, and shows JRaft which followers are alive.
+      var _ = commit(OwnEntry.barrier(), term).whenCompleteAsync((_, _) -> transfer(term), workers);
+      transport.after(HAND_OVER_MILLIS, () -> failHandOver(done));
+    }
+    return handedOver.copy();
+  }
+
+  /** Makes every call from now on a refusal. Unlike closing, any thread may do this at once. */
+  void stop() {
+    stopped = true;
+    leadingTerm = 0;
+    followed = null;
+    applier.stop();
+  }
+
+  void close() throws InterruptedException {
+    stop();
+    node.shutdown();
+    node.join();
+    NodeManager.getInstance().removeAddress(Peers.id(self).getEndpoint());
+  }
+
+  private void transfer(long term) {
+    Status status = node.transferLeadershipTo(PeerId.ANY_PEER);
+    if (!status.isOk()) {
+      lead(term);
+    }
+  }
+
+  private void lead(long term) {
+    synchronized (this) {
+      // This waits for JRaft's lock, under which it may be just about to lead again.
+      if (stopped || !node.isLeader() || disk.vote().term() != term) {
+        return;
+      }
+      leadingTerm = term;
+    }
+    failHandOver(handedOver);
+    machine.onChange();
+  }
+
+  private CompletableFuture<Position> barrier() {
+    return commit(OwnEntry.barrier(), leadingTerm);
+  }
+
+  private CompletableFuture<Position> commit(ByteBuffer entry, long term) {
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    Applier.Ticket ticket =
+        new Applier.Ticket(
+            new Proposal() {
+              @Override
+              public void onCommitted() {
+                committed.complete(null);
+              }
+
+              @Override
+              public void onFailed(Failure failure) {
+                committed.completeExceptionally(new AbreastException(failure));
+              }
+            });
+    return propose(entry, ticket, term)
+        ? committed.thenApply(_ -> ticket.position())
+        : RaftNode.notLeader();
+  }
+
+  private boolean propose(ByteBuffer entry, Applier.Ticket ticket, long term) {
+    if (term == 0 || !node.isLeader(false)) {
+      return false;
+    }
+    node.apply(new Task(entry, ticket, term));
+    return true;
+  }
+
+  private static void failHandOver(CompletableFuture<Void> handOver) {
+    handOver.completeExceptionally(
+        new AbreastException(ErrorCode.UNAVAILABLE, "no other voter took over"));
+  }
+
+  private static void settle(CompletableFuture<Void> future, Status status, String problem) {
+    if (status.isOk()) {
+      future.complete(null);
+    } else {
+      future.completeExceptionally(
+          new AbreastException(ErrorCode.UNAVAILABLE, problem + " (" + status.getErrorMsg() + ")"));
+    }
+  }
+
+  private final class Events implements Applier.Events {
+    @Override
+    public void onLeading(long term) {
+      if (applier.isPublished()) {
+        lead(term);
+      } else {
+        String id =
+            Objects.requireNonNullElseGet(disk.folder().clusterId(), OwnEntry::newClusterId);
+        var _ = commit(OwnEntry.naming(id), term).thenRun(() -> lead(term));
+      }
+    }
+
+    @Override
+    public void onFollowing(@Nullable Address leader) {
+      synchronized (Consensus.this) {
+        leadingTerm = 0;
+        followed = leader;
+      }
+      if (leader != null) {
+        handedOver.complete(null);
+      }
+      machine.onChange();
+    }
+
+    @Override
+    public void onCommitted(Position entry) {
+      exchange.announce(entry, voters);
+    }
+
+    @Override
+    public void onFatal(Throwable cause) {
+      onFatal.accept(cause);
+    }
+  }
+}

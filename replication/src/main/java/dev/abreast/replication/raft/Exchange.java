@@ -1,0 +1,148 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.Message;
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a JRaft node's messages in and out, and holds it to the floor: no request for a vote
+ * passes, either way, from a candidate below it.
+ */
+final class Exchange implements RpcPlugin.Outbox {
+  static final String GROUP = "abreast";
+
+  private final Address self;
+  private final NodeImpl node;
+  private final RaftDisk disk;
+  private final Admission admission;
+  private final Transport transport;
+  private final Executor workers;
+
+  Exchange(
+      Address self,
+      NodeImpl node,
+      RaftDisk disk,
+      Admission admission,
+      Transport transport,
+      Executor workers) {
+    this.self = self;
+    this.node = node;
+    this.disk = disk;
+    this.admission = admission;
+    this.transport = transport;
+    this.workers = workers;
+  }
+
+  @Override
+  public void send(Address to, Object request, long timeoutMillis, InvokeCallback callback) {
+    Consumer<Object> onAnswer = answer -> workers.execute(() -> callback.complete(answer, null));
+    Transport.Lane lane = Transport.Lane.CONTROL;
+    switch (request) {
+      case RequestVoteRequest vote when !admission.allows(Position.of(vote)) -> {
+        onAnswer.accept(Wire.refusal("this voter is below its floor"));
+        return;
+      }
+      // Only a heartbeat has no data, not even empty.
+      case AppendEntriesRequest append when append.hasData() -> {
+        lane = Transport.Lane.BULK;
+        if (append.getPrevLogIndex() >= append.getCommittedIndex() - 1) {
+          // This answer may commit an entry, and what follows it is in memory: spare it a hop.
+          onAnswer = answer -> callback.complete(answer, null);
+        }
+      }
+      case InstallSnapshotRequest _ -> lane = Transport.Lane.BULK;
+      default -> {}
+    }
+    transport.call(to, lane, request, timeoutMillis, onAnswer);
+  }
+
+  /** Serves a request on the transport's thread, which keeps appends in order. */
+  void receive(Object request, Consumer<Object> reply) {
+    RpcRequestClosure done = new RpcRequestClosure(new Reply(reply));
+    Consumer<@Nullable Message> now =
+        answer -> {
+          if (answer != null) {
+            done.sendResponse(answer);
+          }
+        };
+    switch (request) {
+      case AppendEntriesRequest append -> now.accept(node.handleAppendEntriesRequest(append, done));
+      case RequestVoteRequest vote when !admission.allows(Position.of(vote)) ->
+          reply.accept(Wire.refusal("the candidate is below this voter's floor"));
+      case RequestVoteRequest vote when vote.getPreVote() ->
+          workers.execute(() -> now.accept(node.handlePreVoteRequest(vote)));
+      case RequestVoteRequest vote ->
+          workers.execute(() -> now.accept(node.handleRequestVoteRequest(vote)));
+      case TimeoutNowRequest stand when admission.allows(disk.position()) ->
+          workers.execute(() -> now.accept(node.handleTimeoutNowRequest(stand, done)));
+      case InstallSnapshotRequest install ->
+          workers.execute(() -> now.accept(node.handleInstallSnapshot(install, done)));
+      default -> reply.accept(Wire.refusal("this voter can't do that now"));
+    }
+  }
+
+  /** Starts an election with no pre-vote, unless {@code term} has ended. */
+  void stand(long term) {
+    String name = self.toString();
+    receive(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(GROUP)
+            .setServerId(name)
+            .setPeerId(name)
+            .setTerm(term)
+            .build(),
+        _ -> {});
+  }
+
+  /**
+   * Tells the followers that an entry of this leader's has committed. JRaft would leave that to the
+   * next heartbeat, or to the flush of the next append. This is a heartbeat that wants no answer,
+   * sent behind the entry itself.
+   */
+  void announce(Position committed, List<Address> voters) {
+    AppendEntriesRequest notice =
+        AppendEntriesRequest.newBuilder()
+            .setGroupId(GROUP)
+            .setServerId(self.toString())
+            .setPeerId("")
+            .setTerm(committed.term())
+            .setPrevLogTerm(committed.term())
+            .setPrevLogIndex(committed.index())
+            .setCommittedIndex(committed.index())
+            .build();
+    for (Address voter : voters) {
+      if (transport.isOpen(voter, Transport.Lane.BULK)) {
+        transport.tell(voter, Transport.Lane.BULK, notice);
+      }
+    }
+  }
+
+  private record Reply(Consumer<Object> reply) implements RpcContext {
+    @Override
+    public void sendResponse(Object answer) {
+      reply.accept(answer);
+    }
+
+    @Override
+    public @Nullable Connection getConnection() {
+      return null;
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "";
+    }
+  }
+}

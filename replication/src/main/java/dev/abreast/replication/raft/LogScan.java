@@ -1,0 +1,73 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.abreast.replication.storage.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a log's folder holds at a start.
+ *
+ * @param kept the longest unbroken run of segments that goes on from the checkpoint
+ * @param dropped the other segments
+ * @param damage which flushed entries are missing from that run, or null if none are
+ */
+record LogScan(
+    List<Segment> kept, List<Segment> dropped, long nextNumber, @Nullable String damage) {
+  /** Reads and checks every record, and changes nothing. */
+  static LogScan of(Path folder, Position checkpoint) throws IOException {
+    List<Path> files = Disk.list(folder, Segment.NAMES);
+    List<Segment> all = new ArrayList<>();
+    for (Path file : files) {
+      all.add(Segment.open(file));
+    }
+    List<Segment> kept = runAfter(checkpoint.index(), all);
+    long next = kept.isEmpty() ? checkpoint.index() + 1 : kept.getLast().nextIndex();
+    long flushedBelow = all.stream().mapToLong(Segment::flushedBelow).max().orElse(0);
+    String damage =
+        flushedBelow <= next
+            ? null
+            : "the log in %s is damaged: entry %d is unreadable, and %d had been written"
+                .formatted(folder, next, flushedBelow - 1);
+    if (contradicts(kept, checkpoint)) {
+      // The leader's checkpoint arrived, and the process ended before it dropped the log replaced.
+      kept.clear();
+    }
+    all.removeAll(kept);
+    return new LogScan(
+        kept, all, files.isEmpty() ? 1 : Segment.numberOf(files.getLast()) + 1, damage);
+  }
+
+  private static List<Segment> runAfter(long checkpointIndex, List<Segment> segments) {
+    List<Segment> run = new ArrayList<>();
+    for (Segment segment : segments) {
+      if (segment.isEmpty()) {
+        continue;
+      }
+      if (run.isEmpty() || run.getLast().nextIndex() != segment.firstIndex()) {
+        if (segment.firstIndex() > checkpointIndex + 1) {
+          break;
+        }
+        run.clear();
+      }
+      run.add(segment);
+    }
+    if (!run.isEmpty() && run.getLast().nextIndex() <= checkpointIndex) {
+      run.clear();
+    }
+    return run;
+  }
+
+  private static boolean contradicts(List<Segment> run, Position checkpoint) throws IOException {
+    for (Segment segment : run) {
+      LogEntry entry = segment.read(checkpoint.index());
+      if (entry != null) {
+        return !Position.of(entry).equals(checkpoint);
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Who votes.
+ *
+ * @param outgoing while the voters change, the former ones, whose majority is needed too
+ */
+record Membership(List<Address> voters, List<Address> outgoing) {
+  static Membership of(LogEntry configuration) {
+    return new Membership(
+        Peers.addresses(configuration.getPeers()), Peers.addresses(configuration.getOldPeers()));
+  }
+
+  static Membership of(SnapshotMeta checkpoint) {
+    return new Membership(
+        Peers.parse(checkpoint.getPeersList()), Peers.parse(checkpoint.getOldPeersList()));
+  }
+
+  List<Address> everyone() {
+    return Stream.concat(voters.stream(), outgoing.stream()).distinct().toList();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.DamagedFileException;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a voter keeps: checkpoint, log and vote. Opening it destroys nothing, since only the
+ * other voters can say whether they have what a damaged file held.
+ */
+final class RaftDisk implements Closeable {
+  private final DataFolder folder;
+  private final SegmentLog log;
+  private final VoteFile vote;
+  private final @Nullable String damage;
+  private volatile @Nullable SnapshotMeta checkpoint;
+  private volatile boolean repaired;
+
+  /** Reads the folder, and loads its checkpoint into the machine. */
+  RaftDisk(DataFolder folder, StateMachine machine, Consumer<Throwable> onFatal)
+      throws IOException {
+    this.folder = folder;
+    String checkpointDamage = null;
+    try (Checkpoint latest = folder.checkpoints().latest()) {
+      SnapshotMeta label = latest == null ? null : labelOf(latest);
+      if (latest != null && label != null) {
+        if (!latest.clusterId().equals(folder.clusterId())) {
+          throw new IOException(
+              "%s mixes the files of two clusters. If `abreast recover` was cut short, run it again"
+                  .formatted(folder.path()));
+        }
+        machine.load(latest);
+        checkpoint = label;
+      }
+    } catch (DamagedFileException e) {
+      checkpointDamage = e.getMessage();
+    }
+    Path files = Disk.createFolder(filesOf(folder));
+    LogScan scan = LogScan.of(files, checkpointPosition());
+    log = new SegmentLog(files, scan, onFatal);
+    vote = openVote(folder);
+    damage = checkpointDamage != null ? checkpointDamage : scan.damage();
+  }
+
+  static Path filesOf(DataFolder folder) {
+    return folder.path().resolve("raft");
+  }
+
+  static VoteFile openVote(DataFolder folder) throws IOException {
+    return new VoteFile(filesOf(folder).resolve("vote"));
+  }
+
+  /** Where in the log a checkpoint was cut, or null if it is a replica's. */
+  static @Nullable SnapshotMeta labelOf(Checkpoint checkpoint) {
+    try {
+      return SnapshotMeta.parseFrom(checkpoint.label());
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+
+  DataFolder folder() {
+    return folder;
+  }
+
+  SegmentLog log() {
+    return log;
+  }
+
+  VoteFile vote() {
+    return vote;
+  }
+
+  /** What was found damaged and has not been dropped yet, or null. */
+  @Nullable String damage() {
+    return repaired ? null : damage;
+  }
+
+  /** False if this voter is known to have lost something that it has not got back yet. */
+  boolean isWhole() {
+    return damage() == null && vote.isWhole();
+  }
+
+  /** Drops what can't be used, having first recorded the loss. */
+  void repair() throws IOException {
+    vote.setWhole(isWhole());
+    if (checkpoint == null) {
+      folder.checkpoints().clear();
+    }
+    log.repair();
+    repaired = true;
+  }
+
+  /** A newer checkpoint is durable. */
+  void onCheckpoint(SnapshotMeta label) {
+    checkpoint = label;
+  }
+
+  Position checkpointPosition() {
+    SnapshotMeta label = checkpoint;
+    return label == null ? Position.NONE : Position.of(label);
+  }
+
+  /** The end of what is durable. */
+  Position position() {
+    Position logged = log.last();
+    Position saved = checkpointPosition();
+    return logged.index() > saved.index() ? logged : saved;
+  }
+
+  /** The newest membership on disk, committed or not, or null if there is none. */
+  @Nullable Membership membership() {
+    LogEntry logged = log.lastConfiguration();
+    SnapshotMeta label = checkpoint;
+    if (logged != null && logged.getId().getIndex() > checkpointPosition().index()) {
+      return Membership.of(logged);
+    }
+    return label == null || label.getPeersCount() == 0 ? null : Membership.of(label);
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+    vote.close();
+  }
+}

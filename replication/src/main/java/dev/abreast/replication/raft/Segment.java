@@ -1,0 +1,224 @@
+package dev.abreast.replication.raft;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.abreast.replication.storage.DamagedFileException;
+import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.FileFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One file of the log: a header, then {@link LogRecord}s with consecutive indexes, then zeros. One
+ * thread changes it, and any may read it.
+ */
+final class Segment implements Closeable {
+  /** A segment takes no more entries once it is this long. */
+  static final int FULL_BYTES = 16 << 20;
+
+  static final String NAMES = "\\d{18}\\.segment";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+  private static final FileFormat FORMAT = new FileFormat(0x41424c47, 1);
+  private static final int START = FileFormat.headerBytes(0);
+  private static final int ZEROS_AT_ONCE = 256 << 10;
+
+  private final Path file;
+  private final FileChannel channel;
+
+  /** Where each record starts, and last where the next one will. */
+  private final IntArrayList offsets = IntArrayList.of(START);
+
+  private final List<LogEntry> configurationsFound = new ArrayList<>();
+  private long firstIndex;
+  private long flushedBelow;
+  private boolean taken;
+
+  private Segment(Path file, FileChannel channel) {
+    this.file = file;
+    this.channel = channel;
+  }
+
+  /** Creates an empty segment, durably. Numbers only order the files. */
+  static Segment create(Path folder, long number) throws IOException {
+    Path file = folder.resolve("%018d.segment".formatted(number));
+    Disk.replace(file, FORMAT.header(new byte[0]));
+    return new Segment(file, FileChannel.open(file, READ, WRITE));
+  }
+
+  /** Opens a segment with the entries before its first bad record, and changes nothing. */
+  static Segment open(Path file) throws IOException {
+    Segment segment = new Segment(file, FileChannel.open(file, READ, WRITE));
+    try {
+      FORMAT.readHeader(file, segment.channel, 0);
+    } catch (DamagedFileException e) {
+      LOG.warn("{}. Its records have checksums of their own.", e.getMessage());
+    }
+    segment.scan(ByteBuffer.wrap(Files.readAllBytes(file)));
+    // What a killed process left in the page cache is about to be reported as durable.
+    segment.channel.force(false);
+    return segment;
+  }
+
+  static long numberOf(Path file) {
+    return Long.parseLong(file.getFileName().toString(), 0, 18, 10);
+  }
+
+  synchronized long firstIndex() {
+    return firstIndex;
+  }
+
+  synchronized long nextIndex() {
+    return firstIndex + offsets.size() - 1;
+  }
+
+  synchronized int bytes() {
+    return offsets.getInt(offsets.size() - 1);
+  }
+
+  boolean isEmpty() {
+    return bytes() == START;
+  }
+
+  /** The index below which the file, when opened, proved that the log had been flushed. */
+  long flushedBelow() {
+    return flushedBelow;
+  }
+
+  /** The configuration entries that it had when opened. */
+  List<LogEntry> configurationsFound() {
+    return configurationsFound;
+  }
+
+  /**
+   * Fills the file with zeros, until that is done or its first entry comes. Overwriting them later
+   * changes no metadata, so the flush needn't wait for the file system's journal.
+   */
+  void preallocate() throws IOException {
+    ByteBuffer zeros = ByteBuffer.allocate(ZEROS_AT_ONCE);
+    for (int at = START; at < FULL_BYTES; at += ZEROS_AT_ONCE) {
+      synchronized (this) {
+        if (taken) {
+          return;
+        }
+        Disk.write(channel, zeros.clear(), at);
+      }
+      // An error is reported once for each open file, and the log's own flush must see it too.
+      try (FileChannel other = FileChannel.open(file)) {
+        other.force(false);
+      }
+      LockSupport.parkNanos(MILLISECONDS.toNanos(2));
+    }
+  }
+
+  /**
+   * Adds entries, and returns once they are durable.
+   *
+   * @param scratch a buffer to build the records in, if they fit
+   */
+  void append(List<LogEntry> entries, ByteBuffer scratch) throws IOException {
+    List<ByteBuffer> payloads = entries.stream().map(LogRecord::payload).toList();
+    int length = 0;
+    for (ByteBuffer payload : payloads) {
+      length += LogRecord.HEADER_BYTES + payload.remaining();
+    }
+    ByteBuffer records =
+        length <= scratch.capacity() ? scratch.clear() : ByteBuffer.allocate(length);
+    int start = take();
+    int[] ends = new int[entries.size()];
+    for (int i = 0; i < ends.length; i++) {
+      LogRecord.put(records, entries.get(i), payloads.get(i), i);
+      ends[i] = start + records.position();
+    }
+    Disk.write(channel, records.flip(), start);
+    channel.force(false);
+    synchronized (this) {
+      if (start == START) {
+        firstIndex = entries.getFirst().getId().getIndex();
+      }
+      offsets.addElements(offsets.size(), ends);
+    }
+    Disk.write(channel, LogRecord.seal(nextIndex()), bytes());
+  }
+
+  /** Reads an entry, or returns null if this segment doesn't hold it. */
+  @Nullable LogEntry read(long index) throws IOException {
+    int start;
+    int end;
+    synchronized (this) {
+      if (index < firstIndex || index >= nextIndex()) {
+        return null;
+      }
+      start = offsets.getInt((int) (index - firstIndex));
+      end = offsets.getInt((int) (index - firstIndex) + 1);
+    }
+    LogRecord record =
+        LogRecord.at(Disk.read(file, channel, ByteBuffer.allocate(end - start), start), 0);
+    if (record == null || record.index() != index) {
+      throw new DamagedFileException(file, "entry " + index + " fails its checksum");
+    }
+    return record.entry();
+  }
+
+  /** Durably drops the entries from {@code index} on, and all else that the file has there. */
+  void truncate(long index) throws IOException {
+    synchronized (this) {
+      offsets.size((int) (index - firstIndex) + 1);
+    }
+    channel.truncate(bytes());
+    Disk.write(channel, LogRecord.seal(index), bytes());
+    channel.force(true);
+  }
+
+  void delete() throws IOException {
+    close();
+    Files.deleteIfExists(file);
+  }
+
+  @Override
+  public void close() throws IOException {
+    take();
+    channel.close();
+  }
+
+  /** Ends any preallocation, and returns where the next record goes. */
+  private synchronized int take() {
+    taken = true;
+    return bytes();
+  }
+
+  private void scan(ByteBuffer content) throws IOException {
+    for (int at = START; at < content.limit(); ) {
+      LogRecord record = LogRecord.at(content, at);
+      if (record == null) {
+        at++;
+        continue;
+      }
+      flushedBelow = Math.max(flushedBelow, record.flushedBelow());
+      if (at == START) {
+        firstIndex = record.index();
+      }
+      if (at == bytes() && record.index() == nextIndex() && !record.isSeal()) {
+        offsets.add(at + record.length());
+        if (record.holdsConfiguration()) {
+          configurationsFound.add(record.entry());
+        }
+      }
+      at += record.length();
+    }
+  }
+}

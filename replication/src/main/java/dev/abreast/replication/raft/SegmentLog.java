@@ -1,0 +1,341 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.abreast.replication.storage.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log on disk, as a row of {@link Segment}s. JRaft's disk thread changes it, and any thread may
+ * read it. A failed write or flush is never tried again, since the kernel may have dropped the
+ * pages: it stops the node.
+ */
+final class SegmentLog implements LogStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+
+  /** JRaft reads the entry before each append, only for its term, so the newest stay in memory. */
+  private static final int RECENT_BYTES = 1 << 20;
+
+  /** JRaft takes an entry that vanishes between its check and its read for a broken disk. */
+  private static final long RETIREMENT_MILLIS = 2_000;
+
+  private final Path folder;
+  private final Consumer<Throwable> onFatal;
+  private final ScheduledExecutorService housekeeper =
+      Executors.newSingleThreadScheduledExecutor(Threads.named("log-files"));
+  private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 20);
+  private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+  private final NavigableMap<Long, LogEntry> configurations = new TreeMap<>();
+  private final NavigableMap<Long, LogEntry> recent = new TreeMap<>();
+  private final List<Segment> dropped;
+  private @Nullable LogEntry lastRead;
+  private long truncations;
+  private long recentBytes;
+  private long nextNumber;
+  private long firstIndex = 1;
+  private Position last = Position.NONE;
+  private @Nullable Segment open;
+  private @Nullable CompletableFuture<Segment> spare;
+
+  private interface Change {
+    void run() throws IOException;
+  }
+
+  /** The log is only read until {@link #repair}. */
+  SegmentLog(Path folder, LogScan scan, Consumer<Throwable> onFatal) throws IOException {
+    this.folder = folder;
+    this.onFatal = onFatal;
+    dropped = new ArrayList<>(scan.dropped());
+    nextNumber = scan.nextNumber();
+    for (Segment segment : scan.kept()) {
+      segments.put(segment.firstIndex(), segment);
+      segment.configurationsFound().forEach(this::noteConfiguration);
+    }
+    if (!segments.isEmpty()) {
+      firstIndex = segments.firstKey();
+      endAt(scan.kept().getLast().nextIndex() - 1);
+    }
+  }
+
+  /** Durably removes all that the scan left out, and gets ready for appends. */
+  void repair() throws IOException {
+    delete(dropped);
+    dropped.clear();
+    if (!segments.isEmpty()) {
+      segments.lastEntry().getValue().truncate(last().index() + 1);
+    }
+    prepareSpare();
+  }
+
+  /** The last entry that is durable. */
+  synchronized Position last() {
+    return last;
+  }
+
+  /** Waits until the log is durable up to {@code index}, and says whether it got there in time. */
+  synchronized boolean awaitDurable(long index, long timeoutMillis) throws InterruptedException {
+    long deadline = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    while (Math.max(last.index(), firstIndex - 1) < index) {
+      long left = deadline - System.nanoTime();
+      if (left <= 0) {
+        return false;
+      }
+      NANOSECONDS.timedWait(this, left);
+    }
+    return true;
+  }
+
+  synchronized @Nullable LogEntry lastConfiguration() {
+    return configurations.isEmpty() ? null : configurations.lastEntry().getValue();
+  }
+
+  synchronized long bytes() {
+    return segments.values().stream().mapToLong(Segment::bytes).sum();
+  }
+
+  /** Reads an entry, or returns null if the log doesn't hold it. */
+  @Nullable LogEntry read(long index) throws IOException {
+    Map.Entry<Long, Segment> holder;
+    long truncationsBefore;
+    synchronized (this) {
+      truncationsBefore = truncations;
+      if (lastRead != null && lastRead.getId().getIndex() == index) {
+        return lastRead;
+      }
+      LogEntry entry = recent.get(index);
+      if (entry != null) {
+        return entry;
+      }
+      holder = segments.floorEntry(index);
+    }
+    LogEntry entry = holder == null ? null : holder.getValue().read(index);
+    synchronized (this) {
+      lastRead = truncations == truncationsBefore ? entry : null;
+    }
+    return entry;
+  }
+
+  @Override
+  public synchronized boolean init(LogStorageOptions options) {
+    for (LogEntry entry : configurations.values()) {
+      Membership members = Membership.of(entry);
+      options
+          .getConfigurationManager()
+          .add(
+              new ConfigurationEntry(
+                  entry.getId(),
+                  new Configuration(Peers.ids(members.voters())),
+                  new Configuration(Peers.ids(members.outgoing()))));
+    }
+    return true;
+  }
+
+  @Override
+  public synchronized long getFirstLogIndex() {
+    return firstIndex;
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return last().index();
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    try {
+      return read(index);
+    } catch (IOException e) {
+      onFatal.accept(e);
+      return null;
+    }
+  }
+
+  @Deprecated
+  @Override
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    return entries.isEmpty() || succeeds(() -> append(entries)) ? entries.size() : 0;
+  }
+
+  @Override
+  public synchronized boolean truncatePrefix(long firstIndexKept) {
+    firstIndex = firstIndexKept;
+    configurations.headMap(firstIndexKept).clear();
+    if (last.index() < firstIndexKept) {
+      open = null;
+    }
+    List<Segment> retired =
+        segments.values().stream().filter(each -> each.nextIndex() <= firstIndexKept).toList();
+    var _ = housekeeper.schedule(() -> retire(retired), RETIREMENT_MILLIS, MILLISECONDS);
+    notifyAll();
+    return true;
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    return succeeds(() -> dropAfter(lastIndexKept));
+  }
+
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return succeeds(() -> dropAfter(0)) && truncatePrefix(nextLogIndex);
+  }
+
+  /** JRaft may call this while others still read. {@link #close} ends the log. */
+  @Override
+  public void shutdown() {}
+
+  void close() throws IOException {
+    List<Segment> all = new ArrayList<>(dropped);
+    if (spare != null) {
+      spare.thenAccept(all::add).exceptionally(_ -> null).join();
+    }
+    synchronized (this) {
+      all.addAll(segments.values());
+    }
+    for (Segment segment : all) {
+      segment.close();
+    }
+    housekeeper.shutdownNow();
+    housekeeper.close();
+  }
+
+  private void append(List<LogEntry> entries) throws IOException {
+    Segment segment = open;
+    if (segment == null || segment.bytes() >= Segment.FULL_BYTES) {
+      segment = Objects.requireNonNull(spare).join();
+      open = segment;
+      prepareSpare();
+    }
+    segment.append(entries, scratch);
+    synchronized (this) {
+      segments.put(segment.firstIndex(), segment);
+      for (LogEntry entry : entries) {
+        noteConfiguration(entry);
+        recent.put(entry.getId().getIndex(), entry);
+        recentBytes += entry.estimatedSize();
+      }
+      while (recentBytes > RECENT_BYTES && recent.size() > 1) {
+        recentBytes -= recent.pollFirstEntry().getValue().estimatedSize();
+      }
+      last = Position.of(entries.getLast());
+      notifyAll();
+    }
+  }
+
+  private void dropAfter(long index) throws IOException {
+    List<Segment> later;
+    Map.Entry<Long, Segment> holder;
+    synchronized (this) {
+      later = List.copyOf(segments.tailMap(index, false).values());
+      segments.tailMap(index, false).clear();
+      configurations.tailMap(index, false).clear();
+      holder = segments.lastEntry();
+    }
+    open = null;
+    // Later files go first, so that a crash leaves no gap.
+    delete(later);
+    if (holder != null && holder.getValue().nextIndex() > index + 1) {
+      holder.getValue().truncate(index + 1);
+    }
+    synchronized (this) {
+      recent.clear();
+      recentBytes = 0;
+      lastRead = null;
+      truncations++;
+    }
+    endAt(index);
+  }
+
+  private void endAt(long index) throws IOException {
+    LogEntry entry = read(index);
+    synchronized (this) {
+      last = entry == null ? Position.NONE : Position.of(entry);
+    }
+  }
+
+  private void noteConfiguration(LogEntry entry) {
+    if (LogRecord.isConfiguration(entry)) {
+      configurations.put(entry.getId().getIndex(), entry);
+    }
+  }
+
+  private void delete(List<Segment> ascending) throws IOException {
+    for (Segment segment : ascending.reversed()) {
+      segment.delete();
+      Disk.syncFolder(folder);
+    }
+  }
+
+  private void retire(List<Segment> retired) {
+    for (Segment segment : retired) {
+      synchronized (this) {
+        segments.remove(segment.firstIndex(), segment);
+      }
+      try {
+        segment.delete();
+      } catch (IOException e) {
+        LOG.warn("Could not delete a part of the log that is no longer needed: {}", e.toString());
+      }
+    }
+  }
+
+  private void prepareSpare() {
+    long number = nextNumber++;
+    CompletableFuture<Segment> next = new CompletableFuture<>();
+    spare = next;
+    housekeeper.execute(() -> {
+      try {
+        Segment segment = Segment.create(folder, number);
+        next.complete(segment);
+        segment.preallocate();
+      } catch (IOException e) {
+        // A segment that couldn't be filled still works, until the disk refuses an entry.
+        next.completeExceptionally(e);
+      }
+    });
+  }
+
+  private boolean succeeds(Change change) {
+    try {
+      change.run();
+      return true;
+    } catch (IOException | CompletionException e) {
+      onFatal.accept(
+          new IOException("Cannot write the log in " + folder + ": " + e.getMessage(), e));
+      return false;
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.Checkpoints;
+import dev.abreast.replication.storage.DamagedFileException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Our checkpoint files as JRaft's snapshots, and their chunks for a voter that is too far behind
+ * for the log. Any thread may call it.
+ */
+final class Snapshots implements SnapshotStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+
+  private final Address self;
+  private final RaftDisk disk;
+  private final List<Address> founders;
+  private final Transport transport;
+  private final Map<Long, Checkpoint> offered = new ConcurrentHashMap<>();
+  private volatile boolean damaged;
+
+  /** The founders stand in where a checkpoint names no voters. */
+  Snapshots(Address self, RaftDisk disk, List<Address> founders, Transport transport) {
+    this.self = self;
+    this.disk = disk;
+    this.founders = founders;
+    this.transport = transport;
+  }
+
+  /** Writes a checkpoint, which takes as long as the state is large, and returns its length. */
+  long write(SnapshotMeta label, Checkpoints.Body state) throws IOException {
+    String clusterId = Objects.requireNonNull(disk.folder().clusterId());
+    disk.folder().checkpoints().write(clusterId, label.toByteArray(), state);
+    disk.onCheckpoint(label);
+    damaged = false;
+    try (Checkpoint written = Objects.requireNonNull(disk.folder().checkpoints().latest())) {
+      return written.fileBytes();
+    }
+  }
+
+  /** Whether another voter is fetching the checkpoint, and will need the log after it. */
+  boolean isBeingFetched() {
+    return !offered.isEmpty();
+  }
+
+  /** Whether the checkpoint has turned out unreadable, so that a new one is needed. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Reads the chunk that a {@link Download} asks for. */
+  Object serve(GetFileRequest request) {
+    Checkpoint checkpoint = offered.get(request.getReaderId());
+    if (checkpoint == null) {
+      return Wire.refusal("that checkpoint is no longer on offer");
+    }
+    try {
+      ByteBuffer chunk = checkpoint.chunk(request.getOffset());
+      return GetFileResponse.newBuilder()
+          .setEof(chunk.remaining() < Checkpoint.CHUNK_BYTES)
+          .setData(ByteString.copyFrom(chunk))
+          .build();
+    } catch (IOException e) {
+      if (e instanceof DamagedFileException && !damaged) {
+        damaged = true;
+        LOG.warn("{}. A new checkpoint will replace it.", e.getMessage());
+      }
+      return Wire.refusal(e.toString());
+    }
+  }
+
+  @Override
+  public @Nullable Reader open() {
+    try {
+      Checkpoint latest = disk.folder().checkpoints().latest();
+      return latest == null ? null : new Reader(latest);
+    } catch (IOException e) {
+      // JRaft stops the node, and its next start drops the file.
+      LOG.error("Cannot open the checkpoint: {}", e.toString());
+      return null;
+    }
+  }
+
+  @Override
+  public SnapshotWriter create() {
+    return new Writer();
+  }
+
+  @Override
+  public SnapshotCopier startToCopyFrom(String offer, SnapshotCopierOptions options) {
+    Download download = new Download(Download.Offer.parse(offer), disk, transport, this);
+    download.start();
+    return download;
+  }
+
+  @Override
+  public SnapshotReader copyFrom(String offer, SnapshotCopierOptions options) {
+    throw new UnsupportedOperationException("JRaft copies only in the background");
+  }
+
+  @Override
+  public boolean init(@Nullable Void nothing) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+
+  @Override
+  public boolean setFilterBeforeCopyRemote() {
+    return false;
+  }
+
+  @Override
+  public void setSnapshotThrottle(SnapshotThrottle throttle) {}
+
+  /** An open checkpoint. */
+  final class Reader extends SnapshotReader {
+    private final long handle = ThreadLocalRandom.current().nextLong();
+    private final Checkpoint checkpoint;
+
+    private Reader(Checkpoint checkpoint) {
+      this.checkpoint = checkpoint;
+    }
+
+    Checkpoint checkpoint() {
+      return checkpoint;
+    }
+
+    @Override
+    public SnapshotMeta load() {
+      SnapshotMeta label = Objects.requireNonNull(RaftDisk.labelOf(checkpoint));
+      return label.getPeersCount() > 0
+          ? label
+          : label.toBuilder().addAllPeers(Peers.texts(founders)).build();
+    }
+
+    @Override
+    public String generateURIForCopy() {
+      offered.put(handle, checkpoint);
+      return new Download.Offer(self, handle, checkpoint.chunks(), checkpoint.clusterId(), load())
+          .format();
+    }
+
+    @Override
+    public void close() throws IOException {
+      offered.remove(handle);
+      checkpoint.close();
+    }
+
+    @Override
+    public String getPath() {
+      return disk.folder().path().toString();
+    }
+
+    @Override
+    public Set<String> listFiles() {
+      return Set.of();
+    }
+
+    @Override
+    public @Nullable Message getFileMeta(String name) {
+      return null;
+    }
+
+    @Override
+    public boolean init(@Nullable Void nothing) {
+      return true;
+    }
+
+    @Override
+    public void shutdown() {}
+  }
+
+  /** Only carries JRaft's label to the state machine, which calls {@link Snapshots#write}. */
+  private static final class Writer extends SnapshotWriter {
+    @Override
+    public boolean saveMeta(SnapshotMeta label) {
+      return true;
+    }
+
+    @Override
+    public boolean addFile(String name, Message meta) {
+      return false;
+    }
+
+    @Override
+    public boolean removeFile(String name) {
+      return false;
+    }
+
+    @Override
+    public String getPath() {
+      return "";
+    }
+
+    @Override
+    public Set<String> listFiles() {
+      return Set.of();
+    }
+
+    @Override
+    public @Nullable Message getFileMeta(String name) {
+      return null;
+    }
+
+    @Override
+    public boolean init(@Nullable Void nothing) {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void close(boolean keepDataOnError) {}
+
+    @Override
+    public void shutdown() {}
+  }
+}

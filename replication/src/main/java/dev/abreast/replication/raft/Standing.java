@@ -1,0 +1,29 @@
+package dev.abreast.replication.raft;
+
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+
+/**
+ * What a voter says of itself to one that is starting.
+ *
+ * @param nonce drawn afresh by each process
+ * @param position the end of its log, all of which is on disk
+ * @param voters all who vote according to that log, or else those that it was started with
+ * @param clusterId empty until it has joined one
+ * @param whole false if it started empty or damaged, and has not caught up since
+ * @param leads whether it is the leader
+ */
+record Standing(
+    long nonce,
+    long term,
+    Position position,
+    List<Address> voters,
+    String clusterId,
+    boolean whole,
+    boolean leads) {
+
+  /** Whether it holds commits, or held some and has lost them. */
+  boolean showsHistory() {
+    return Position.FOUNDING.isBelow(position) || (!whole && !clusterId.isEmpty());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.abreast.replication.peer.Address;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Elects a new leader at once when the old one's process ends, which closes its links. That lets
+ * the election timeout be long enough for any pause of a busy machine.
+ *
+ * <p>A follower whose link from the leader closes tells the others where its log ends. Once a
+ * majority has said so, the one with the longest log stands without waiting. This decides only when
+ * an ordinary election starts, so a mistake here costs time and nothing else. The state belongs to
+ * the transport's thread.
+ */
+final class Succession {
+  /** Lets the last entries reach the disk, and the last reports arrive. */
+  private static final long SETTLE_MILLIS = 15;
+
+  private static final long REPORT_LIFE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Address self;
+  private final RaftDisk disk;
+  private final Transport transport;
+  private final Supplier<List<Address>> voters;
+  private final Consumer<Long> stand;
+  private final Map<Address, Report> reports = new HashMap<>();
+
+  private record Report(Address voter, Wire.LeaderLost loss, long heardNanos) {}
+
+  /** {@code stand} starts an election, unless the term that it is given has ended. */
+  Succession(
+      Address self,
+      RaftDisk disk,
+      Transport transport,
+      Supplier<List<Address>> voters,
+      Consumer<Long> stand) {
+    this.self = self;
+    this.disk = disk;
+    this.transport = transport;
+    this.voters = voters;
+    this.stand = stand;
+  }
+
+  void onLeaderHungUp(Address leader) {
+    long term = disk.vote().term();
+    transport.after(
+        SETTLE_MILLIS,
+        () -> {
+          Wire.LeaderLost loss = new Wire.LeaderLost(term, disk.position());
+          for (Address voter : voters.get()) {
+            if (voter.equals(self)) {
+              onReport(self, loss);
+            } else if (!voter.equals(leader)) {
+              transport.tell(voter, Transport.Lane.CONTROL, loss);
+            }
+          }
+        });
+  }
+
+  void onReport(Address voter, Wire.LeaderLost loss) {
+    reports.put(voter, new Report(voter, loss, System.nanoTime()));
+    boolean allIn = current(loss.term()).size() >= voters.get().size() - 1;
+    transport.after(allIn ? 0 : SETTLE_MILLIS, () -> decide(loss.term()));
+  }
+
+  private void decide(long term) {
+    List<Report> current = current(term);
+    Comparator<Report> fitness =
+        Comparator.comparing((Report report) -> report.loss().position())
+            .thenComparing(report -> report.voter().toString());
+    if (current.size() >= Peers.majorityOf(voters.get())
+        && Collections.max(current, fitness).voter().equals(self)) {
+      stand.accept(term);
+    }
+  }
+
+  private List<Report> current(long term) {
+    reports
+        .values()
+        .removeIf(report -> System.nanoTime() - report.heardNanos() > REPORT_LIFE_NANOS);
+    return reports.values().stream().filter(report -> report.loss().term() == term).toList();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.Link;
+import dev.abreast.replication.peer.PeerNetwork;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests and answers between voters. Any thread may call it and no call blocks. Handlers and
+ * answers run on the transport's one thread, never inside the call that caused them.
+ */
+final class Transport implements AutoCloseable {
+  private static final long SWEEP_MILLIS = 100;
+
+  /** TCP's own retries back off for minutes, so a link this silent is dialled afresh. */
+  private static final long SILENCE_NANOS = SECONDS.toNanos(2);
+
+  private final RaftConfig config;
+  private final ClusterClock clock;
+  private final PeerNetwork network;
+  private final Map<Route, Dialler> diallers = new ConcurrentHashMap<>();
+  private final AtomicLong calls = new AtomicLong();
+  private volatile boolean muted;
+
+  /** Each lane is a connection of its own, so that no heartbeat waits behind a long entry. */
+  enum Lane {
+    CONTROL,
+    BULK
+  }
+
+  interface Handler {
+    /** Serves a request. {@code reply} may be called later, on any thread. */
+    void onRequest(Address from, Object request, Consumer<Object> reply);
+
+    /** A link that this voter had dialled in on has closed. */
+    void onHangUp(Address from);
+  }
+
+  private record Route(Address to, Lane lane) {}
+
+  private record Call(long deadlineNanos, Consumer<Object> onAnswer) {}
+
+  Transport(RaftConfig config, ClusterClock clock) {
+    this.config = config;
+    this.clock = clock;
+    network = new PeerNetwork("raft-network", config.security(), config.folder()::clusterId);
+  }
+
+  void listen(Handler handler) throws IOException {
+    try {
+      network.listen(config.listen().raft(), _ -> new Acceptor(handler));
+    } catch (IOException e) {
+      network.close();
+      throw e;
+    }
+    sweep();
+  }
+
+  /** Sends a request. If no answer comes, {@code onAnswer} gets a {@link Wire#refusal} instead. */
+  void call(Address to, Lane lane, Object request, long timeoutMillis, Consumer<Object> onAnswer) {
+    long number = calls.incrementAndGet();
+    Call call = new Call(System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis), onAnswer);
+    dialler(to, lane).send(encode(number, request), number, call);
+  }
+
+  /** Sends a message that has no answer. */
+  void tell(Address to, Lane lane, Object message) {
+    dialler(to, lane).send(encode(0, message), 0, null);
+  }
+
+  boolean isOpen(Address to, Lane lane) {
+    return dialler(to, lane).isOpen();
+  }
+
+  /** Runs a task on the transport's thread. */
+  void after(long millis, Runnable task) {
+    network.schedule(MILLISECONDS.toNanos(millis), task);
+  }
+
+  /** From now on nothing is sent or served. Unlike closing, any thread may do this at once. */
+  void mute() {
+    muted = true;
+  }
+
+  @Override
+  public void close() {
+    mute();
+    network.close();
+  }
+
+  private Dialler dialler(Address to, Lane lane) {
+    return diallers.computeIfAbsent(new Route(to, lane), Dialler::new);
+  }
+
+  private byte[][] encode(long call, Object message) {
+    return Wire.encode(new Wire.Frame(call, clock.ownMillis(), message));
+  }
+
+  private void sweep() {
+    diallers.values().forEach(Dialler::expire);
+    after(SWEEP_MILLIS, this::sweep);
+  }
+
+  /** One lane to one voter, dialled whenever there is something to send and no link. */
+  private final class Dialler implements Link.Listener {
+    private final Route route;
+    private final Map<Long, Call> pending = new LinkedHashMap<>();
+    private @Nullable Link link;
+    private long heardNanos;
+
+    Dialler(Route route) {
+      this.route = route;
+    }
+
+    synchronized void send(byte[][] message, long number, @Nullable Call call) {
+      if (call != null) {
+        pending.put(number, call);
+      }
+      if (muted) {
+        return;
+      }
+      if (link == null) {
+        link = network.dial(route.to().raft(), this);
+        link.send(encode(0, new Wire.Hello(config.self(), route.to())));
+        heardNanos = System.nanoTime();
+      }
+      link.send(message);
+    }
+
+    synchronized boolean isOpen() {
+      return link != null && link.isOpen();
+    }
+
+    synchronized void hangUp() {
+      if (link != null) {
+        link.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Link from, byte[] bytes) {
+      Wire.Frame frame = Wire.decode(bytes);
+      Call call;
+      synchronized (this) {
+        heardNanos = System.nanoTime();
+        call = pending.remove(frame.call());
+      }
+      if (call != null) {
+        clock.hear(route.to(), frame.clockMillis());
+        call.onAnswer().accept(frame.message());
+      }
+    }
+
+    @Override
+    public void onClose(Link closed, String reason) {
+      List<Call> failed;
+      synchronized (this) {
+        link = null;
+        failed = List.copyOf(pending.values());
+        pending.clear();
+      }
+      if (route.lane() == Lane.CONTROL) {
+        // The other lane may be waiting for minutes on one answer, and wouldn't notice by itself.
+        dialler(route.to(), Lane.BULK).hangUp();
+      }
+      failed.forEach(call -> call.onAnswer().accept(Wire.refusal(reason)));
+    }
+
+    void expire() {
+      long now = System.nanoTime();
+      List<Call> late = new ArrayList<>();
+      synchronized (this) {
+        pending.values().removeIf(call -> now - call.deadlineNanos() > 0 && late.add(call));
+        if (!late.isEmpty() && now - heardNanos > SILENCE_NANOS) {
+          hangUp();
+        }
+      }
+      late.forEach(call -> call.onAnswer().accept(Wire.refusal("it did not answer in time")));
+    }
+  }
+
+  /** Serves one link that another voter dialled. */
+  private final class Acceptor implements Link.Listener {
+    private final Handler handler;
+    private Wire.@Nullable Hello hello;
+
+    Acceptor(Handler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void onMessage(Link link, byte[] bytes) {
+      Wire.Frame frame = Wire.decode(bytes);
+      long call = frame.call();
+      Consumer<Object> reply =
+          answer -> {
+            if (call != 0 && !muted) {
+              link.send(encode(call, answer));
+            }
+          };
+      if (hello == null) {
+        hello = (Wire.Hello) frame.message();
+      } else if (!hello.to().equals(config.self())) {
+        // One node under two names would have two votes.
+        reply.accept(Wire.refusal("it calls itself " + config.self()));
+      } else if (!muted) {
+        clock.hear(hello.from(), frame.clockMillis());
+        handler.onRequest(hello.from(), frame.message(), reply);
+      }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+      if (hello != null && !muted) {
+        handler.onHangUp(hello.from());
+      }
+    }
+  }
+}

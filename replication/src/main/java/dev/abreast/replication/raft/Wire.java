@@ -1,0 +1,195 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.Message;
+import dev.abreast.replication.peer.Address;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The messages between voters: JRaft's, as protobuf, and a few of our own. Each travels as its kind
+ * (1 byte), a call number (8), the sender's clock (8) and its fields.
+ */
+final class Wire {
+  private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+
+  /** A kind is a place in this list, so add only at its end. */
+  private static final List<Form<?>> FORMS =
+      List.of(
+          protobuf(AppendEntriesRequest.getDefaultInstance()),
+          protobuf(AppendEntriesResponse.getDefaultInstance()),
+          protobuf(RequestVoteRequest.getDefaultInstance()),
+          protobuf(RequestVoteResponse.getDefaultInstance()),
+          protobuf(TimeoutNowRequest.getDefaultInstance()),
+          protobuf(TimeoutNowResponse.getDefaultInstance()),
+          protobuf(InstallSnapshotRequest.getDefaultInstance()),
+          protobuf(InstallSnapshotResponse.getDefaultInstance()),
+          protobuf(GetFileRequest.getDefaultInstance()),
+          protobuf(GetFileResponse.getDefaultInstance()),
+          protobuf(ErrorResponse.getDefaultInstance()),
+          own(Hello.class, Wire::writeHello, in -> new Hello(readAddress(in), readAddress(in))),
+          own(Ask.class, (ask, out) -> out.writeUTF(ask.name()), in -> Ask.valueOf(in.readUTF())),
+          own(Position.class, Wire::writePosition, Wire::readPosition),
+          own(Standing.class, Wire::writeStanding, Wire::readStanding),
+          own(
+              LeaderLost.class,
+              Wire::writeLoss,
+              in -> new LeaderLost(in.readLong(), readPosition(in))));
+
+  private Wire() {}
+
+  /** The first message on a link: who dialled, and whom it meant to reach. */
+  record Hello(Address from, Address to) {}
+
+  /** What a starting voter asks for. A barrier is answered with its {@link Position}. */
+  enum Ask {
+    STANDING,
+    BARRIER
+  }
+
+  /** The leader of this term has closed its link to the sender, whose log ends here. */
+  record LeaderLost(long term, Position position) {}
+
+  /**
+   * A message as it arrived.
+   *
+   * @param call pairs an answer with its request; 0 where no answer is wanted
+   */
+  record Frame(long call, long clockMillis, Object message) {}
+
+  private interface Encoder<T> {
+    byte[] encode(T message) throws IOException;
+  }
+
+  private interface Decoder {
+    Object decode(byte[] bytes, int offset, int length) throws IOException;
+  }
+
+  private interface Writer<T> {
+    void write(T message, DataOutputStream out) throws IOException;
+  }
+
+  private interface Reader {
+    Object read(DataInputStream in) throws IOException;
+  }
+
+  private record Form<T>(Class<? extends T> type, Encoder<T> encoder, Decoder decoder) {
+    byte[] encode(Object message) {
+      try {
+        return encoder.encode(type.cast(message));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** The answer to a request that could not be sent or served. */
+  static ErrorResponse refusal(String reason) {
+    return ErrorResponse.newBuilder()
+        .setErrorCode(RaftError.EAGAIN.getNumber())
+        .setErrorMsg(reason)
+        .build();
+  }
+
+  static byte[][] encode(Frame frame) {
+    for (int kind = 0; kind < FORMS.size(); kind++) {
+      if (FORMS.get(kind).type().isInstance(frame.message())) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        header.put((byte) kind).putLong(frame.call()).putLong(frame.clockMillis());
+        return new byte[][] {header.array(), FORMS.get(kind).encode(frame.message())};
+      }
+    }
+    throw new IllegalArgumentException("voters don't exchange a " + frame.message().getClass());
+  }
+
+  static Frame decode(byte[] bytes) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    Decoder decoder = FORMS.get(header.get()).decoder();
+    try {
+      return new Frame(
+          header.getLong(),
+          header.getLong(),
+          decoder.decode(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Form<Message> protobuf(Message prototype) {
+    return new Form<>(
+        prototype.getClass(), Message::toByteArray, prototype.getParserForType()::parseFrom);
+  }
+
+  private static <T> Form<T> own(Class<T> type, Writer<T> writer, Reader reader) {
+    return new Form<>(
+        type,
+        message -> {
+          ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+          writer.write(message, new DataOutputStream(bytes));
+          return bytes.toByteArray();
+        },
+        (bytes, offset, length) ->
+            reader.read(new DataInputStream(new ByteArrayInputStream(bytes, offset, length))));
+  }
+
+  private static void writeHello(Hello hello, DataOutputStream out) throws IOException {
+    out.writeUTF(hello.from().toString());
+    out.writeUTF(hello.to().toString());
+  }
+
+  private static Address readAddress(DataInputStream in) throws IOException {
+    return Address.parse(in.readUTF());
+  }
+
+  private static void writePosition(Position position, DataOutputStream out) throws IOException {
+    out.writeLong(position.term());
+    out.writeLong(position.index());
+  }
+
+  private static Position readPosition(DataInputStream in) throws IOException {
+    return new Position(in.readLong(), in.readLong());
+  }
+
+  private static void writeLoss(LeaderLost loss, DataOutputStream out) throws IOException {
+    out.writeLong(loss.term());
+    writePosition(loss.position(), out);
+  }
+
+  private static void writeStanding(Standing standing, DataOutputStream out) throws IOException {
+    out.writeLong(standing.nonce());
+    out.writeLong(standing.term());
+    writePosition(standing.position(), out);
+    out.writeUTF(Peers.list(standing.voters()));
+    out.writeUTF(standing.clusterId());
+    out.writeBoolean(standing.whole());
+    out.writeBoolean(standing.leads());
+  }
+
+  private static Standing readStanding(DataInputStream in) throws IOException {
+    return new Standing(
+        in.readLong(),
+        in.readLong(),
+        readPosition(in),
+        Peers.parse(List.of(in.readUTF().split(",", -1))),
+        in.readUTF(),
+        in.readBoolean(),
+        in.readBoolean());
+  }
+}

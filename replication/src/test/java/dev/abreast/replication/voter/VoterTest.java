@@ -1,0 +1,177 @@
+package dev.abreast.replication.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.RaftNode;
+import dev.abreast.replication.voter.Voters.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VoterTest extends VotersTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void commitsSurviveARestartOfAllUnderOneClusterId(int count) throws IOException {
+    voters.start(count);
+    String clusterId = voters.leader().clusterId();
+    assertThat(voters.commit(20, 10)).isEqualTo(20);
+
+    voters.stopAll();
+    voters.startAll();
+
+    assertThat(voters.commit(1, 10)).isEqualTo(21);
+    voters.awaitAll(21);
+    assertThat(voters.all())
+        .extracting(Node::clusterId)
+        .containsOnly(clusterId)
+        .doesNotContainNull();
+  }
+
+  @Test
+  void pipelinedCommitsShareEntriesAndKeepTheirOrder() throws IOException {
+    voters.start(3);
+    Voter leader = voters.leader().voter;
+
+    List<CompletableFuture<Outcome>> outcomes =
+        Stream.generate(() -> Voters.submit(leader, voters.nextCommit(10))).limit(20_000).toList();
+
+    assertThat(outcomes.stream().map(outcome -> ((Committed) outcome.join()).revision()).toList())
+        .isEqualTo(LongStream.rangeClosed(1, 20_000).boxed().toList());
+    assertThat(leader.stats().raft().lastIndex()).isLessThan(10_000);
+    assertThat(leader.confirm().join()).isEqualTo(20_000);
+  }
+
+  @Test
+  void aFollowerRefusesCommitsAndReads() throws IOException {
+    voters.start(3);
+    Voter follower = voters.followers().getFirst().voter;
+
+    assertThat(Voters.submit(follower, voters.nextCommit(1)).join()).isEqualTo(RaftNode.NOT_LEADER);
+    assertThatThrownBy(follower.confirm()::join).hasMessageContaining("not the leader");
+  }
+
+  @Test
+  void aLeaderWithoutAMajorityNeitherAcknowledgesNorConfirms() throws IOException {
+    voters.start(3);
+    Voter leader = voters.leader().voter;
+    for (Node follower : voters.followers()) {
+      follower.stop();
+    }
+
+    CompletableFuture<Long> read = leader.confirm();
+    assertThat(Voters.submit(leader, voters.nextCommit(1)).join()).isInstanceOf(Failure.class);
+    assertThatThrownBy(read::join).hasCauseInstanceOf(AbreastException.class);
+  }
+
+  @Test
+  void aFloodIsRefusedAndEveryCommitIsAnswered() throws IOException {
+    voters.start(1);
+    Voter leader = voters.leader().voter;
+    List<byte[]> batch = Collections.nCopies(10_000, CommitCodec.encode(Commit.of()));
+    AtomicLong accepted = new AtomicLong();
+    AtomicLong refused = new AtomicLong();
+    long sent = 0;
+
+    for (; refused.get() == 0; sent += batch.size()) {
+      leader.submit(
+          batch,
+          all -> (all.getFirst() instanceof Committed ? accepted : refused).addAndGet(all.size()));
+      assertThat(leader.stats().queuedCommits())
+          .isLessThan(Batcher.MAX_QUEUED_COMMITS + batch.size());
+    }
+
+    long total = sent;
+    voters.await("every answer", () -> accepted.get() + refused.get() == total);
+    assertThat(leader.stats().overloadedCommits()).isEqualTo(refused.get());
+    assertThat(voters.commit(1, 1)).isEqualTo(accepted.get() + 1);
+  }
+
+  @Test
+  void aRetryAfterTheLeadersDeathGetsTheFirstOutcome() throws IOException {
+    voters.start(3);
+    Commit commit = voters.nextCommit(10);
+    Committed first = voters.commit(commit);
+
+    voters.leader().stop();
+
+    assertThat(voters.commit(commit)).isEqualTo(first);
+    assertThat(voters.commit(1, 10)).isEqualTo(2);
+  }
+
+  @Test
+  void aHandOverLeavesNoOutcomeUnknown() throws IOException {
+    voters.start(3);
+    Node old = voters.leader();
+    List<CompletableFuture<Outcome>> outcomes =
+        Stream.generate(() -> Voters.submit(old.voter, voters.nextCommit(10)))
+            .limit(2_000)
+            .toList();
+
+    old.voter.handOver().join();
+
+    assertThat(voters.leader()).isNotEqualTo(old);
+    List<Outcome> taken =
+        outcomes.stream()
+            .map(CompletableFuture::join)
+            .filter(each -> !each.equals(RaftNode.NOT_LEADER))
+            .toList();
+    assertThat(taken).hasOnlyElementsOfType(Committed.class);
+    assertThat(voters.commit(1, 10)).isEqualTo(taken.size() + 1L);
+  }
+
+  @Test
+  void aLeaderWhoseClockJumpsStampsTheOthersTime() throws IOException {
+    voters.start(3);
+    voters.commit(1, 1);
+
+    voters.leader().clockOffsetMillis = Duration.ofDays(1).toMillis();
+
+    assertThat(voters.commit(voters.nextCommit(1)).timeMillis())
+        .isLessThan(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+  }
+
+  @Test
+  void theLogStaysShortAndAVoterLeftBehindGetsACheckpoint() throws IOException {
+    voters.checkpointLogBytes = 1 << 20;
+    voters.start(3);
+    Commit early = voters.nextCommit(10);
+    Committed first = voters.commit(early);
+    Node behind = voters.followers().getFirst();
+    behind.stop();
+    Voter leader = voters.leader().voter;
+
+    long revision = 0;
+    while (revision < 600 || leader.stats().raft().checkpoints() < 3) {
+      revision = voters.commit(1, 100_000);
+    }
+    long written = revision * 100_000;
+    voters.await(
+        "the log to shrink",
+        () ->
+            voters.commit(1, 20_000) > 0
+                && leader.stats().raft().logBytes() < written - (16 << 20));
+    behind.start().awaitRevision(revision);
+
+    assertThat(behind.graph.oldestRevision()).isGreaterThan(1);
+    revision = voters.commit(1, 10);
+    voters.stopAll();
+    voters.startAll();
+    voters.awaitAll(revision);
+    assertThat(voters.commit(early)).isEqualTo(first);
+  }
+}
