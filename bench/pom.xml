@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-client</artifactId>
+      <artifactId>abreast-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -20,6 +20,11 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

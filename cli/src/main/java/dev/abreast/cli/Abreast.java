@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       TokenCommand.class,
       WorkloadCommand.class,
+      BenchCommand.class,
     })
 public final class Abreast {
   private Abreast() {}

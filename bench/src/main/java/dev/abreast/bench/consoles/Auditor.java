@@ -1,0 +1,146 @@
+package dev.abreast.bench.consoles;
+
+import dev.abreast.bench.measure.Sample;
+import dev.abreast.bench.net.Lane;
+import dev.abreast.bench.net.Link;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Compares what consoles hold with reads at the same revision. Its crew's thread owns it. */
+final class Auditor implements Link.Owner {
+  /** A check beyond this many is skipped, and counted. */
+  private static final int MOST_WAITING = 512;
+
+  private record Check(String claim, long revision, Map<String, MemberResult> held) {}
+
+  private final Link link;
+  private final Consumer<Sample> samples;
+  private final Map<Long, Check> waiting = new HashMap<>();
+  private long nextId;
+
+  Auditor(Lane lane, int place, Consumer<Sample> samples) {
+    this.samples = samples;
+    link = new Link(lane, place, false, this);
+  }
+
+  Link link() {
+    return link;
+  }
+
+  int waiting() {
+    return waiting.size();
+  }
+
+  void checkPush(
+      int console, Map<String, Member> members, long revision, Map<String, MemberResult> held) {
+    read(
+        members,
+        new Check("console %d at revision %d".formatted(console, revision), revision, held));
+  }
+
+  /** A push claims that the group was unchanged just before {@code first}, the clock apart. */
+  void checkFirst(
+      int console, Map<String, Member> members, long first, Map<String, MemberResult> before) {
+    Map<String, Member> timeless = new LinkedHashMap<>(members);
+    timeless
+        .values()
+        .removeIf(member -> member.query().toLowerCase(Locale.ROOT).contains("timestamp"));
+    if (!timeless.isEmpty()) {
+      Map<String, MemberResult> held = new HashMap<>(before);
+      held.keySet().retainAll(timeless.keySet());
+      String claim =
+          "console %d was told first=%d, but had changed before".formatted(console, first);
+      read(timeless, new Check(claim, first - 1, held));
+    }
+  }
+
+  private void read(Map<String, Member> members, Check check) {
+    if (!link.isUp() || waiting.size() >= MOST_WAITING) {
+      samples.accept(new Sample.Checked(false));
+      return;
+    }
+    waiting.put(++nextId, check);
+    Freshness at = new Freshness.Exactly(check.revision);
+    link.send(
+        RequestJson.encode(new Request.Query(nextId, members, at, Freshness.DEFAULT_WAIT_MILLIS)));
+  }
+
+  @Override
+  public void onUp() {}
+
+  @Override
+  public void onDown(long nanos) {
+    waiting.values().forEach(_ -> samples.accept(new Sample.Checked(false)));
+    waiting.clear();
+  }
+
+  @Override
+  public void onViolation(String problem) {
+    samples.accept(new Sample.Violation("a read: " + problem));
+    link.leave(problem);
+  }
+
+  @Override
+  public void onResponse(Response response, int bytes, long readNanos) {
+    Check check = waiting.remove(response.id());
+    if (check == null) {
+      return;
+    }
+    samples.accept(new Sample.Checked(response instanceof Response.Result));
+    if (response instanceof Response.Result result) {
+      String difference = difference(check, result);
+      if (difference != null) {
+        samples.accept(new Sample.Violation(check.claim + ": " + difference));
+      }
+    } else if (response instanceof Response.Refused refused
+        && refused.failure().code() == ErrorCode.BEHIND) {
+      link.leave(refused.failure().message());
+    }
+  }
+
+  private static @Nullable String difference(Check check, Response.Result read) {
+    if (read.revision() != check.revision) {
+      return "a read at that revision was served at " + read.revision();
+    }
+    for (var member : check.held.entrySet()) {
+      String difference = difference(member.getValue(), read.members().get(member.getKey()));
+      if (difference != null) {
+        return "member \"" + member.getKey() + "\" " + difference;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String difference(MemberResult held, @Nullable MemberResult read) {
+    if (held.equals(read)
+        || (held instanceof Failure mine
+            && read instanceof Failure theirs
+            && mine.code() == theirs.code())) {
+      return null;
+    }
+    if (held instanceof Rows mine && read instanceof Rows theirs) {
+      for (int i = 0; i < Math.min(mine.rows().size(), theirs.rows().size()); i++) {
+        if (!mine.rows().get(i).equals(theirs.rows().get(i))) {
+          return "holds %s in row %d, where a read gives %s"
+              .formatted(mine.rows().get(i), i, theirs.rows().get(i));
+        }
+      }
+      return "holds %d rows of %s, where a read gives %d of %s"
+          .formatted(mine.rows().size(), mine.columns(), theirs.rows().size(), theirs.columns());
+    }
+    return "holds %s, where a read gives %s".formatted(held, read);
+  }
+}

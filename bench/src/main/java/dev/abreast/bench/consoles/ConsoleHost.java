@@ -1,0 +1,106 @@
+package dev.abreast.bench.consoles;
+
+import dev.abreast.bench.measure.Clock;
+import dev.abreast.bench.measure.Sample;
+import dev.abreast.bench.measure.Vitals;
+import dev.abreast.bench.net.Dialer;
+import dev.abreast.bench.net.Target;
+import dev.abreast.bench.workload.Lines;
+import dev.abreast.bench.workload.TaggedLine;
+import dev.abreast.bench.workload.Workload.Group;
+import dev.abreast.bench.workload.WorkloadFolder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Takes one share of the consoles through a run. */
+public final class ConsoleHost {
+  private static final Duration JOIN_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration FINISH_PATIENCE = Duration.ofSeconds(30);
+  private static final int SOCKET_THREADS_PER_CREW = 2;
+  private static final long MILLIS_BETWEEN_LATE = 100;
+
+  private final Target target;
+  private final Share share;
+  private final HostOptions options;
+  private final List<Group> groups = new ArrayList<>();
+  private final List<Crew> crews = new ArrayList<>();
+  private final int consolesInFile;
+
+  public ConsoleHost(Target target, WorkloadFolder folder, Share share, HostOptions options)
+      throws IOException {
+    this.target = target;
+    this.share = share;
+    this.options = options;
+    int console = 0;
+    try (Lines lines = folder.groups()) {
+      for (byte[] line; (line = lines.next()) != null; console++) {
+        if (share.holds(console)) {
+          groups.add(TaggedLine.parseGroup(line, lines));
+        }
+      }
+    }
+    consolesInFile = console;
+  }
+
+  /** Returns when the run has ended. */
+  public void run(InetSocketAddress coordinator) throws IOException, InterruptedException {
+    try (Uplink uplink = new Uplink(coordinator, share, consolesInFile);
+        Dialer dialer = new Dialer(target, options.threads())) {
+      formCrews(dialer, uplink);
+      Vitals.Reading vitals;
+      try {
+        join(uplink.awaitRevision());
+        uplink.send(List.of(new Sample.Ready()));
+        vitals = watchTraffic(uplink);
+      } finally {
+        crews.forEach(Crew::hangUp);
+      }
+      uplink.finish(new Sample.Finished(vitals));
+    } finally {
+      crews.forEach(Crew::stop);
+    }
+  }
+
+  private void formCrews(Dialer dialer, Uplink uplink) {
+    int count = Math.ceilDiv(options.threads(), SOCKET_THREADS_PER_CREW);
+    for (int i = 0; i < count; i++) {
+      crews.add(new Crew(dialer, share.number() * count + i, uplink::send));
+    }
+    for (int i = 0; i < groups.size(); i++) {
+      int console = i * share.of() + share.number() - 1;
+      boolean late = i >= groups.size() - options.late();
+      crews.get(i % count).add(console, i + share.number() - 1, groups.get(i), late);
+    }
+  }
+
+  private void join(long graphRevision) throws InterruptedException {
+    int atOnce = Math.ceilDiv(options.connecting(), crews.size());
+    crews.forEach(crew -> crew.connect(graphRevision, atOnce));
+    await(Crew::notJoined, JOIN_PATIENCE);
+    crews.forEach(Crew::giveUpJoining);
+  }
+
+  private Vitals.Reading watchTraffic(Uplink uplink) throws IOException, InterruptedException {
+    uplink.awaitRevision();
+    Vitals vitals = Vitals.start();
+    for (Crew crew : crews) {
+      crew.onTraffic(options.checksPerSecond() / crews.size(), MILLIS_BETWEEN_LATE * crews.size());
+    }
+    long finalRevision = uplink.awaitRevision();
+    Vitals.Reading reading = vitals.stop();
+    crews.forEach(crew -> crew.finishAt(finalRevision));
+    await(Crew::behind, FINISH_PATIENCE);
+    crews.forEach(Crew::audit);
+    await(Crew::unaudited, FINISH_PATIENCE);
+    return reading;
+  }
+
+  private void await(ToLongFunction<Crew> remaining, Duration patience)
+      throws InterruptedException {
+    Clock.awaitZero(() -> crews.stream().mapToLong(remaining).sum(), patience);
+  }
+}

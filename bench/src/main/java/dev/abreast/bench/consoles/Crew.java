@@ -1,0 +1,188 @@
+package dev.abreast.bench.consoles;
+
+import dev.abreast.bench.measure.Sample;
+import dev.abreast.bench.net.Dialer;
+import dev.abreast.bench.net.Lane;
+import dev.abreast.bench.workload.Workload.Group;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Some consoles, and the thread that owns them. It polls for what the sockets have read, so a
+ * socket thread never pays to wake it. Methods are called from outside, and return once they have
+ * run.
+ */
+final class Crew {
+  private static final long TICK_MILLIS = 2;
+
+  /** A full inbox stops the socket threads, which then shows as latency. */
+  private static final int INBOX_MESSAGES = 1 << 18;
+
+  private static final int FINAL_AUDITS = 500;
+  private static final int FINAL_AUDITS_AT_ONCE = 16;
+
+  private final EventExecutor thread =
+      new DefaultEventExecutor(new DefaultThreadFactory("crew", true));
+  private final BlockingQueue<Runnable> inbox = new ArrayBlockingQueue<>(INBOX_MESSAGES);
+  private final List<Runnable> drained = new ArrayList<>();
+  private final List<Sample> samples = new ArrayList<>();
+  private final Consumer<List<Sample>> sink;
+  private final Lane lane;
+  private final Auditor auditor;
+  private final List<Console> consoles = new ArrayList<>();
+  private final Queue<Console> unstarted = new ArrayDeque<>();
+  private final Queue<Console> late = new ArrayDeque<>();
+  private final List<Console> joining = new ArrayList<>();
+  private final Queue<Console> unaudited = new ArrayDeque<>();
+  private int mostJoining;
+  private long graphRevision;
+  private double checksPerTick;
+  private double checksOwed;
+
+  Crew(Dialer dialer, int place, Consumer<List<Sample>> sink) {
+    this.sink = sink;
+    lane = new Lane(dialer, thread, this::post, dialer::nextLoop);
+    auditor = new Auditor(lane, place, samples::add);
+  }
+
+  /**
+   * Call before {@link #connect}.
+   *
+   * @param place picks the console's first node
+   */
+  void add(int number, int place, Group group, boolean isLate) {
+    Console console = new Console(number, place, group, lane, auditor, samples::add);
+    consoles.add(console);
+    (isLate ? late : unstarted).add(console);
+  }
+
+  void connect(long revision, int atOnce) {
+    run(() -> {
+      graphRevision = revision;
+      mostJoining = atOnce;
+      auditor.link().open();
+      var _ = thread.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    });
+  }
+
+  long notJoined() {
+    return call(() -> unstarted.size() + joining.size());
+  }
+
+  void giveUpJoining() {
+    run(() -> {
+      joining.addAll(unstarted);
+      unstarted.clear();
+      giveUp(joining, Console::isJoining, "it never got a snapshot");
+    });
+  }
+
+  void onTraffic(double checksPerSecond, long millisBetweenLate) {
+    run(() -> {
+      checksPerTick = checksPerSecond * TICK_MILLIS / 1000;
+      var _ =
+          thread.scheduleAtFixedRate(
+              this::startLate, millisBetweenLate, millisBetweenLate, TimeUnit.MILLISECONDS);
+    });
+  }
+
+  void finishAt(long revision) {
+    run(() -> {
+      checksPerTick = 0;
+      consoles.forEach(console -> console.finishAt(revision));
+    });
+  }
+
+  long behind() {
+    return call(() -> consoles.stream().filter(Console::isBehind).count());
+  }
+
+  /** Gives up on the consoles that are behind, and compares some of the others with reads. */
+  void audit() {
+    run(() -> {
+      giveUp(consoles, Console::isBehind, "it never reached the last revision");
+      int step = Math.ceilDiv(consoles.size(), FINAL_AUDITS);
+      for (int i = 0; i < consoles.size(); i += step) {
+        unaudited.add(consoles.get(i));
+      }
+    });
+  }
+
+  long unaudited() {
+    return call(() -> unaudited.size() + auditor.waiting());
+  }
+
+  /** Hangs up and passes on the last samples. The thread goes on until {@link #stop}. */
+  void hangUp() {
+    run(() -> {
+      consoles.forEach(Console::close);
+      auditor.link().close();
+      auditor.onDown(0);
+      tick();
+    });
+  }
+
+  void stop() {
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static void giveUp(List<Console> some, Predicate<Console> failed, String reason) {
+    some.stream().filter(failed).forEach(console -> console.giveUp(reason));
+  }
+
+  private void startLate() {
+    if (!late.isEmpty()) {
+      late.remove().start(graphRevision);
+    }
+  }
+
+  private void tick() {
+    inbox.drainTo(drained);
+    drained.forEach(Runnable::run);
+    drained.clear();
+    joining.removeIf(console -> !console.isJoining());
+    while (joining.size() < mostJoining && !unstarted.isEmpty()) {
+      joining.add(unstarted.remove());
+      joining.getLast().start(graphRevision);
+    }
+    // Drawing consoles, not pushes, keeps a few busy ones from taking all the checks.
+    for (checksOwed += checksPerTick; checksOwed >= 1 && !consoles.isEmpty(); checksOwed--) {
+      consoles.get(ThreadLocalRandom.current().nextInt(consoles.size())).auditNextPush();
+    }
+    while (!unaudited.isEmpty()
+        && auditor.link().isUp()
+        && auditor.waiting() < FINAL_AUDITS_AT_ONCE) {
+      unaudited.remove().auditNow();
+    }
+    sink.accept(samples);
+    samples.clear();
+  }
+
+  private void post(Runnable event) {
+    try {
+      inbox.put(event);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run(Runnable task) {
+    thread.submit(task).syncUninterruptibly();
+  }
+
+  private <T> T call(Callable<T> task) {
+    return thread.submit(task).syncUninterruptibly().getNow();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.abreast.bench.consoles;
+
+import dev.abreast.model.MemberResult;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Response;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a console holds, and the rules that each push must obey. */
+final class GroupState {
+  private final Set<String> names;
+  private final Map<String, MemberResult> members = new HashMap<>();
+  private long revision = Protocol.NONE;
+  private long timeMillis = Long.MIN_VALUE;
+  private @Nullable String fingerprint;
+
+  GroupState(Set<String> names) {
+    this.names = names;
+  }
+
+  boolean isEmpty() {
+    return revision == Protocol.NONE;
+  }
+
+  long revision() {
+    return revision;
+  }
+
+  @Nullable String fingerprint() {
+    return fingerprint;
+  }
+
+  Map<String, MemberResult> copy() {
+    return Map.copyOf(members);
+  }
+
+  /**
+   * Moves to the revision of a push.
+   *
+   * @throws ProtocolViolation if the push can't follow the previous one
+   */
+  void apply(Response.Push push) {
+    if (push.revision() <= revision) {
+      throw violation(push, "is not later");
+    }
+    if (push.timeMillis() < timeMillis) {
+      throw violation(push, "has an earlier time");
+    }
+    switch (push) {
+      case Response.Snapshot snapshot -> {
+        if (!snapshot.members().keySet().equals(names)) {
+          throw violation(push, "has the members " + snapshot.members().keySet());
+        }
+        if (!isEmpty()) {
+          checkFirst(push);
+        }
+        members.putAll(snapshot.members());
+        fingerprint = snapshot.fingerprint();
+      }
+      case Response.Delta delta -> {
+        if (isEmpty() || delta.base() != revision) {
+          throw violation(push, "has base " + delta.base());
+        }
+        if (!names.containsAll(delta.members().keySet())) {
+          throw violation(push, "has the members " + delta.members().keySet());
+        }
+        if (!delta.members().isEmpty()) {
+          checkFirst(push);
+        }
+        delta
+            .members()
+            .forEach((name, update) -> members.put(name, update.applyTo(members.get(name))));
+      }
+    }
+    revision = push.revision();
+    timeMillis = push.timeMillis();
+  }
+
+  private void checkFirst(Response.Push push) {
+    if (push.first() <= revision || push.first() > push.revision()) {
+      throw violation(
+          push, push.first() == Protocol.NONE ? "has no first" : "has first " + push.first());
+    }
+  }
+
+  private ProtocolViolation violation(Response.Push push, String fault) {
+    return new ProtocolViolation(
+        "after revision %d, the push at %d %s".formatted(revision, push.revision(), fault));
+  }
+}

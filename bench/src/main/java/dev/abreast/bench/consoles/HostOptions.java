@@ -1,0 +1,21 @@
+package dev.abreast.bench.consoles;
+
+/**
+ * How one host runs its consoles.
+ *
+ * @param threads the threads that read sockets
+ * @param connecting the most consoles that wait for their first snapshot at once
+ * @param late the consoles that connect only during the traffic, ten a second
+ * @param checksPerSecond the pushes compared with reads
+ */
+public record HostOptions(int threads, int connecting, int late, double checksPerSecond) {
+  public HostOptions {
+    if (threads < 1 || connecting < 1) {
+      throw new IllegalArgumentException(
+          "the threads and the consoles connecting must be positive");
+    }
+    if (late < 0 || !(checksPerSecond >= 0)) {
+      throw new IllegalArgumentException("the late consoles and the checks can't be negative");
+    }
+  }
+}

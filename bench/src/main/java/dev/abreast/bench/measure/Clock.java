@@ -1,0 +1,40 @@
+package dev.abreast.bench.measure;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/** This process's monotonic clock, which starts just above zero. */
+public final class Clock {
+  public static final long NANOS_PER_MILLI = 1_000_000;
+  public static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  private static final long ORIGIN = System.nanoTime() - 1;
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  private Clock() {}
+
+  public static long nanos() {
+    return System.nanoTime() - ORIGIN;
+  }
+
+  /** Rounded to the microsecond. */
+  static double toMillis(long nanos) {
+    return Math.round(nanos / 1000.0) / 1000.0;
+  }
+
+  /** Waits for a count to reach zero. Returns false if it makes no new low for {@code patience}. */
+  public static boolean awaitZero(LongSupplier remaining, Duration patience)
+      throws InterruptedException {
+    long lowest = Long.MAX_VALUE;
+    long progressNanos = nanos();
+    for (long left; (left = remaining.getAsLong()) > 0; Thread.sleep(POLL)) {
+      if (left < lowest) {
+        lowest = left;
+        progressNanos = nanos();
+      } else if (nanos() - progressNanos > patience.toNanos()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.abreast.bench.measure;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Finds how long it took, after connections were lost, until no console was stale. */
+final class Outages {
+  /**
+   * A console that falls behind only counts as stale this much later, so a shorter lull is none.
+   */
+  private static final int LULL_MILLIS = 200;
+
+  private final Window window;
+  private final BitSet staleMillis = new BitSet();
+  private final NavigableMap<Integer, Integer> consolesDroppedAtMillis = new TreeMap<>();
+
+  Outages(Window window) {
+    this.window = window;
+  }
+
+  void onStale(long fromNanos, long toNanos) {
+    staleMillis.set(window.millisAt(fromNanos), window.millisAt(Math.max(fromNanos, toNanos)));
+  }
+
+  void onDropped(long nanos, int consoles) {
+    if (window.contains(nanos)) {
+      consolesDroppedAtMillis.merge(window.millisAt(nanos), consoles, Integer::sum);
+    }
+  }
+
+  List<Report.Outage> report() {
+    List<Report.Outage> outages = new ArrayList<>();
+    for (Integer start = consolesDroppedAtMillis.ceilingKey(0); start != null; ) {
+      int end = start;
+      for (int next; (next = staleMillis.nextSetBit(end)) >= 0 && next - end <= LULL_MILLIS; ) {
+        end = staleMillis.nextClearBit(next);
+      }
+      int dropped =
+          consolesDroppedAtMillis.subMap(start, end + LULL_MILLIS).values().stream()
+              .mapToInt(Integer::intValue)
+              .sum();
+      outages.add(new Report.Outage(start / 1000.0, dropped, end - start));
+      start = consolesDroppedAtMillis.ceilingKey(end + LULL_MILLIS);
+    }
+    return outages;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.abreast.bench.net;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Where a link runs.
+ *
+ * @param thread owns the link
+ * @param inbox takes a socket's events to that thread, in order
+ * @param loops gives the thread that reads each new socket
+ */
+public record Lane(Dialer dialer, EventExecutor thread, Executor inbox, Supplier<EventLoop> loops) {
+  /** A lane whose links are owned by the thread that reads their sockets. */
+  public static Lane onSocketThread(Dialer dialer) {
+    EventLoop loop = dialer.nextLoop();
+    return new Lane(dialer, loop, Runnable::run, () -> loop);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.abreast.bench.net;
+
+import dev.abreast.bench.measure.Clock;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to whichever node works. It belongs to its lane's thread. */
+public final class Link {
+  private static final long FIRST_BACKOFF_MILLIS = 25;
+  private static final int MOST_DOUBLINGS = 5;
+
+  /** Called on the lane's thread. */
+  public interface Owner {
+    /** A node has said hello. */
+    void onUp();
+
+    /** May throw {@link ProtocolViolation}. */
+    void onResponse(Response response, int bytes, long readNanos);
+
+    /** The link was up, and will try another node. Its node stopped working at {@code nanos}. */
+    void onDown(long nanos);
+
+    void onViolation(String problem);
+  }
+
+  private final Lane lane;
+  private final Nodes nodes;
+  private final boolean narrow;
+  private final Owner owner;
+  private int node;
+  private @Nullable Attempt attempt;
+  private boolean up;
+  private boolean closed;
+  private int failuresInARow;
+  private String lastProblem = "no answer";
+
+  /**
+   * Makes a link that is not yet open.
+   *
+   * @param number spreads links over the nodes
+   * @param narrow whether it may {@link #readSlowly}
+   */
+  public Link(Lane lane, int number, boolean narrow, Owner owner) {
+    this.lane = lane;
+    this.narrow = narrow;
+    this.owner = owner;
+    nodes = lane.dialer().nodes();
+    node = number % nodes.count();
+  }
+
+  public void open() {
+    if (!closed) {
+      Attempt next = new Attempt();
+      attempt = next;
+      next.socket = lane.dialer().dial(lane.loops().get(), node, narrow, next);
+    }
+  }
+
+  public boolean isUp() {
+    return up;
+  }
+
+  /** Why the link last had to move. */
+  public String lastProblem() {
+    return lastProblem;
+  }
+
+  /** Queues a message until the next {@link #flush}, or drops it if the link is down. */
+  public void write(byte[] json) {
+    if (up && attempt != null && attempt.socket != null) {
+      attempt.socket.write(json);
+    }
+  }
+
+  public void flush() {
+    if (up && attempt != null && attempt.socket != null) {
+      attempt.socket.flush();
+    }
+  }
+
+  public void send(byte[] json) {
+    write(json);
+    flush();
+  }
+
+  /** Holds until the link next moves. */
+  public void readSlowly(boolean slowly) {
+    if (attempt != null && attempt.socket != null) {
+      attempt.socket.readSlowly(slowly);
+    }
+  }
+
+  /** Gives up on a node that still talks but does not serve. */
+  public void leave(String reason) {
+    move(reason, stoppedAt(Clock.nanos()));
+  }
+
+  public void close() {
+    closed = true;
+    hangUp();
+  }
+
+  /**
+   * A node that fails without closing is noticed late, so this goes back to its last sign of life.
+   */
+  private long stoppedAt(long noticedNanos) {
+    long progress = nodes.lastProgressNanos(node);
+    return progress == 0 ? noticedNanos : progress;
+  }
+
+  private void move(String reason, long stoppedNanos) {
+    boolean wasUp = up;
+    lastProblem = reason;
+    hangUp();
+    node = nodes.after(node);
+    long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
+    long delay = ThreadLocalRandom.current().nextLong(ceiling);
+    if (!lane.thread().isShuttingDown()) {
+      var _ = lane.thread().schedule(this::open, delay, TimeUnit.MILLISECONDS);
+    }
+    if (wasUp) {
+      owner.onDown(stoppedNanos);
+    }
+  }
+
+  private void hangUp() {
+    Attempt last = attempt;
+    attempt = null;
+    up = false;
+    if (last != null && last.socket != null) {
+      last.socket.close();
+    }
+  }
+
+  private void receive(byte[] json, long readNanos) {
+    try {
+      Response response = ResponseJson.decode(json, 0, json.length);
+      if (response instanceof Response.Hello) {
+        up = true;
+        owner.onUp();
+        return;
+      }
+      if (response instanceof Response.Push || response instanceof Response.Committed) {
+        failuresInARow = 0;
+        nodes.onProgress(node, readNanos);
+      }
+      owner.onResponse(response, json.length, readNanos);
+    } catch (ProtocolViolation e) {
+      owner.onViolation(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** One socket's life. Its events are ignored once the link has moved on. */
+  private final class Attempt implements Socket.Listener {
+    private @Nullable Socket socket;
+
+    @Override
+    public void onMessage(byte[] json, long readNanos) {
+      lane.inbox()
+          .execute(() -> {
+            if (equals(attempt)) {
+              receive(json, readNanos);
+            }
+          });
+    }
+
+    @Override
+    public void onClose(String reason, boolean silent, long nanos) {
+      lane.inbox()
+          .execute(() -> {
+            if (equals(attempt)) {
+              move(reason, silent ? stoppedAt(nanos) : nanos);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.abreast.bench.net;
+
+import dev.abreast.bench.measure.Clock;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** What the links of one process know of each node. Any thread may call it. */
+final class Nodes {
+  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int DRAWS = 16;
+
+  private final AtomicLongArray shunnedUntil;
+  private final AtomicLongArray lastProgress;
+
+  Nodes(int count) {
+    shunnedUntil = new AtomicLongArray(count);
+    lastProgress = new AtomicLongArray(count);
+  }
+
+  int count() {
+    return shunnedUntil.length();
+  }
+
+  /** Where to go after {@code failed}: any node that has not failed lately, if there is one. */
+  int after(int failed) {
+    long now = Clock.nanos();
+    shunnedUntil.set(failed, now + SHUN_NANOS);
+    int node = failed;
+    for (int draw = 0; draw < DRAWS && shunnedUntil.get(node) > now; draw++) {
+      node = ThreadLocalRandom.current().nextInt(count());
+    }
+    return node;
+  }
+
+  void onProgress(int node, long nanos) {
+    lastProgress.lazySet(node, nanos);
+  }
+
+  /** When the node last sent a push or an acknowledgement, or 0. */
+  long lastProgressNanos(int node) {
+    return lastProgress.get(node);
+  }
+}

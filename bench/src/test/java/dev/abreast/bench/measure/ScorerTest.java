@@ -1,0 +1,133 @@
+package dev.abreast.bench.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.abreast.bench.workload.Workload.Tag;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two plain consoles and a slow one. The window runs from 1 s to 11 s. */
+class ScorerTest {
+  private static final int SLOW = 2;
+
+  private final Window window = new Window();
+  private final Findings violations = new Findings();
+  private final Ledger ledger = new Ledger(window, 100, violations);
+  private final Scorer scorer =
+      new Scorer(List.of(Tag.PLAIN, Tag.PLAIN, Tag.SLOW), window, ledger, violations);
+  private long commits;
+
+  @BeforeEach
+  void join() {
+    window.open(ms(1000));
+    for (int console = 0; console < 3; console++) {
+      scorer.accept(List.of(new Sample.Joined(console, ms(10), ms(5))));
+    }
+  }
+
+  @Test
+  void timesAMergedPushFromItsFirstCommit() {
+    commit(101, 2000, false);
+    commit(102, 2040, false);
+    push(0, 101, 102, 2050);
+
+    assertThat(report().freshMs().max()).isCloseTo(50, within(0.1));
+  }
+
+  @Test
+  void waitsForAnAnswerThatComesAfterItsPush() {
+    ledger.onSent(2);
+    ledger.onAccepted(1, ms(2010), false, 102, ms(2012));
+    push(0, 101, 102, 2020);
+    ledger.onAccepted(0, ms(2000), false, 101, ms(2500));
+
+    assertThat(report().freshMs().max()).isCloseTo(20, within(0.1));
+  }
+
+  @Test
+  void leavesOutTheWarmupAndTheTaggedConsoles() {
+    commit(101, 900, false);
+    commit(102, 2000, false);
+    push(0, 101, 101, 950);
+    push(SLOW, 102, 102, 2700);
+
+    Report report = report();
+    assertThat(report.freshMs().count()).isZero();
+    assertThat(report.ackMs().count()).isEqualTo(1);
+    assertThat(report.staleShare()).isZero();
+    assertThat(report.slow().freshMs().max()).isCloseTo(700, within(1.0));
+    assertThat(report.slow().staleShare()).isCloseTo(0.06, within(1e-9));
+  }
+
+  @Test
+  void countsPushesThatSpanAHotCommitApartAndFromTheirFirst() {
+    commit(101, 1990, false);
+    commit(102, 2000, true);
+    commit(103, 2010, false);
+    commit(104, 2500, false);
+    push(1, 103, 103, 2017);
+    push(0, 101, 103, 2060);
+    push(1, 104, 104, 2503);
+
+    Report report = report();
+    assertThat(report.hotMs().count()).isEqualTo(1);
+    assertThat(report.hotMs().max()).isCloseTo(70, within(0.1));
+    assertThat(report.freshMs().count()).isEqualTo(2);
+    assertThat(report.hot().untouchedFreshMs().count()).isEqualTo(1);
+    assertThat(report.hot().untouchedFreshMs().max()).isCloseTo(7, within(0.1));
+  }
+
+  @Test
+  void countsLateAndDisconnectedTimeOnce() {
+    commit(101, 2000, false);
+    commit(102, 2100, false);
+    commit(103, 5500, false);
+    push(0, 101, 101, 2400);
+    push(0, 102, 102, 2600);
+    scorer.accept(List.of(new Sample.Dropped(1, ms(5000))));
+    push(1, 103, 103, 6500);
+
+    Report report = report();
+    assertThat(report.staleShare()).isCloseTo((500 + 1500) / 20_000.0, within(1e-9));
+    assertThat(report.outages()).containsExactly(new Report.Outage(4.0, 1, 1500));
+  }
+
+  @Test
+  void failsARunThatFallsShortOfItsRate() {
+    commit(101, 2000, false);
+
+    assertThat(report().problems()).singleElement().asString().contains("under 99%");
+  }
+
+  @Test
+  void neverUnderstatesATimeFromAnotherMachine() {
+    RemoteClock clock = new RemoteClock();
+    long offset = ms(-3_600_000);
+    for (long tripMillis : new long[] {9, 2, 30}) {
+      clock.observe(ms(4_000_000), ms(4_000_000) + offset + ms(tripMillis));
+    }
+
+    assertThat(clock.offsetNanos()).isEqualTo(offset + ms(2));
+  }
+
+  private void commit(long revision, long dueMillis, boolean hot) {
+    ledger.onSent(1);
+    ledger.onAccepted(commits++, ms(dueMillis), hot, revision, ms(dueMillis + 1));
+  }
+
+  private void push(int console, long first, long revision, long millis) {
+    scorer.accept(List.of(new Sample.Pushed(console, ms(millis), first, revision, 100, false)));
+  }
+
+  private Report report() {
+    window.close(ms(11_000));
+    return scorer.report(
+        new Report.Run(1, 1, 0, 0, 1, commits, 0, List.of()), new Vitals.Reading(0, 0));
+  }
+
+  private static long ms(long millis) {
+    return millis * Clock.NANOS_PER_MILLI;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.abreast.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.abreast.bench.consoles.HostOptions;
+import dev.abreast.bench.net.Target;
+import dev.abreast.bench.workload.WorkloadFolder;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that a run's coordinator and its console hosts have in common. */
+final class BenchOptions {
+  private static final String TOKEN_VARIABLE = "ABREAST_TOKEN";
+  private static final int MOST_SOCKETS = 19_000;
+  private static final int SPARE_FILES = 300;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "U",
+      description = "The nodes to spread over (default: http://127.0.0.1:7400).")
+  private List<URI> urls = List.of(URI.create("http://127.0.0.1:7400"));
+
+  @Option(
+      names = "--token",
+      paramLabel = "T",
+      defaultValue = "${env:" + TOKEN_VARIABLE + "}",
+      description = "A token that may write. " + TOKEN_VARIABLE + " keeps it out of the arguments.")
+  private @Nullable String token;
+
+  @Option(names = "--workload", paramLabel = "W", description = "The workload folder.")
+  private @Nullable Path workload;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Threads that read sockets, in each process (default: 1 for 8 cores, up to 4).")
+  private int threads = defaultThreads();
+
+  @Option(
+      names = "--connecting",
+      paramLabel = "N",
+      description = "Consoles that wait for their first snapshot at once (default: 256).")
+  private int connecting = 256;
+
+  @Option(
+      names = "--late",
+      paramLabel = "N",
+      description = "Consoles that join under load, ten a second from each process (default: 0).")
+  private int late;
+
+  @Option(
+      names = "--checks",
+      paramLabel = "N",
+      description = "Pushes a second to compare with reads (default: 30).")
+  private double checks = 30;
+
+  static int defaultThreads() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+  }
+
+  /** How many processes it takes to hold this many sockets. */
+  static int processesFor(long sockets) {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long each = Math.clamp(system.getMaxFileDescriptorCount() - SPARE_FILES, 1, MOST_SOCKETS);
+    return (int) Math.ceilDiv(sockets, each);
+  }
+
+  /** Another {@code abreast bench} process on this machine, whose errors show here. */
+  static ProcessBuilder process(String subcommand, Object... arguments) {
+    List<String> command =
+        new ArrayList<>(List.of(System.getProperty("abreast.launcher"), "bench", subcommand));
+    for (Object argument : arguments) {
+      command.add(argument.toString());
+    }
+    return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+  }
+
+  static InetSocketAddress address(String text) {
+    URI uri = URI.create("tcp://" + text);
+    if (uri.getHost() == null || uri.getPort() < 0) {
+      throw new IllegalArgumentException(text + " is not an address such as 10.0.0.5:7500");
+    }
+    return new InetSocketAddress(uri.getHost(), uri.getPort());
+  }
+
+  Target target() {
+    return new Target(urls, token);
+  }
+
+  WorkloadFolder folder() {
+    if (workload == null) {
+      throw new IllegalArgumentException("--workload is missing; 'abreast workload' writes one");
+    }
+    return new WorkloadFolder(workload);
+  }
+
+  HostOptions host() {
+    return new HostOptions(threads, connecting, late, checks);
+  }
+
+  /** One of {@code shares} console hosts on this machine, which split these options' amounts. */
+  ProcessBuilder hostProcess(int share, int shares, InetSocketAddress coordinator) {
+    ProcessBuilder process =
+        process(
+            "consoles",
+            "--coordinator=localhost:" + coordinator.getPort(),
+            "--share=" + share + "/" + shares,
+            "--url=" + urls.stream().map(URI::toString).collect(joining(",")),
+            "--workload=" + folder().path(),
+            "--threads=" + threads,
+            "--connecting=" + Math.ceilDiv(connecting, shares),
+            "--late=" + Math.ceilDiv(late, shares),
+            "--checks=" + checks / shares);
+    if (token != null) {
+      process.environment().put(TOKEN_VARIABLE, token);
+    }
+    return process;
+  }
+}
