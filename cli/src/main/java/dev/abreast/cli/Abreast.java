@@ -2,12 +2,14 @@ package dev.abreast.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.replication.peer.Address;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The entry point. */
 @Command(
@@ -22,6 +24,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       // One on each line.
       ClusterCommand.class,
+      NodeCommand.class,
       TokenCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,
@@ -35,6 +38,7 @@ public final class Abreast {
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
     CommandLine command =
         new CommandLine(new Abreast())
+            .registerConverter(Address.class, Abreast::address)
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler(Exit::onBadUsage)
@@ -46,5 +50,13 @@ public final class Abreast {
         .exitCodeList(Exit.meanings())
         .footer("  abreast demo", "  abreast cluster --dir data", "  abreast query --help");
     System.exit(command.execute(args));
+  }
+
+  private static Address address(String text) {
+    try {
+      return Address.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
   }
 }

@@ -1,0 +1,173 @@
+package dev.abreast.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.server.Node;
+import dev.abreast.server.NodeConfig;
+import dev.abreast.server.access.Secret;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = {
+      "Runs one node: a voter if its address is in --voters, else a replica.",
+      "On SIGTERM it hands over leadership, and sends its consoles elsewhere a few at a time."
+    },
+    footer = {
+      "  abreast node --data data --listen 127.0.0.1:7400 --voters 127.0.0.1:7400",
+      "  abreast node --data /var/lib/abreast --listen 0.0.0.0:7400 --advertise a.internal:7400 \\",
+      "    --voters a.internal:7400,b.internal:7400,c.internal:7400 --secret-file secret"
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's own data folder.")
+  private Path data;
+
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "For clients; peers use PORT+1 and PORT+2.")
+  private Address listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "What others know the node by (default: --listen).")
+  private @Nullable Address advertise;
+
+  @Option(
+      names = "--voters",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every voter's advertised address.")
+  private List<Address> voters;
+
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description = "The cluster's secret. Needed off loopback. With it, clients need tokens.")
+  private @Nullable Path secretFile;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable TlsFiles tls;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "For status and logs (default: the advertised address).")
+  private @Nullable String name;
+
+  @Option(
+      names = "--client-url",
+      paramLabel = "URL",
+      description =
+          "Where other nodes send clients, such as a load balancer (default: the advertised address).")
+  private @Nullable String clientUrl;
+
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      description = "A web page, such as http://localhost:8000, that may connect without a token.")
+  private Set<String> allowedOrigins = new HashSet<>();
+
+  @Option(
+      names = "--max-groups",
+      defaultValue = "100000",
+      paramLabel = "N",
+      description = "Groups past this many are sent elsewhere (default: ${DEFAULT-VALUE}).")
+  private int maxGroups;
+
+  @Option(
+      names = "--history-seconds",
+      paramLabel = "N",
+      description = "How long old revisions stay readable (default: ${DEFAULT-VALUE}).")
+  private int historySeconds =
+      (int) TimeUnit.MILLISECONDS.toSeconds(GraphOptions.DEFAULT.historyMillis());
+
+  @Option(
+      names = "--history-mib",
+      paramLabel = "N",
+      description = "How much memory they may take (default: ${DEFAULT-VALUE}).")
+  private int historyMib = (int) (GraphOptions.DEFAULT.historyBytes() >> 20);
+
+  static final class TlsFiles {
+    @Option(
+        names = "--tls-cert",
+        required = true,
+        paramLabel = "FILE",
+        description = "A PEM certificate chain, for clients and peers.")
+    private Path certificateChain;
+
+    @Option(
+        names = "--tls-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "Its PEM private key, in PKCS #8.")
+    private Path privateKey;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
+    Foreground.closeOnExit(new Node(config()));
+    return Foreground.await();
+  }
+
+  private NodeConfig config() throws IOException {
+    if (advertise == null
+        && secretFile != null
+        && InetAddress.getByName(listen.host()).isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "other nodes can't reach " + listen + "; add --advertise HOST:PORT");
+    }
+    if (Set.copyOf(voters).size() < voters.size()) {
+      throw new IllegalArgumentException("--voters names an address twice: " + voters);
+    }
+    if (maxGroups < 0 || historySeconds < 1 || historyMib < 1) {
+      throw new IllegalArgumentException(
+          "--max-groups must be 0 or more, and --history-seconds and --history-mib 1 or more");
+    }
+    Address self = requireNonNullElse(advertise, listen);
+    return new NodeConfig(
+        requireNonNullElse(name, self.toString()),
+        data,
+        listen,
+        self,
+        clientUrl,
+        voters,
+        secretFile == null ? null : Secret.read(secretFile),
+        tls == null ? null : new NodeConfig.Tls(tls.certificateChain, tls.privateKey),
+        allowedOrigins,
+        maxGroups,
+        new GraphOptions(TimeUnit.SECONDS.toMillis(historySeconds), (long) historyMib << 20));
+  }
+
+  /** A node in an unknown state must not answer again, nor run the hook that drains it. */
+  private static void halt(Thread thread, Throwable fault) {
+    try {
+      LoggerFactory.getLogger(Node.class)
+          .error("Halting, after a fault on the thread {}", thread.getName(), fault);
+    } finally {
+      Runtime.getRuntime().halt(Exit.FAILED);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.abreast.server;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.ViewCost;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ValueJson;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.server.access.Role;
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.Reply;
+import dev.abreast.server.port.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+
+/** The HTTP interface. */
+final class Endpoints {
+  private static final int LISTED_VIEWS = 100;
+
+  private record VoterChange(String address) {}
+
+  private final Backend backend;
+  private final Replication replication;
+  private final Metrics metrics;
+
+  Endpoints(Backend backend, Metrics metrics) {
+    this.backend = backend;
+    this.replication = backend.replication();
+    this.metrics = metrics;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route(POST, "/v1/commit", Role.WRITE, this::commit),
+        new Route(POST, "/v1/query", Role.READ, this::query),
+        new Route(GET, "/v1/status", Role.READ, _ -> completedFuture(status())),
+        new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
+        new Route(
+            POST, "/v1/voters/add", Role.ADMIN, body -> changeVoters(body, replication::addVoter)),
+        new Route(
+            POST,
+            "/v1/voters/remove",
+            Role.ADMIN,
+            body -> changeVoters(body, replication::removeVoter)),
+        new Route(
+            GET,
+            "/metrics",
+            Role.READ,
+            _ -> CompletableFuture.supplyAsync(metrics::scrape, backend.background())),
+        new Route(GET, "/readyz", null, _ -> completedFuture(readiness())));
+  }
+
+  private CompletableFuture<Reply> commit(byte[] body) {
+    long arrivedNanos = System.nanoTime();
+    Commit commit = RequestJson.decodeCommit(body, 0, body.length, replication.clusterId());
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    replication.commit(
+        CommitCodec.encode(commit),
+        outcome -> {
+          backend.traffic().commitEnded(arrivedNanos, outcome);
+          reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome)));
+        });
+    return reply;
+  }
+
+  private CompletableFuture<Reply> query(byte[] body) {
+    Request.Query query = RequestJson.decodeQuery(body, 0, body.length, replication.clusterId());
+    backend.requireVerified();
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Runnable cancel = backend.engine().read(query, response -> reply.complete(Reply.of(response)));
+    var _ =
+        reply.whenComplete((_, _) -> {
+          if (reply.isCancelled()) {
+            cancel.run();
+          }
+        });
+    return reply;
+  }
+
+  private Reply status() {
+    return Reply.json(Status.JSON.writeValueAsBytes(Status.of(backend)));
+  }
+
+  private Reply readiness() {
+    boolean ready = backend.isReady();
+    return new Reply(
+        ready ? 200 : 503, "text/plain", (ready ? "ready\n" : "not ready\n").getBytes(UTF_8));
+  }
+
+  private CompletableFuture<Reply> views() {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    backend
+        .engine()
+        .mostExpensive(
+            LISTED_VIEWS,
+            views ->
+                reply.complete(
+                    Reply.json(
+                        ValueJson.encode(
+                            Map.of("views", views.stream().map(Endpoints::describe).toList())))));
+    return reply;
+  }
+
+  private static Map<String, Object> describe(ViewCost view) {
+    return Map.of(
+        "query", view.member().query(),
+        "params", view.member().params(),
+        "groups", (long) view.groups(),
+        "work", view.work(),
+        "advances", view.advances(),
+        "memory_bytes", view.memoryBytes());
+  }
+
+  private CompletableFuture<Reply> changeVoters(
+      byte[] body, Function<Address, CompletableFuture<Void>> change) {
+    Address voter;
+    try {
+      VoterChange asked = Status.JSON.readValue(body, VoterChange.class);
+      voter = Address.parse(asked == null ? "" : Objects.requireNonNullElse(asked.address(), ""));
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, "send {\"address\":\"HOST:PORT\"}, with no other field");
+    }
+    return change.apply(voter).thenApply(_ -> status());
+  }
+}

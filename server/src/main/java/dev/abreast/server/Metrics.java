@@ -1,0 +1,143 @@
+package dev.abreast.server;
+
+import dev.abreast.graph.GraphStats;
+import dev.abreast.live.LiveStats;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.feed.FeedStats;
+import dev.abreast.replication.feed.Role;
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.Reply;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The answer to {@code GET /metrics}. The parts keep plain counts, which are read at each scrape.
+ */
+final class Metrics {
+  private final Backend backend;
+  private final PrometheusRegistry registry;
+
+  Metrics(Backend backend, PrometheusRegistry registry) {
+    this.backend = backend;
+    this.registry = registry;
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+    register(this::node);
+    register(() -> graph(backend.replication().graph().stats()));
+    register(() -> feed(backend.replication().stats()));
+    register(() -> live(backend.engine().stats()));
+  }
+
+  Reply scrape() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Reply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private void register(Supplier<List<MetricSnapshot>> part) {
+    registry.register((MultiCollector) () -> new MetricSnapshots(part.get()));
+  }
+
+  private List<MetricSnapshot> node() {
+    Replication replication = backend.replication();
+    return List.of(
+        gauge("ready", "1 if the node is ready", backend.isReady() ? 1 : 0),
+        gauge("leader", "1 if the node leads", replication.status().role() == Role.LEADER ? 1 : 0),
+        gauge("revision", "The newest revision applied here", replication.status().revision()),
+        gauge(
+            "lag_seconds",
+            "The node holds every commit acknowledged this long ago",
+            replication.lagMillis() / 1000.0),
+        gauge("connections", "Open client connections", backend.traffic().connections()),
+        gauge("consoles", "Open WebSockets", backend.traffic().consoles()));
+  }
+
+  private static List<MetricSnapshot> graph(GraphStats graph) {
+    return List.of(
+        gauge("vertices", "Vertices in the graph", graph.vertices()),
+        gauge("edges", "Edges in the graph", graph.edges()),
+        gauge("graph_bytes", "Memory outside the Java heap, history included", graph.memoryBytes()),
+        gauge("history_bytes", "Memory that old revisions hold", graph.historyBytes()),
+        gauge("history_revisions", "Old revisions that can be read", graph.historyRevisions()),
+        gauge("retry_outcomes", "Outcomes kept for retries", graph.retryOutcomes()),
+        gauge("indexes", "Property indexes", graph.indexes()));
+  }
+
+  private static List<MetricSnapshot> feed(FeedStats feed) {
+    return List.of(
+        gauge("pending_commits", "Commits that wait for an outcome", feed.pendingCommits()),
+        gauge("pending_commit_bytes", "Their size", feed.pendingCommitBytes()),
+        gauge("pending_confirmations", "Fresh reads that wait for the leader", feed.pendingReads()),
+        gauge("feed_ring_bytes", "Recent changes kept for replicas", feed.ringBytes()),
+        gauge(
+            "feed_unapplied_bytes", "Changes received and not yet applied", feed.unappliedBytes()),
+        counter(
+            "feed_parent_changes", "Times that the node took another parent", feed.parentChanges()),
+        counter("feed_copies", "Checkpoints sent to replicas", feed.copiesServed()));
+  }
+
+  private static List<MetricSnapshot> live(LiveStats live) {
+    return List.of(
+        gauge("groups", "Open groups", live.groups()),
+        gauge(
+            "groups_starting",
+            "Groups that wait for their first evaluation",
+            live.groupsStarting()),
+        gauge("views", "Distinct views", live.views()),
+        gauge("views_away", "Views that a worker or the slow lane holds", live.viewsAway()),
+        gauge("watches", "Keys that views wait on", live.watches()),
+        gauge("view_bytes", "Estimated memory of views and reads", live.memoryBytes()),
+        gauge("reads", "Reads that wait or run", live.reads()),
+        counter("batches", "Runs of revisions routed to views", live.batches()),
+        counter("advances", "Times that a view was brought forward", live.advances()),
+        counter("slow_advances", "Advances that moved to the slow lane", live.slowAdvances()),
+        counter("snapshots", "Snapshots sent", live.snapshots()),
+        counter("deltas", "Deltas sent", live.deltas()),
+        counter("pushed_bytes", "Size of snapshots and deltas", live.pushedBytes()),
+        counter("merged_cuts", "Pushes merged for slow consoles", live.mergedCuts()),
+        counter("resyncs", "Groups evaluated afresh on a new checkpoint", live.resyncs()),
+        counter("lagging_notices", "Lagging messages sent", live.laggingNotices()),
+        counter("overloaded", "Groups and reads refused as overloaded", live.refusals()),
+        counter("too_expensive", "Groups and reads ended as too expensive", live.tooExpensive()));
+  }
+
+  private static MetricSnapshot gauge(String name, String help, long value) {
+    return gauge(name, help, (double) value);
+  }
+
+  private static MetricSnapshot gauge(String name, String help, double value) {
+    return GaugeSnapshot.builder()
+        .name("abreast_" + name)
+        .help(help)
+        .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+        .build();
+  }
+
+  private static MetricSnapshot counter(String name, String help, long value) {
+    return CounterSnapshot.builder()
+        .name("abreast_" + name)
+        .help(help)
+        .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+        .build();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.abreast.server;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.ReplicationConfig;
+import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.Secret;
+import dev.abreast.server.access.Tokens;
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.ClientPort;
+import dev.abreast.server.port.Traffic;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. Its process must halt on any uncaught throwable. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Kept for the log, checkpoints and peers, so that clients can't starve them. */
+  private static final int RESERVED_FILES = 300;
+
+  private final Threads threads = new Threads(Runtime.getRuntime().availableProcessors());
+  private final Traffic traffic;
+  private final Replication replication;
+  private final ClientPort port;
+
+  /** Opens the data folder and the ports, and returns. Catching up goes on in the background. */
+  public Node(NodeConfig config) throws IOException {
+    Secret secret = config.secret();
+    if (secret == null && !InetAddress.getByName(config.listen().host()).isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          config.listen()
+              + " is not on loopback, so the node needs --secret-file; make one for the whole cluster with: openssl rand -hex 32 > secret");
+    }
+    SslContext clientTls = clientTls(config.tls());
+    PrometheusRegistry registry = new PrometheusRegistry();
+    traffic = new Traffic(maxConnections(), registry);
+
+    LiveOptions limits =
+        LiveOptions.forHeap(Runtime.getRuntime().maxMemory()).withMaxGroups(config.maxGroups());
+    Coupling coupling = new Coupling(limits, traffic);
+    replication =
+        Replication.start(
+            new ReplicationConfig(
+                config.name(),
+                config.clientUrl(),
+                config.data(),
+                config.listen(),
+                config.advertise(),
+                config.voters(),
+                peerSecurity(config),
+                config.history()),
+            coupling);
+    LiveEngine engine = coupling.startEngine(replication, threads.host());
+    threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
+
+    Gate gate =
+        new Gate(
+            secret == null ? null : new Tokens(secret, InstantSource.system()),
+            config.allowedOrigins());
+    Backend backend =
+        new Backend(config.name(), replication, engine, gate, traffic, threads.background());
+    port = new ClientPort(backend, threads.socketThreads());
+    port.listen(
+        config.listen(),
+        clientTls,
+        new Endpoints(backend, new Metrics(backend, registry)).routes());
+    LOG.info(
+        "{} serves clients at {}, with its data in {}",
+        config.name(),
+        config.clientUrl(),
+        config.data());
+  }
+
+  /** Hands over leadership, sends the consoles elsewhere a few at a time, and stops. */
+  @Override
+  public void close() {
+    LOG.info("Stopping: handing over, and draining {} consoles", traffic.consoles());
+    traffic.startDraining();
+    replication
+        .retire()
+        .exceptionally(problem -> {
+          LOG.warn("Could not hand over: {}", problem.getMessage());
+          return null;
+        })
+        .join();
+    port.drain();
+    replication.close();
+    port.close();
+    LOG.info("Stopped");
+  }
+
+  private static PeerSecurity peerSecurity(NodeConfig config) throws IOException {
+    Secret secret = config.secret();
+    PeerSecurity security =
+        secret == null
+            ? PeerSecurity.none()
+            : PeerSecurity.withSecret(secret.derive("abreast peer 1"));
+    NodeConfig.Tls tls = config.tls();
+    return tls == null ? security : security.withTls(tls.certificateChain(), tls.privateKey());
+  }
+
+  private static @Nullable SslContext clientTls(NodeConfig.@Nullable Tls tls) throws IOException {
+    return tls == null
+        ? null
+        : SslContextBuilder.forServer(tls.certificateChain().toFile(), tls.privateKey().toFile())
+            .build();
+  }
+
+  private static int maxConnections() {
+    long files =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    return Math.clamp(files - RESERVED_FILES - ClientPort.SPARE_CONNECTIONS, 100, 1_000_000);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.abreast.server;
+
+import dev.abreast.graph.GraphStats;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Summary;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.server.port.Backend;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The answer to {@code GET /v1/status}: this node now, and the cluster as of a moment ago.
+ *
+ * @param cluster null until the node has joined one
+ * @param waitingFor why the node is not ready, or null
+ */
+public record Status(
+    @Nullable String cluster,
+    String node,
+    String role,
+    boolean ready,
+    @Nullable String waitingFor,
+    long revision,
+    long lagMs,
+    long groups,
+    int consoles,
+    long vertices,
+    long edges,
+    long emptyCommits,
+    List<String> voters,
+    Fleet summary) {
+
+  /** Reads and writes the JSON of the operators' endpoints. */
+  public static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  /**
+   * The nodes that the leader has heard from.
+   *
+   * @param depth the length of the longest way down the feed
+   * @param worstReplicas those not ready or furthest behind
+   */
+  public record Fleet(
+      int nodes,
+      int ready,
+      int replicas,
+      int depth,
+      long consoles,
+      long groups,
+      long maxLagMs,
+      List<Peer> voters,
+      List<Peer> worstReplicas) {}
+
+  /** Another node, as it last reported itself. */
+  public record Peer(
+      String node,
+      String url,
+      String role,
+      boolean ready,
+      long revision,
+      long lagMs,
+      int depth,
+      int consoles,
+      int groups) {
+    static Peer of(NodeStatus node) {
+      return new Peer(
+          node.name(),
+          node.url(),
+          node.role().name().toLowerCase(Locale.ROOT),
+          node.ready(),
+          node.revision(),
+          node.lagMillis(),
+          node.depth(),
+          node.load().consoles(),
+          node.load().groups());
+    }
+  }
+
+  static Status of(Backend backend) {
+    Replication replication = backend.replication();
+    Peer self = Peer.of(replication.status());
+    GraphStats graph = replication.graph().stats();
+    Summary all = replication.summary();
+    return new Status(
+        replication.clusterId(),
+        self.node(),
+        self.role(),
+        backend.isReady(),
+        replication.waitingFor(),
+        self.revision(),
+        self.lagMs(),
+        backend.engine().stats().groups(),
+        backend.traffic().consoles(),
+        graph.vertices(),
+        graph.edges(),
+        all.emptyCommits(),
+        replication.voters().stream().map(Address::toString).toList(),
+        new Fleet(
+            all.nodes(),
+            all.ready(),
+            all.replicas(),
+            all.depth(),
+            all.consoles(),
+            all.groups(),
+            all.maxLagMillis(),
+            all.voters().stream().map(Peer::of).toList(),
+            all.worstReplicas().stream().map(Peer::of).toList()));
+  }
+}

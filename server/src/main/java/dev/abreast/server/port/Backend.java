@@ -1,0 +1,48 @@
+package dev.abreast.server.port;
+
+import dev.abreast.live.LiveEngine;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.replication.Replication;
+import dev.abreast.server.access.Gate;
+import java.util.concurrent.Executor;
+
+/**
+ * What every connection of a node works with.
+ *
+ * @param background runs work that would hold up a socket thread's other connections
+ */
+public record Backend(
+    String nodeName,
+    Replication replication,
+    LiveEngine engine,
+    Gate gate,
+    Traffic traffic,
+    Executor background) {
+
+  /** A request of this size or more is decoded in the background. */
+  static final int LARGE_REQUEST_BYTES = 64 << 10;
+
+  private static final long RETRY_MILLIS = 500;
+
+  /** Whether clients should be sent here. */
+  public boolean isReady() {
+    return replication.ready() && !traffic.isDraining();
+  }
+
+  /** Throws {@code unavailable} until the graph is known to be this cluster's history. */
+  public void requireVerified() {
+    if (!replication.verified()) {
+      throw new AbreastException(notReady());
+    }
+  }
+
+  Failure notReady() {
+    String reason = replication.waitingFor();
+    return new Failure(
+            ErrorCode.UNAVAILABLE,
+            nodeName + " is not ready" + (reason == null ? "" : ": " + reason))
+        .retryAfter(RETRY_MILLIS);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.abreast.server.port;
+
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.TooLongHttpContentException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a request's body. One that is too large is passed on as a failed request, so that its
+ * answer keeps its turn, and the rest of it is discarded.
+ */
+final class BodyAggregator extends HttpObjectAggregator {
+  static final Failure TOO_LARGE =
+      new Failure(
+          ErrorCode.TOO_LARGE,
+          "the request is past the limit of " + Limits.REQUEST_BYTES + " bytes");
+
+  BodyAggregator() {
+    super(Limits.REQUEST_BYTES);
+  }
+
+  @Override
+  protected @Nullable Object newContinueResponse(
+      HttpMessage start, int maxBytes, ChannelPipeline pipeline) {
+    return isContentLengthInvalid(start, maxBytes)
+        ? null
+        : super.newContinueResponse(start, maxBytes, pipeline);
+  }
+
+  @Override
+  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+    FullHttpRequest failed =
+        new DefaultFullHttpRequest(oversized.protocolVersion(), HttpMethod.POST, "/");
+    failed.headers().set(oversized.headers());
+    failed.setDecoderResult(DecoderResult.failure(new TooLongHttpContentException()));
+    context.fireChannelRead(failed);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.abreast.server.port;
+
+import dev.abreast.replication.peer.Address;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for clients, and owns the socket threads. */
+public final class ClientPort implements AutoCloseable {
+  /** Connections past a full node's limit that are still answered, with a refusal or a status. */
+  public static final int SPARE_CONNECTIONS = 200;
+
+  /** Unsent bytes, in the kernel and again in Netty, past which a console's pushes are merged. */
+  private static final int BACKLOG_BYTES = 16 << 10;
+
+  private static final int IDLE_HTTP_SECONDS = 120;
+  private static final Duration DRAIN_STEP = Duration.ofMillis(20);
+  private static final int DRAIN_STEPS = 250;
+  private static final int LEAST_DRAINED_IN_STEP = 40;
+  private static final int PATIENCE_STEPS = 100;
+
+  private final Backend backend;
+  private final EventLoopGroup group;
+  private final Map<EventLoop, SocketThread> threads = new LinkedHashMap<>();
+
+  /** Starts the threads. */
+  public ClientPort(Backend backend, int threadCount) {
+    this.backend = backend;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
+    group.forEach(executor ->
+        threads.put(
+            (EventLoop) executor, new SocketThread((EventLoop) executor, backend.engine())));
+  }
+
+  /** Returns once clients can connect. */
+  public void listen(Address address, @Nullable SslContext tls, List<Route> routes)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(BACKLOG_BYTES / 2, BACKLOG_BYTES))
+            .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) BACKLOG_BYTES)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    accept(channel, tls, routes);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s: %s".formatted(address, bound.cause().getMessage()), bound.cause());
+    }
+  }
+
+  private void accept(SocketChannel channel, @Nullable SslContext tls, List<Route> routes) {
+    var _ = channel.closeFuture().addListener(_ -> backend.traffic().removeConnection());
+    if (!backend.traffic().addConnection(SPARE_CONNECTIONS)) {
+      var _ = channel.close();
+      return;
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
+            new HttpServerCodec(),
+            new BodyAggregator(),
+            new HttpConnection(backend, routes, thread));
+  }
+
+  /**
+   * Sends the consoles to other nodes a few at a time, so that those are not stormed: 2,000 a
+   * second, or fast enough to be done in 5 s.
+   */
+  public void drain() {
+    Traffic traffic = backend.traffic();
+    int inStep = Math.max(LEAST_DRAINED_IN_STEP, Math.ceilDiv(traffic.consoles(), DRAIN_STEPS));
+    int onThread = Math.ceilDiv(inStep, threads.size());
+    int steps = traffic.consoles() / inStep + PATIENCE_STEPS;
+    for (int step = 0; step < steps && traffic.consoles() > 0; step++) {
+      for (SocketThread thread : threads.values()) {
+        thread.execute(() -> {
+          for (int i = 0; i < onThread && !thread.sockets().isEmpty(); i++) {
+            thread.sockets().removeFirst().leave();
+          }
+        });
+      }
+      LockSupport.parkNanos(DRAIN_STEP.toNanos());
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.abreast.server.port;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpContentException;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one connection's HTTP requests in turn, until one of them opens a WebSocket. */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private final Backend backend;
+  private final List<Route> routes;
+  private final SocketThread thread;
+  private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
+  private @Nullable CompletableFuture<Reply> running;
+
+  HttpConnection(Backend backend, List<Route> routes, SocketThread thread) {
+    this.backend = backend;
+    this.routes = routes;
+    this.thread = thread;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    waiting.add((FullHttpRequest) message);
+    next(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && (running == null || running.isDone())) {
+      var _ = context.close();
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    waiting.forEach(FullHttpRequest::release);
+    waiting.clear();
+    if (running != null) {
+      running.cancel(false);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+    SocketThread.drop(context.channel(), problem);
+  }
+
+  private void next(ChannelHandlerContext context) {
+    FullHttpRequest request = running == null ? waiting.poll() : null;
+    context.channel().config().setAutoRead(waiting.isEmpty());
+    if (request == null) {
+      return;
+    }
+    String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+    boolean readable = request.decoderResult().isSuccess();
+    boolean keepAlive = readable && HttpUtil.isKeepAlive(request);
+    CompletableFuture<Reply> reply;
+    try {
+      if (readable && path(request).equals(Protocol.WEBSOCKET_PATH)) {
+        SocketConnection.open(context, request, backend, thread);
+        return;
+      }
+      reply = answer(request);
+    } catch (AbreastException e) {
+      reply = CompletableFuture.failedFuture(e);
+    } catch (WebSocketHandshakeException e) {
+      reply = refuse(426, Protocol.WEBSOCKET_PATH + " takes only a WebSocket handshake");
+    } finally {
+      request.release();
+    }
+    running = reply;
+    var _ =
+        reply.whenComplete((done, problem) ->
+            thread.execute(() -> {
+              if (problem == null) {
+                send(context, done, origin, keepAlive);
+              } else if (!(problem instanceof CancellationException)) {
+                AbreastException.find(problem)
+                    .ifPresentOrElse(
+                        failure -> send(context, Reply.of(failure), origin, keepAlive),
+                        () -> SocketThread.drop(context.channel(), problem));
+              }
+            }));
+  }
+
+  private CompletableFuture<Reply> answer(FullHttpRequest request) {
+    Throwable unreadable = request.decoderResult().cause();
+    if (unreadable instanceof TooLongHttpContentException) {
+      throw new AbreastException(BodyAggregator.TOO_LARGE);
+    } else if (unreadable != null) {
+      return refuse(400, "this is not a well-formed HTTP request");
+    }
+    Optional<Grant> grant = backend.gate().admit(request.headers());
+    if (request.method().equals(HttpMethod.OPTIONS)) {
+      return CompletableFuture.completedFuture(
+          new Reply(204, "text/plain", new byte[0])
+              .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"));
+    }
+    String path = path(request);
+    Route route = routes.stream().filter(r -> r.path().equals(path)).findAny().orElse(null);
+    if (route == null) {
+      return refuse(
+          404,
+          "no such path; try " + routes.stream().map(r -> r.method() + " " + r.path()).toList());
+    } else if (!route.method().equals(request.method())) {
+      return refuse(405, path + " takes " + route.method())
+          .thenApply(r -> r.with(HttpHeaderNames.ALLOW, route.method()));
+    }
+    Role role = route.role();
+    if (role != null) {
+      grant
+          .orElseThrow(() ->
+              new AbreastException(
+                  ErrorCode.UNAUTHORIZED, "send a token as 'Authorization: Bearer TOKEN'"))
+          .require(role);
+    }
+    byte[] body = ByteBufUtil.getBytes(request.content());
+    return body.length < Backend.LARGE_REQUEST_BYTES
+        ? route.endpoint().answer(body)
+        : CompletableFuture.supplyAsync(() -> route.endpoint().answer(body), backend.background())
+            .thenCompose(Function.identity());
+  }
+
+  private void send(
+      ChannelHandlerContext context, Reply reply, @Nullable String origin, boolean keepAlive) {
+    if (origin != null && backend.gate().sharesWith(origin)) {
+      reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+    }
+    reply.with(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    var _ =
+        context
+            .writeAndFlush(reply.response())
+            .addListener(_ -> {
+              if (keepAlive) {
+                running = null;
+                next(context);
+              } else {
+                thread.linger(context.channel());
+              }
+            });
+  }
+
+  private static String path(FullHttpRequest request) {
+    return new QueryStringDecoder(request.uri()).rawPath();
+  }
+
+  private static CompletableFuture<Reply> refuse(int status, String message) {
+    return CompletableFuture.completedFuture(
+        Reply.error(status, new Failure(ErrorCode.BAD_REQUEST, message)));
+  }
+}

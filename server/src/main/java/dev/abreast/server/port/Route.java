@@ -1,0 +1,22 @@
+package dev.abreast.server.port;
+
+import dev.abreast.server.access.Role;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP endpoint.
+ *
+ * @param role what a token must allow, or null if none is needed
+ */
+public record Route(HttpMethod method, String path, @Nullable Role role, Endpoint endpoint) {
+  /** Answers a request. It runs on a socket thread, so it must not block. */
+  public interface Endpoint {
+    /**
+     * An {@link dev.abreast.model.AbreastException}, thrown or in the future, is sent as an error.
+     * The future is cancelled if the client goes away.
+     */
+    CompletableFuture<Reply> answer(byte[] body);
+  }
+}

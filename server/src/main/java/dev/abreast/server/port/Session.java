@@ -1,0 +1,242 @@
+package dev.abreast.server.port;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Console;
+import dev.abreast.live.Outlet;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one WebSocket's messages mean: who the client is, its commits, and which requests go on to
+ * the live engine. Its socket thread owns it.
+ */
+final class Session {
+  private static final int MAX_OPEN_COMMITS = 8192;
+  private static final long MAX_OPEN_COMMIT_BYTES = 16 << 20;
+  private static final long AUTH_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long FULL_RETRY_MILLIS = 1000;
+  private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
+
+  /** What a session asks of its connection. */
+  interface Socket {
+    /** The session may have room again. */
+    void resume();
+
+    /** Flushes after the thread's other queued tasks, so that a run of answers is one write. */
+    void flushSoon();
+
+    void close(WebSocketCloseStatus status);
+  }
+
+  /** A request, with the log's form of it if it is a commit. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Decoded(Request request, byte @Nullable [] commit) {}
+
+  private final Socket socket;
+  private final Outlet outlet;
+  private final String cluster;
+  private final Backend backend;
+  private final SocketThread thread;
+  private final Console console;
+  private final long openedNanos = System.nanoTime();
+  private @Nullable Grant grant;
+  private int openCommits;
+  private long openCommitBytes;
+  private boolean leaving;
+  private boolean ended;
+
+  Session(Socket socket, Outlet outlet, String cluster, Backend backend, SocketThread thread) {
+    this.socket = socket;
+    this.outlet = outlet;
+    this.cluster = cluster;
+    this.backend = backend;
+    this.thread = thread;
+    console = thread.lane().open(outlet);
+  }
+
+  /** Greets a client whose handshake gave it a grant. Any other must send {@code auth} first. */
+  void start(@Nullable Grant fromHandshake) {
+    if (fromHandshake != null) {
+      accept(fromHandshake);
+    }
+  }
+
+  /** Any thread may call this. */
+  Decoded decode(byte[] json, int length) {
+    Request request = RequestJson.decode(json, 0, length, cluster);
+    return new Decoded(
+        request, request instanceof Request.Commit c ? CommitCodec.encode(c.commit()) : null);
+  }
+
+  boolean hasRoom() {
+    return !leaving && openCommits < MAX_OPEN_COMMITS && openCommitBytes < MAX_OPEN_COMMIT_BYTES;
+  }
+
+  void handle(Decoded decoded) {
+    Request request = decoded.request();
+    Grant allowed = grant;
+    if (request instanceof Request.Auth auth) {
+      authenticate(auth);
+    } else if (allowed == null) {
+      refuseAndClose(
+          request.id(),
+          new Failure(ErrorCode.UNAUTHORIZED, "send {\"op\":\"auth\",\"token\":\"...\"} first"),
+          WebSocketCloseStatus.POLICY_VIOLATION);
+    } else if (!endIfExpired(request.id())) {
+      try {
+        dispatch(decoded, allowed);
+      } catch (AbreastException e) {
+        // The engine answers, since an error ends the group that has this id.
+        console.handle(new Request.Invalid(request.id(), null, e.failure()));
+      }
+    }
+  }
+
+  private void dispatch(Decoded decoded, Grant allowed) {
+    Request request = decoded.request();
+    byte[] commit = decoded.commit();
+    if (commit != null) {
+      allowed.require(Role.WRITE);
+      commit(request.id(), commit);
+      return;
+    }
+    if (request instanceof Request.Query || request instanceof Request.Subscribe) {
+      backend.requireVerified();
+    }
+    console.handle(request);
+  }
+
+  private void commit(long id, byte[] commit) {
+    int bytes = commit.length;
+    long arrivedNanos = System.nanoTime();
+    openCommits++;
+    openCommitBytes += bytes;
+    backend
+        .replication()
+        .commit(commit, outcome -> thread.execute(() -> answer(id, outcome, bytes, arrivedNanos)));
+  }
+
+  private void answer(long id, Outcome outcome, int bytes, long arrivedNanos) {
+    openCommits--;
+    openCommitBytes -= bytes;
+    backend.traffic().commitEnded(arrivedNanos, outcome);
+    send(ResponseJson.encode(Response.of(id, outcome)));
+    if (leaving) {
+      leave();
+    } else {
+      socket.resume();
+    }
+  }
+
+  private void authenticate(Request.Auth auth) {
+    try {
+      accept(backend.gate().admit(auth.token()));
+    } catch (AbreastException e) {
+      refuseAndClose(auth.id(), e.failure(), WebSocketCloseStatus.POLICY_VIOLATION);
+    }
+  }
+
+  private void accept(Grant accepted) {
+    boolean greeted = grant != null;
+    grant = accepted;
+    if (greeted) {
+      return;
+    }
+    Traffic traffic = backend.traffic();
+    if (traffic.isDraining() || traffic.isFull()) {
+      traffic.connectionRefused();
+      Failure failure =
+          traffic.isDraining()
+              ? new Failure(ErrorCode.UNAVAILABLE, backend.nodeName() + " is stopping")
+              : new Failure(
+                      ErrorCode.OVERLOADED,
+                      backend.nodeName() + " has no room for another connection")
+                  .retryAfter(FULL_RETRY_MILLIS);
+      send(
+          ResponseJson.encode(
+              new Response.Refused(Protocol.NO_ID, failure, null, backend.replication().hints())));
+      socket.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
+      return;
+    }
+    long revision = backend.replication().status().revision();
+    List<String> others = backend.replication().hints();
+    send(
+        ResponseJson.encode(
+            new Response.Hello(Protocol.VERSION, cluster, backend.nodeName(), revision, others)));
+  }
+
+  /** Called at least once a second. */
+  void onTimer(boolean silent) {
+    if (grant == null) {
+      if (System.nanoTime() - openedNanos > AUTH_NANOS) {
+        fail(
+            new Failure(ErrorCode.UNAUTHORIZED, "no token came within 10 s"),
+            WebSocketCloseStatus.POLICY_VIOLATION);
+      }
+    } else if (!endIfExpired(Protocol.NO_ID) && silent) {
+      outlet.send(ALIVE, 0, ALIVE.length);
+      outlet.flush();
+    }
+  }
+
+  private boolean endIfExpired(long id) {
+    boolean expired = grant != null && grant.expiresMillis() < System.currentTimeMillis();
+    if (expired) {
+      refuseAndClose(
+          id,
+          new Failure(ErrorCode.UNAUTHORIZED, "the token has expired"),
+          WebSocketCloseStatus.POLICY_VIOLATION);
+    }
+    return expired;
+  }
+
+  void onWritable() {
+    if (!ended) {
+      console.onWritable();
+    }
+  }
+
+  /** Takes no more requests, and closes once every commit has its answer. */
+  void leave() {
+    leaving = true;
+    if (openCommits == 0) {
+      socket.close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
+    }
+  }
+
+  /** Tells the client why the whole connection ends. */
+  void fail(Failure failure, WebSocketCloseStatus status) {
+    refuseAndClose(Protocol.NO_ID, failure, status);
+  }
+
+  /** Lets go of the client's groups and reads. */
+  void end() {
+    if (!ended) {
+      ended = true;
+      console.close();
+    }
+  }
+
+  private void refuseAndClose(long id, Failure failure, WebSocketCloseStatus status) {
+    send(ResponseJson.encode(new Response.Refused(id, failure)));
+    socket.close(status);
+  }
+
+  private void send(byte[] message) {
+    outlet.send(message, 0, message.length);
+    socket.flushSoon();
+  }
+}

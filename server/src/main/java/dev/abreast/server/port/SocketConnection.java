@@ -1,0 +1,245 @@
+package dev.abreast.server.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
+import dev.abreast.server.access.Grant;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
+final class SocketConnection extends ChannelInboundHandlerAdapter implements Session.Socket {
+  private static final WebSocketDecoderConfig FRAMES =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(Limits.REQUEST_BYTES)
+          .closeOnProtocolViolation(false)
+          .build();
+
+  /** Timers fire on multiples of this, so that many connections share one wake-up. */
+  private static final long TIMER_GRAIN_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final long CLOSE_NANOS = MILLISECONDS.toNanos(10_000);
+
+  private final Channel channel;
+  private final Backend backend;
+  private final SocketThread thread;
+  private final SocketOutlet outlet;
+  private final Session session;
+  private final Queue<WebSocketFrame> waiting = new ArrayDeque<>(2);
+
+  /** It differs between connections, or all that a hot commit reached would speak again at once. */
+  private final long silenceNanos =
+      MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(650, 900));
+
+  private boolean decoding;
+  private boolean flushQueued;
+  private boolean closing;
+
+  /** Answers the handshake, and puts a WebSocket in the place of an HTTP connection. */
+  static void open(
+      ChannelHandlerContext http, FullHttpRequest request, Backend backend, SocketThread thread) {
+    Optional<Grant> grant = backend.gate().admit(request.headers());
+    String cluster = backend.replication().clusterId();
+    if (cluster == null) {
+      throw new AbreastException(backend.notReady());
+    }
+    var _ = new WebSocketServerHandshaker13(null, null, FRAMES).handshake(http.channel(), request);
+    ChannelPipeline pipeline = http.pipeline();
+    pipeline.remove(IdleStateHandler.class);
+    pipeline.remove(http.handler());
+    var connection =
+        new SocketConnection(
+            Objects.requireNonNull(pipeline.context(WebSocketFrameEncoder.class)),
+            cluster,
+            backend,
+            thread);
+    pipeline.addLast(new WebSocketFrameAggregator(Limits.REQUEST_BYTES), connection);
+    thread.sockets().add(connection);
+    backend.traffic().addConsoles(1);
+    // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
+    thread.execute(() -> {
+      connection.session.start(grant.orElse(null));
+      connection.onTimer();
+    });
+  }
+
+  private SocketConnection(
+      ChannelHandlerContext encoder, String cluster, Backend backend, SocketThread thread) {
+    this.channel = encoder.channel();
+    this.backend = backend;
+    this.thread = thread;
+    outlet = new SocketOutlet(encoder);
+    session = new Session(this, outlet, cluster, backend, thread);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    waiting.add((WebSocketFrame) message);
+    resume();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      // This can fire inside a flush, and so inside the engine.
+      thread.execute(() -> {
+        resume();
+        session.onWritable();
+      });
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    outlet.end();
+    session.end();
+    resume();
+    thread.sockets().remove(this);
+    backend.traffic().addConsoles(-1);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+    if (problem instanceof TooLongFrameException) {
+      session.fail(BodyAggregator.TOO_LARGE, WebSocketCloseStatus.MESSAGE_TOO_BIG);
+    } else if (problem instanceof CorruptedWebSocketFrameException corrupt) {
+      boolean tooLarge = corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+      session.fail(
+          tooLarge
+              ? BodyAggregator.TOO_LARGE
+              : new Failure(ErrorCode.BAD_REQUEST, "bad WebSocket frame: " + corrupt.getMessage()),
+          corrupt.closeStatus());
+    } else {
+      SocketThread.drop(channel, problem);
+    }
+  }
+
+  /** Sends the client to another node, once its commits are answered. */
+  void leave() {
+    session.leave();
+  }
+
+  /** Takes the frames that wait, for as long as their answers have somewhere to go. */
+  @Override
+  public void resume() {
+    while (!waiting.isEmpty()
+        && (closing || (!decoding && session.hasRoom() && channel.isWritable()))) {
+      WebSocketFrame frame = waiting.remove();
+      try {
+        take(frame);
+      } finally {
+        frame.release();
+      }
+    }
+    if (channel.config().isAutoRead() != waiting.isEmpty()) {
+      channel.config().setAutoRead(waiting.isEmpty());
+      if (!waiting.isEmpty()) {
+        backend.traffic().connectionPaused();
+      }
+    }
+  }
+
+  @Override
+  public void flushSoon() {
+    if (!flushQueued) {
+      flushQueued = true;
+      thread.execute(() -> {
+        flushQueued = false;
+        outlet.flush();
+      });
+    }
+  }
+
+  @Override
+  public void close(WebSocketCloseStatus status) {
+    if (!closing) {
+      closing = true;
+      outlet.end();
+      var _ =
+          channel
+              .writeAndFlush(new CloseWebSocketFrame(status))
+              .addListener(_ -> thread.linger(channel));
+      // A stalled client never takes the close frame.
+      var _ = thread.schedule(CLOSE_NANOS, channel::close);
+      thread.execute(session::end);
+    }
+  }
+
+  private void take(WebSocketFrame frame) {
+    if (closing) {
+      return;
+    }
+    switch (frame) {
+      case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE);
+      case PingWebSocketFrame ping -> {
+        var _ = channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
+      }
+      case PongWebSocketFrame _ -> {}
+      default -> decode(frame.content());
+    }
+  }
+
+  private void decode(ByteBuf message) {
+    int length = message.readableBytes();
+    if (length < Backend.LARGE_REQUEST_BYTES) {
+      message.readBytes(thread.scratch(), 0, length);
+      session.handle(session.decode(thread.scratch(), length));
+      return;
+    }
+    byte[] bytes = ByteBufUtil.getBytes(message);
+    decoding = true;
+    var _ =
+        CompletableFuture.supplyAsync(() -> session.decode(bytes, length), backend.background())
+            .whenComplete((decoded, problem) ->
+                thread.execute(() -> {
+                  decoding = false;
+                  if (problem != null) {
+                    SocketThread.drop(channel, problem);
+                  } else if (!closing) {
+                    session.handle(decoded);
+                    resume();
+                  }
+                }));
+  }
+
+  private void onTimer() {
+    if (closing) {
+      return;
+    }
+    long now = System.nanoTime();
+    long quietNanos = now - outlet.lastFlushNanos();
+    boolean silent = quietNanos >= silenceNanos;
+    session.onTimer(silent && channel.isWritable());
+    long delayNanos = silent ? silenceNanos : silenceNanos - quietNanos;
+    var _ =
+        thread.schedule(
+            delayNanos + Math.floorMod(-(now + delayNanos), TIMER_GRAIN_NANOS), this::onTimer);
+  }
+}

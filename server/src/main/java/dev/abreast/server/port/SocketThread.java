@@ -1,0 +1,95 @@
+package dev.abreast.server.port;
+
+import dev.abreast.live.Lane;
+import dev.abreast.live.LiveEngine;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop, and what its connections share. Other threads may only {@link #execute}. */
+final class SocketThread implements Executor {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketThread.class);
+  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final Lane lane;
+  private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
+  private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
+
+  SocketThread(EventLoop loop, LiveEngine engine) {
+    this.loop = loop;
+    this.lane = engine.lane(this);
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  /** The WebSockets that have not been asked to leave, oldest first. */
+  SequencedSet<SocketConnection> sockets() {
+    return sockets;
+  }
+
+  /** Room for one message that is not large. */
+  byte[] scratch() {
+    return scratch;
+  }
+
+  /** Netty would log what a task throws and go on, so it is passed to the handler that halts. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(() -> {
+        try {
+          task.run();
+        } catch (RuntimeException | Error fault) {
+          escalate(fault);
+        }
+      });
+    } catch (RejectedExecutionException stopped) {
+      LOG.trace("Dropped a task after closing", stopped);
+    }
+  }
+
+  Future<?> schedule(long delayNanos, Runnable task) {
+    return loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Ends a connection whose client may still be sending. Closing at once would reset it, and the
+   * client could lose our last message.
+   */
+  void linger(Channel channel) {
+    var _ = ((SocketChannel) channel).shutdownOutput();
+    channel.config().setAutoRead(true);
+    Future<?> timeout = schedule(LINGER_NANOS, channel::close);
+    var _ = channel.closeFuture().addListener(_ -> timeout.cancel(false));
+  }
+
+  /** Closes a connection that failed. An error other than a lack of buffers halts the node. */
+  static void drop(Channel channel, Throwable problem) {
+    if (problem instanceof IOException || problem instanceof DecoderException) {
+      LOG.debug("Lost the connection from {}: {}", channel.remoteAddress(), problem.toString());
+    } else if (problem instanceof Error && !(problem instanceof OutOfMemoryError)) {
+      escalate(problem);
+    } else {
+      LOG.error("Closed the connection from {} after a fault", channel.remoteAddress(), problem);
+    }
+    var _ = channel.close();
+  }
+
+  private static void escalate(Throwable fault) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, fault);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.abreast.server.port;
+
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Counts what passes through the client port. Safe for any thread. */
+public final class Traffic {
+  private final AtomicInteger connections = new AtomicInteger();
+  private final AtomicInteger consoles = new AtomicInteger();
+  private final int maxConnections;
+  private final Histogram commitSeconds;
+  private final Counter refusedCommits;
+  private final Counter refusedConnections;
+  private final Counter pauses;
+  private volatile boolean draining;
+
+  public Traffic(int maxConnections, PrometheusRegistry registry) {
+    this.maxConnections = maxConnections;
+    commitSeconds =
+        Histogram.builder()
+            .name("abreast_commit_seconds")
+            .help("From a commit's arrival at this node to its outcome")
+            .classicOnly()
+            .classicExponentialUpperBounds(0.0005, 2, 15)
+            .withoutExemplars()
+            .register(registry);
+    refusedCommits =
+        Counter.builder()
+            .name("abreast_commits_refused")
+            .help("Commits that ended in an error")
+            .labelNames("code")
+            .register(registry);
+    refusedConnections =
+        Counter.builder()
+            .name("abreast_connections_refused")
+            .help("WebSockets turned away by a full or draining node")
+            .register(registry);
+    pauses =
+        Counter.builder()
+            .name("abreast_connection_pauses")
+            .help("Times that a connection's requests had to wait")
+            .register(registry);
+  }
+
+  /** Open connections of any kind. */
+  public int connections() {
+    return connections.get();
+  }
+
+  /** Open WebSockets. */
+  public int consoles() {
+    return consoles.get();
+  }
+
+  /** Whether new WebSockets are sent elsewhere because the node is stopping. */
+  public boolean isDraining() {
+    return draining;
+  }
+
+  public boolean isFull() {
+    return connections.get() > maxConnections;
+  }
+
+  /** Records the outcome of a commit that arrived at this {@link System#nanoTime}. */
+  public void commitEnded(long arrivedNanos, Outcome outcome) {
+    commitSeconds.observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
+    if (outcome instanceof Failure failure) {
+      refusedCommits.labelValues(failure.code().wireName()).inc();
+    }
+  }
+
+  public void startDraining() {
+    draining = true;
+  }
+
+  /** Whether a connection may stay long enough to be told that the node is full. */
+  boolean addConnection(int spare) {
+    return connections.incrementAndGet() <= maxConnections + spare;
+  }
+
+  void removeConnection() {
+    connections.decrementAndGet();
+  }
+
+  void addConsoles(int count) {
+    consoles.addAndGet(count);
+  }
+
+  void connectionRefused() {
+    refusedConnections.inc();
+  }
+
+  void connectionPaused() {
+    pauses.inc();
+  }
+}
