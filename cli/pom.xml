@@ -31,6 +31,14 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource><directory>src/main/resources</directory></resource>
+      <resource>
+        <directory>../client-js/src</directory>
+        <excludes><exclude>node.js</exclude><exclude>react.js</exclude></excludes>
+        <targetPath>control-room/abreast</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>

@@ -23,8 +23,17 @@ import picocli.CommandLine.TypeConversionException;
     footerHeading = "%nExamples:%n",
     subcommands = {
       // One on each line.
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      StatusCommand.class,
+      QueryCommand.class,
+      WatchCommand.class,
+      CommitCommand.class,
+      ExplainCommand.class,
+      ViewsCommand.class,
+      VotersCommand.class,
+      RecoverCommand.class,
       TokenCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,

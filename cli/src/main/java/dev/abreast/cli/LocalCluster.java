@@ -18,13 +18,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.net.http.HttpResponse;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** One process for each node of a cluster on loopback, under one folder. Safe for any thread. */
 final class LocalCluster implements AutoCloseable {
-  private static final int PORTS_PER_NODE = 3;
+  static final int PORTS_PER_NODE = 3;
   private static final Duration POLL = Duration.ofMillis(50);
   private static final long STOP_SECONDS = 20;
 
@@ -58,6 +60,7 @@ final class LocalCluster implements AutoCloseable {
   private final FileChannel lock;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Node, Process> processes = new ConcurrentHashMap<>();
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private boolean closed;
 
   /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
@@ -95,12 +98,10 @@ final class LocalCluster implements AutoCloseable {
     for (Node node : nodes) {
       launch(node);
     }
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (Node node : nodes) {
-        while (!isReady(http, node)) {
-          requireAllRunning();
-          Thread.sleep(POLL);
-        }
+    for (Node node : nodes) {
+      while (get(node, "/readyz").isEmpty()) {
+        requireAllRunning();
+        Thread.sleep(POLL);
       }
     }
     // Another program may have answered on a port that one of our nodes failed to bind.
@@ -154,16 +155,12 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static boolean isReady(HttpClient http, Node node) throws InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(node.url() + "/readyz"))
-            .timeout(Duration.ofSeconds(2))
-            .build();
-    try {
-      return http.send(request, BodyHandlers.discarding()).statusCode() == 200;
-    } catch (IOException notListeningYet) {
-      return false;
-    }
+  /** The body of a node's answer, if it listens and answers 200. */
+  Optional<byte[]> get(Node node, String path) {
+    HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + path)).timeout(Duration.ofSeconds(2)).build();
+    return http.sendAsync(request, BodyHandlers.ofByteArray())
+        .handle((answer, _) -> Optional.ofNullable(answer).filter(a -> a.statusCode() == 200).map(HttpResponse::body))
+        .join();
   }
 
   /** Stops the nodes that this object started, and waits for them. */
@@ -178,6 +175,7 @@ final class LocalCluster implements AutoCloseable {
           .join()
           .destroyForcibly();
     }
+    http.shutdownNow();
     lock.close();
   }
 }

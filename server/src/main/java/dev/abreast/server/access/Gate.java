@@ -53,8 +53,11 @@ public final class Gate {
     return tokens != null || allowedOrigins.contains(origin);
   }
 
-  /** The host is checked too, or a page could point a name of its own at loopback. */
-  private void requireLocal(@Nullable String host, @Nullable String origin) {
+  /**
+   * Throws {@code forbidden} for a page from an origin that is not allowed. The host is checked too,
+   * or a page could point a name of its own at loopback.
+   */
+  public void requireLocal(@Nullable String host, @Nullable String origin) {
     if (host != null && !LOOPBACK_HOST.matcher(host).matches()) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN,

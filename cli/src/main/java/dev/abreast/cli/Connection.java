@@ -1,0 +1,117 @@
+package dev.abreast.cli;
+
+import dev.abreast.client.Client;
+import dev.abreast.client.ClientBuilder;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a command reaches a cluster. */
+final class Connection {
+  @Option(names = "--url", split = ",", paramLabel = "URL", defaultValue = "${env:ABREAST_URL:-http://127.0.0.1:7400}",
+      description = "Nodes of the cluster (default: $$ABREAST_URL, or http://127.0.0.1:7400).")
+  private List<String> urls;
+
+  @Option(names = "--token", paramLabel = "JWT", description = "Other users can see arguments, so prefer $$ABREAST_TOKEN or --token-file.")
+  private @Nullable String token;
+
+  @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds the token.")
+  private @Nullable Path tokenFile;
+
+  @Option(names = "--ca-cert", paramLabel = "FILE", description = "PEM certificates to trust, in place of the JDK's.")
+  private @Nullable Path trusted;
+
+  @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "10", description = "How long a request keeps trying (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds;
+
+  /** A client that stays with the nodes that were named. */
+  Client client() throws IOException {
+    ClientBuilder builder = Client.builder(urls).followHints(false).timeout(Duration.ofSeconds(timeoutSeconds));
+    String bearer = token();
+    if (bearer != null) {
+      builder.token(bearer);
+    }
+    if (trusted != null) {
+      builder.sslContext(trust(trusted));
+    }
+    return builder.connect();
+  }
+
+  /** The body of an HTTP answer, from the first node that can be reached. */
+  byte[] get(String path) throws IOException, InterruptedException {
+    return exchange(HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds)), path);
+  }
+
+  /** Like {@link #get}, but waits for as long as the node takes. */
+  byte[] post(String path, byte[] body) throws IOException, InterruptedException {
+    return exchange(HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), path);
+  }
+
+  private byte[] exchange(HttpRequest.Builder request, String path) throws IOException, InterruptedException {
+    String bearer = token();
+    if (bearer != null) {
+      request.header("Authorization", "Bearer " + bearer);
+    }
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(timeoutSeconds));
+    if (trusted != null) {
+      builder.sslContext(trust(trusted));
+    }
+    List<String> problems = new ArrayList<>();
+    try (HttpClient http = builder.build()) {
+      for (String url : urls) {
+        URI node = URI.create((url.contains("://") ? url : "http://" + url).replaceFirst("/*$", path));
+        try {
+          return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofByteArray()));
+        } catch (IOException e) {
+          problems.add(url + ": " + (e instanceof ConnectException ? "cannot connect" : e.getMessage()));
+        }
+      }
+    }
+    throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
+  }
+
+  private static byte[] bodyOf(HttpResponse<byte[]> answer) throws IOException {
+    if (answer.statusCode() == 200) {
+      return answer.body();
+    }
+    try {
+      if (ResponseJson.decodeBody(answer.body()) instanceof Response.Refused refused) {
+        throw new AbreastException(refused.failure());
+      }
+      throw new IOException("HTTP status " + answer.statusCode());
+    } catch (ProtocolViolation e) {
+      throw new IOException("HTTP status " + answer.statusCode() + ", not from an Abreast node", e);
+    }
+  }
+
+  private @Nullable String token() throws IOException {
+    String given = token != null ? token : tokenFile != null ? Files.readString(tokenFile) : System.getenv("ABREAST_TOKEN");
+    return given == null || given.isBlank() ? null : given.strip();
+  }
+
+  private static SSLContext trust(Path certificates) throws IOException {
+    SslContextBuilder tls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(certificates.toFile());
+    return ((JdkSslContext) tls.build()).context();
+  }
+}

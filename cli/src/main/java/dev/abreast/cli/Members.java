@@ -1,0 +1,72 @@
+package dev.abreast.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.ValueJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that name a group's members. */
+final class Members {
+  private static final Pattern NAMED = Pattern.compile("([\\p{L}\\p{N}_-]+)=(.*)", Pattern.DOTALL);
+
+  @Parameters(paramLabel = "[NAME=]QUERY", description = "A member of the group, in Cypher.")
+  private List<String> queries = new ArrayList<>();
+
+  @Option(names = {"-p", "--param"}, paramLabel = "NAME=VALUE", description = "A parameter: JSON such as 17 or '\"17\"', or else plain text.")
+  private Map<String, String> params = new LinkedHashMap<>();
+
+  @Option(names = "--file", paramLabel = "FILE", description = "A group as JSON: {\"members\":{NAME:{\"query\",\"params\"}}}.")
+  private @Nullable Path file;
+
+  Map<String, Member> read() throws IOException {
+    Map<String, Member> members = new LinkedHashMap<>();
+    if (file != null) {
+      byte[] json = Files.readAllBytes(file);
+      members.putAll(RequestJson.decodeQuery(json, 0, json.length, null).members());
+    }
+    for (String query : queries) {
+      Matcher named = NAMED.matcher(query);
+      boolean hasName = named.matches();
+      String name = hasName ? named.group(1) : queries.size() == 1 ? "result" : "result" + (members.size() + 1);
+      if (members.put(name, new Member(hasName ? named.group(2) : query)) != null) {
+        throw new IllegalArgumentException("two members are named " + name);
+      }
+    }
+    if (members.isEmpty()) {
+      throw new IllegalArgumentException("give a query, such as 'MATCH (n) RETURN count(n)', or --file");
+    }
+    members.replaceAll((_, member) -> withParams(member));
+    return members;
+  }
+
+  private Member withParams(Member member) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>(member.params());
+    params.forEach((name, text) -> values.put(name, value(text)));
+    return new Member(member.query(), values);
+  }
+
+  private static @Nullable Object value(String text) {
+    try {
+      return ValueJson.decode(text.getBytes(UTF_8));
+    } catch (AbreastException notJson) {
+      if (text.matches("[\\[{\"].*")) {
+        throw notJson;
+      }
+      return text;
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.abreast.cli;
+
+import dev.abreast.client.Client;
+import dev.abreast.client.GroupState;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "query",
+    description = "Reads a group of queries once, all at one revision.",
+    footer = {
+      "  abreast query 'MATCH (t:Truck) RETURN count(t) AS trucks'",
+      "  abreast query -p id=17 'truck=MATCH (t:Truck {id: $id}) RETURN t' \\",
+      "    'loads=MATCH (l)-[:ON]->(:Truck {id: $id}) RETURN l.id'"
+    })
+final class QueryCommand implements Callable<Integer> {
+  @Mixin private Members members;
+
+  @Option(names = "--min", paramLabel = "REVISION", description = "Read at this revision or later; 0 takes what the node has.")
+  private @Nullable Long min;
+
+  @Option(names = "--at", paramLabel = "REVISION", description = "Read at exactly this revision.")
+  private @Nullable Long at;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    if (min != null && at != null) {
+      throw new IllegalArgumentException("give --min or --at, not both");
+    }
+    Freshness freshness = at != null ? new Freshness.Exactly(at) : min != null ? new Freshness.AtLeast(min) : new Freshness.Latest();
+    Map<String, Member> group = members.read();
+    try (Client client = connection.client()) {
+      GroupState state = client.query(group, freshness).join();
+      System.out.print(json ? GroupText.json(state) + "\n" : GroupText.tables(state));
+      return state.members().values().stream().anyMatch(Failure.class::isInstance) ? Exit.FAILED : Exit.OK;
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.abreast.cli;
+
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.NewCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recover",
+    description = {
+      "After a majority of the voters is lost for good, makes one stopped voter's data the start of a new cluster.",
+      "Commits that this voter never received are lost, and clients must connect afresh."
+    },
+    footer = "  abreast recover --data /var/lib/abreast")
+final class RecoverCommand implements Callable<Integer> {
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "The stopped voter's data folder.")
+  private Path data;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isDirectory(data)) {
+      throw new NoSuchFileException(data.toString());
+    }
+    try (DataFolder folder = DataFolder.open(data)) {
+      NewCluster cluster = NewCluster.recover(folder);
+      if (cluster.damage() != null) {
+        System.err.println("abreast: the end of the log could not be read: " + cluster.damage());
+      }
+      System.out.printf(
+          "%s now starts cluster %s, at revision %d.%nStart this node again, and every other node on an empty folder.%n",
+          data, cluster.clusterId(), cluster.revision());
+      return Exit.OK;
+    }
+  }
+}

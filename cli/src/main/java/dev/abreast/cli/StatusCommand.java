@@ -1,0 +1,65 @@
+package dev.abreast.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.server.Status;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = "Sums up a node and its cluster. Exits with 4 if the node is not ready.",
+    footer = {"  abreast status", "  abreast status --url http://127.0.0.1:7403 --json"})
+final class StatusCommand implements Callable<Integer> {
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    byte[] body = connection.get("/v1/status");
+    Status status = Status.JSON.readValue(body, Status.class);
+    System.out.print(json ? new String(body, UTF_8) + "\n" : describe(status));
+    return status.ready() ? Exit.OK : Exit.UNAVAILABLE;
+  }
+
+  private static String describe(Status node) {
+    Status.Fleet all = node.summary();
+    Table table = new Table(List.of("node", "role", "url", "ready", "revision", "lag ms", "depth", "consoles", "groups"));
+    Stream.concat(all.voters().stream(), all.worstReplicas().stream())
+        .forEach(n -> table.add(n.node(), n.role(), n.url(), n.ready() ? "yes" : "NO", n.revision(), n.lagMs(), n.depth(), n.consoles(), n.groups()));
+    int unlisted = all.replicas() - all.worstReplicas().size();
+    return """
+        %s: %s, %s
+        cluster %s at revision %d: %,d vertices, %,d edges
+        voters: %s
+        %,d nodes heard from, %,d ready; %,d of %d voters and %,d replicas, %d deep; %,d consoles, %,d groups
+
+        %s%s"""
+        .formatted(
+            Table.plain(node.node()),
+            node.role(),
+            node.ready() ? "ready" : "NOT READY: " + (node.waitingFor() == null ? "stopping" : node.waitingFor()),
+            node.cluster() == null ? "(none yet)" : node.cluster(),
+            node.revision(),
+            node.vertices(),
+            node.edges(),
+            String.join(", ", node.voters()),
+            all.nodes(),
+            all.ready(),
+            all.voters().size(),
+            node.voters().size(),
+            all.replicas(),
+            all.depth(),
+            all.consoles(),
+            all.groups(),
+            table,
+            unlisted == 0 ? "" : "and %,d replicas that are doing better\n".formatted(unlisted));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.abreast.cli;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.server.Status;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "voters",
+    description = {
+      "Adds or removes a voter while the cluster runs.",
+      "Start a new voter first, on an empty folder, with itself among its --voters."
+    },
+    footer = {"  abreast voters add d.internal:7400", "  abreast voters remove a.internal:7400"})
+final class VotersCommand implements Callable<Integer> {
+  enum Action {
+    ADD,
+    REMOVE
+  }
+
+  @Parameters(index = "0", paramLabel = "add|remove")
+  private Action action;
+
+  @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The voter's advertised address.")
+  private Address voter;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    byte[] request = Json.MAPPER.writeValueAsBytes(Map.of("address", voter.toString()));
+    Status status = Status.JSON.readValue(connection.post("/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request), Status.class);
+    System.out.println("Done. Start nodes from now on with: --voters " + String.join(",", status.voters()));
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.abreast.cli;
+
+import dev.abreast.client.Client;
+import dev.abreast.client.Group;
+import dev.abreast.client.GroupState;
+import dev.abreast.model.Member;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "watch",
+    description = "Shows a group of queries, and shows it again whenever it changes.",
+    footer = {
+      "  abreast watch 'late=MATCH (l:Load) WHERE l.eta > l.due RETURN count(l)' \\",
+      "    'idle=MATCH (t:Truck) WHERE NOT (t)<-[:ON]-() RETURN t.id'",
+      "  abreast watch --json --file group.json | jq .revision"
+    })
+final class WatchCommand implements Callable<Integer> {
+  private static final String CLEAR_SCREEN = "\033[H\033[2J";
+
+  @Mixin private Members members;
+
+  @Option(names = "--count", paramLabel = "N", description = "Stop after showing the group N times.")
+  private long count = Long.MAX_VALUE;
+
+  @Option(names = "--json", description = "Print a line of JSON each time. Staleness goes to standard error.")
+  private boolean json;
+
+  @Mixin private Connection connection;
+
+  private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private @Nullable GroupState shown;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, Member> wanted = members.read();
+    try (Client client = connection.client();
+        Group group = client.watch(wanted, this::show)) {
+      // A group tries for ever, but a wrong address should end the command.
+      group.sync(0).join();
+      CompletableFuture.anyOf(done, group.ended()).join();
+      return Exit.OK;
+    }
+  }
+
+  private void show(GroupState state) {
+    GroupState before = shown;
+    shown = state;
+    boolean changed = before == null || !before.members().equals(state.members());
+    boolean turned = before != null && before.isLive() != state.isLive();
+    if (done.isDone() || !(changed || turned)) {
+      return;
+    }
+    if (!json) {
+      System.out.print((System.console() != null ? CLEAR_SCREEN : before != null ? "\n" : "") + GroupText.tables(state));
+    } else if (changed) {
+      System.out.println(GroupText.json(state));
+    }
+    if (json && turned) {
+      System.err.println(state.isLive() ? "abreast: live again" : "abreast: stale: " + state.staleReason());
+    }
+    if (System.out.checkError() || (changed && --count <= 0)) {
+      done.complete(true);
+    }
+  }
+}

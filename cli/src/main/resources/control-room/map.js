@@ -1,0 +1,73 @@
+import { byId, keyedList } from "./dom.js";
+
+/** @typedef {{ id: number, name: string, open: boolean, hub: boolean, home: boolean }} Depot */
+/** @typedef {{ viaId: number, destId: number }} Reroute */
+
+const CENTRE = { x: 380, y: 215 };
+const RING = { x: 272, y: 190 };
+
+/**
+ * @template {keyof SVGElementTagNameMap} Tag
+ * @param {Tag} tag
+ */
+const shape = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
+
+/**
+ * Draws the depots on a ring around their hubs, with the best reroutes from the home depot.
+ * @param {(depot: Depot) => void} onClick
+ * @returns {(depots: Depot[], reroutes: Reroute[], full: Set<number>) => void}
+ */
+export function networkMap(onClick) {
+  /** @typedef {Depot & { x: number, y: number, full: boolean }} Place */
+  const showPlaces = keyedList(
+    byId("places"),
+    (/** @type {Place} */ { id }) => id,
+    () => {
+      const group = shape("g");
+      const dot = group.appendChild(shape("circle"));
+      const label = group.appendChild(shape("text"));
+      group.setAttribute("role", "button");
+      group.setAttribute("tabindex", "0");
+      return [
+        group,
+        (place) => {
+          group.setAttribute("transform", `translate(${place.x} ${place.y})`);
+          group.classList.toggle("closed", !place.open);
+          group.classList.toggle("full", place.full);
+          group.classList.toggle("home", place.home);
+          group.onclick = () => onClick(place);
+          group.onkeydown = ({ key }) => key === "Enter" && onClick(place);
+          dot.setAttribute("r", place.hub ? "13" : "7");
+          if (label.textContent !== place.name) label.textContent = place.name;
+          const side = place.hub ? 0 : (place.x - CENTRE.x) / RING.x;
+          const isAbove = !place.hub && place.y < CENTRE.y;
+          const isBeside = Math.abs(side) > 0.6;
+          label.setAttribute("text-anchor", isBeside ? (side > 0 ? "start" : "end") : "middle");
+          label.setAttribute("x", String(isBeside ? Math.sign(side) * 12 : 0));
+          label.setAttribute("y", String(isBeside ? 4 : isAbove ? -12 : place.hub ? 30 : 21));
+        },
+      ];
+    },
+  );
+  const showLegs = keyedList(
+    byId("legs"),
+    (/** @type {string} */ _, position) => position,
+    () => {
+      const line = shape("polyline");
+      return [line, (points) => line.setAttribute("points", points)];
+    },
+  );
+  return (depots, reroutes, full) => {
+    const ring = depots.filter(({ hub }) => !hub);
+    const places = depots.map((depot, position) => {
+      const angle = (2 * Math.PI * (position + 0.25)) / ring.length;
+      const x = depot.hub ? (position - ring.length - 0.5) * 190 : -Math.cos(angle) * RING.x;
+      const y = depot.hub ? 0 : -Math.sin(angle) * RING.y;
+      return { ...depot, x: CENTRE.x + x, y: CENTRE.y + y, full: full.has(depot.id) };
+    });
+    const points = new Map(places.map(({ id, x, y }) => [id, `${x},${y}`]));
+    const home = points.get(depots.find((depot) => depot.home)?.id ?? 0);
+    showPlaces(places);
+    showLegs(reroutes.map((way) => `${home} ${points.get(way.viaId)} ${points.get(way.destId)}`));
+  };
+}

@@ -1,0 +1,37 @@
+const MY_DEPOT = "MATCH (:Dispatcher {id: $me})-[:WORKS_AT]->(home:Depot)";
+
+const QUERIES = {
+  loads: `MATCH (:Dispatcher {id: $me})-[:OWNS]->(l:Load)-[:ON]->(t:Truck), (l)-[:DUE_AT]->(d:Depot)
+    RETURN l.id AS id, d.name AS depot, l.pallets AS pallets, t.id AS truck, t.plate AS plate
+    ORDER BY id`,
+  trucks: `MATCH (:Dispatcher {id: $me})-[:MANAGES]->(t:Truck)
+    OPTIONAL MATCH (l:Load)-[:ON]->(t)
+    RETURN t.id AS id, t.plate AS plate, collect(l.id) AS loads, sum(l.pallets) AS pallets
+    ORDER BY id`,
+  late: `MATCH (:Dispatcher {id: $me})-[:OWNS]->(l:Load)-[:ON]->(t:Truck) WHERE l.eta > l.due
+    RETURN l.id AS id, t.plate AS plate, (l.eta - l.due) / 60000 AS minutes
+    ORDER BY minutes DESC`,
+  full: `MATCH (d:Depot)<-[:DUE_AT]-(l:Load)
+    WITH d, sum(l.pallets) AS pallets WHERE pallets > d.capacity
+    RETURN d.id AS id, d.name AS name, pallets, pallets - d.capacity AS over
+    ORDER BY over DESC`,
+  reroutes: `${MY_DEPOT} MATCH (home)-[a:ROUTE]->(via:Depot)-[b:ROUTE]->(dest:Depot)
+    WHERE via.open AND dest.open AND dest <> home
+    RETURN via.id AS viaId, via.name AS via, dest.id AS destId, dest.name AS dest,
+      a.minutes + b.minutes AS minutes
+    ORDER BY minutes LIMIT 7`,
+  depots: `${MY_DEPOT} MATCH (d:Depot)
+    RETURN d.id AS id, d.name AS name, d.open AS open, d.hubOf IS NOT NULL AS hub, d = home AS home
+    ORDER BY id`,
+};
+
+/**
+ * The group that one desk watches.
+ * @param {number} me the dispatcher's id
+ * @returns {import("./abreast/index.js").Members}
+ */
+export function deskGroup(me) {
+  return Object.fromEntries(
+    Object.entries(QUERIES).map(([name, query]) => [name, { query, params: { me } }]),
+  );
+}

@@ -1,0 +1,83 @@
+/** @import { Failure, Message, Operation } from "./messages.js" */
+/** @import { Session } from "./session.js" */
+import { AbreastError } from "./error.js";
+import { encode } from "./json.js";
+
+/** Longer than an election, during which no other node could do better. */
+const PATIENCE_MS = 1500;
+
+/** These come from the log, which looks up `writer` and `seq` first, so they settle every attempt. */
+const SETTLING = [
+  "guard_failed",
+  "missing_vertex",
+  "bad_value",
+  "expired",
+  "seq_reused",
+  "too_large",
+];
+
+/**
+ * Sends a request until its one answer comes or the time is up.
+ * @template {Message["op"]} Op
+ * @param {Session} session
+ * @param {{ op: string, writer?: string, seq?: number }} request
+ * @param {Op} answerOp
+ * @returns {Promise<Extract<Message, { op: Op }>>}
+ */
+export function call(session, request, answerOp) {
+  return new Promise((resolve, reject) => {
+    const id = session.newId();
+    const text = encode({ ...request, id });
+    /** @type {number | undefined} */
+    let firstSentHere;
+    /** @type {Failure | undefined} */
+    let lastRefusal;
+    let inFlight = false;
+    /** Whether an attempt that is over may have been applied. */
+    let inDoubt = false;
+
+    const timeout = setTimeout(() => {
+      const problem = session.link.node ? "the node is slow" : session.link.lastProblem;
+      const message = `no answer in ${session.timeoutMs} ms: ${problem}`;
+      session.fail(operation, lastRefusal ?? { code: "unavailable", message });
+    }, session.timeoutMs);
+
+    /** @type {Operation} */
+    const operation = {
+      served: false,
+      attempt() {
+        firstSentHere ??= performance.now();
+        inFlight = true;
+        return [id, text];
+      },
+      receive(message) {
+        if (message.op !== answerOp) return;
+        session.remove(operation);
+        clearTimeout(timeout);
+        resolve(/** @type {Extract<Message, { op: Op }>} */ (message));
+      },
+      refused(failure) {
+        inFlight = false;
+        inDoubt ||= failure.code === "unknown_outcome";
+        lastRefusal = failure;
+        // Moving sends every call again, which would feed an overload.
+        const waitedMs = performance.now() - (firstSentHere ?? 0);
+        return failure.code !== "overloaded" && waitedMs >= PATIENCE_MS;
+      },
+      disconnected() {
+        inDoubt ||= inFlight;
+        inFlight = false;
+        firstSentHere = undefined;
+      },
+      failed(error, answered) {
+        clearTimeout(timeout);
+        const mayApply = answered ? inDoubt && !SETTLING.includes(error.code) : inDoubt || inFlight;
+        if (request.op !== "commit" || !mayApply) return reject(error);
+        const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;
+        const message = `${commit} may or may not apply: ${error.message}`;
+        reject(new AbreastError({ code: "unknown_outcome", message }));
+      },
+    };
+    session.add(operation);
+  });
+}

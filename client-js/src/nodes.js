@@ -1,0 +1,105 @@
+const SHUNNED_MS = 10_000;
+
+/**
+ * Chooses the next node to try: at random, so that the clients of a failed node spread out.
+ *
+ * Nodes hint at others that have room, so hints come before the caller's addresses. Behind a load
+ * balancer they may be out of reach, so once a hint has failed and none has ever worked, the
+ * caller's addresses come first, and get every second attempt.
+ */
+export class Nodes {
+  #seeds;
+  #followHints;
+  /** @type {string[]} */
+  #hints = [];
+  /** @type {Map<string, number>} */
+  #failedAt = new Map();
+  #hintWorked = false;
+  #hintFailed = false;
+  #seedFailedLast = false;
+
+  /**
+   * @param {readonly string[]} urls
+   * @param {boolean} followHints
+   */
+  constructor(urls, followHints) {
+    if (urls.length === 0) throw new TypeError("a client needs the URL of one node at least");
+    this.#seeds = urls.map((url) => {
+      const node = parse(url);
+      if (node) return node;
+      throw new TypeError(`"${url}" is not a node's URL, such as http://127.0.0.1:7400`);
+    });
+    this.#followHints = followHints;
+  }
+
+  get size() {
+    return new Set([...this.#seeds, ...this.#hints]).size;
+  }
+
+  /**
+   * Replaces the hints. A client that was given TLS never follows one to a plain address.
+   * @param {readonly string[] | undefined} urls
+   */
+  learn(urls) {
+    if (!this.#followHints || !urls?.length) return;
+    const scheme = this.#seeds.some((node) => node.startsWith("https")) ? "https" : "http";
+    this.#hints = urls.flatMap((url) => parse(url) ?? []).filter((n) => n.startsWith(scheme));
+    for (const node of this.#failedAt.keys()) {
+      if (!this.#isShunned(node)) this.#failedAt.delete(node);
+    }
+  }
+
+  /** @param {string} node */
+  reached(node) {
+    this.#hintWorked ||= !this.#seeds.includes(node);
+  }
+
+  /** @param {string} node */
+  failed(node) {
+    this.#failedAt.set(node, performance.now());
+    this.#seedFailedLast = this.#seeds.includes(node);
+    this.#hintFailed ||= !this.#seedFailedLast;
+  }
+
+  next() {
+    const doubtsHints = this.#hintFailed && !this.#hintWorked;
+    for (const nodes of doubtsHints ? [this.#seeds] : [this.#hints, this.#seeds]) {
+      const untried = nodes.filter((node) => !this.#isShunned(node));
+      if (untried.length > 0) return draw(untried);
+    }
+    const others = doubtsHints && !this.#seedFailedLast ? [] : this.#hints;
+    /** @param {string} node */
+    const failedAt = (node) => this.#failedAt.get(node) ?? -1;
+    return [...this.#seeds, ...others].reduce((a, b) => (failedAt(b) < failedAt(a) ? b : a));
+  }
+
+  /**
+   * Where a new client should settle: at the node that it reached, or at a hinted one.
+   * @param {string} reached
+   */
+  spreadFrom(reached) {
+    return draw([...this.#hints.filter((n) => n !== reached && !this.#isShunned(n)), reached]);
+  }
+
+  /** @param {string} node */
+  #isShunned(node) {
+    return performance.now() - (this.#failedAt.get(node) ?? -Infinity) < SHUNNED_MS;
+  }
+}
+
+/**
+ * The base URL of a node, from a URL or `host:port`.
+ * @param {string} text
+ */
+function parse(text) {
+  const full = (text.includes("://") ? text : `http://${text}`).trim().replace(/^ws/i, "http");
+  if (!URL.canParse(full)) return undefined;
+  const url = new URL(full);
+  if (!/^https?:$/.test(url.protocol) || url.search || url.hash) return undefined;
+  return url.origin + url.pathname.replace(/(\/v1\/ws)?\/*$/, "");
+}
+
+/** @param {readonly string[]} nodes */
+function draw(nodes) {
+  return /** @type {string} */ (nodes[Math.floor(Math.random() * nodes.length)]);
+}

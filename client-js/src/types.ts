@@ -1,0 +1,114 @@
+import type { AbreastError } from "./error.js";
+
+/** An integer beyond 2^53 is a `bigint`, in both directions. */
+export type Scalar = boolean | number | bigint | string;
+
+/** A number that is a double even if it is whole, such as `{ $double: "40" }`. */
+export type Double = { $double: string };
+
+export type Property = Scalar | Double | readonly (Scalar | Double)[];
+export type Value = null | Scalar | readonly Value[] | { readonly [key: string]: Value };
+
+export type VertexId = readonly [label: string, id: string | number | bigint];
+export type EdgeId = readonly [from: VertexId, type: string, to: VertexId, key?: string];
+
+/** One end may be `null` for "any". With no key it matches every parallel edge. */
+export type EdgePattern = readonly [
+  from: VertexId | null,
+  type: string,
+  to: VertexId | null,
+  key?: string,
+];
+
+/** First `replace` drops all properties, then `set` merges (`null` removes), then `add` adds. */
+export interface Update {
+  set?: Record<string, Property | null>;
+  add?: Record<string, number | bigint | Double>;
+  replace?: boolean;
+  if_exists?: boolean;
+}
+
+export type Change =
+  | ({ put: VertexId } & Update)
+  | { delete: VertexId }
+  | ({ link: EdgeId } & Update)
+  | { unlink: EdgePattern };
+
+export type Guard =
+  | { exists: VertexId | EdgePattern; with?: Record<string, Property | null> }
+  | { absent: VertexId | EdgePattern };
+
+/** The client gives a commit its own `writer` and `seq` unless it has them. */
+export interface Commit {
+  if?: readonly Guard[];
+  do: readonly Change[];
+  writer?: string;
+  seq?: number;
+  /** Unix milliseconds after which the commit is refused. */
+  deadline?: number;
+}
+
+export interface Committed {
+  readonly revision: number;
+  /** Unix milliseconds. */
+  readonly time: number;
+}
+
+/** What one commit did. */
+export interface Revision extends Committed {
+  readonly do: readonly Change[];
+}
+
+export interface Member {
+  query: string;
+  params?: Record<string, Value>;
+}
+
+export type Members<Name extends string = string> = Readonly<Record<Name, Member>>;
+export type Row = readonly Value[];
+
+/** A member's rows, or why its query fails on the data at this revision. */
+export type MemberResult =
+  | { readonly columns: readonly string[]; readonly rows: readonly Row[]; readonly error?: never }
+  | {
+      readonly error: { readonly code: string; readonly message: string };
+      readonly columns?: never;
+      readonly rows?: never;
+    };
+
+/**
+ * Every member of a group at one revision. It is frozen. From one state to the next, an unchanged
+ * member is the same object, and so is an unchanged row.
+ */
+export interface GroupState<Name extends string = string> extends Committed {
+  readonly members: Readonly<Record<Name, MemberResult>>;
+  /** Whether the group keeps up with the cluster. A stale state is still exact at its revision. */
+  readonly live: boolean;
+  readonly staleReason: string | null;
+}
+
+/** What the client needs of a WebSocket. */
+export interface Socket {
+  send(message: string): void;
+  close(): void;
+  addEventListener(
+    type: "open" | "message" | "close" | "error",
+    listener: (event: { type: string; data?: unknown }) => void,
+  ): void;
+}
+
+export interface ClientOptions {
+  /** A token, or a function that is asked for one at the start and well before each expires. */
+  token?: string | (() => string | Promise<string>);
+  /** Accepts only this cluster. By default, the client keeps to the first that it reaches. */
+  cluster?: string;
+  /** Whether to use the other nodes that a node names. Default: true. */
+  followHints?: boolean;
+  /** How long a commit, a read or a sync keeps trying. Default: 30,000. Groups try for ever. */
+  timeoutMs?: number;
+  /** Opens a WebSocket, for example with certificates of your own. */
+  openSocket?: (url: string) => Socket;
+}
+
+/** Hears why the cluster ended a group or a change feed for good. */
+export type ErrorListener = (error: AbreastError) => void;

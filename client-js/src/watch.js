@@ -1,0 +1,225 @@
+/** @import { Failure, Message, Operation, Push, Timer } from "./messages.js" */
+/** @import { Session } from "./session.js" */
+/** @import { ErrorListener, GroupState, Members } from "./types.js" */
+import { AbreastError, ProtocolViolation, report } from "./error.js";
+import { encode } from "./json.js";
+import { applyPush } from "./pushes.js";
+import { CLOSED } from "./session.js";
+
+/** A lagging group is told so each second, and never that it has caught up. */
+const LAG_OVER_MS = 1500;
+
+/** @typedef {{ resolve(state: GroupState): void, reject(error: AbreastError): void }} Waiter */
+
+/**
+ * The state behind a group.
+ *
+ * The members and the fingerprint always describe the state, so a resume names exactly what the
+ * client holds. Modifies go one at a time, because a refusal does not say which one it means.
+ * @implements {Operation}
+ */
+export class Watch {
+  /** @type {GroupState | undefined} */
+  state;
+  served = false;
+  #session;
+  #members;
+  #onState;
+  #onError;
+  /** @type {string | undefined} */
+  #fingerprint;
+  /** @type {(Waiter & { set: Members, drop: readonly string[] })[]} */
+  #modifies = [];
+  /** @type {Set<Waiter & { min: number, timeout: Timer }>} */
+  #syncs = new Set();
+  /** The modifies that have taken effect in the current attempt. */
+  #version = 0;
+  #caughtUp = false;
+  /** @type {{ reason: string, heardAt: number } | undefined} */
+  #lag;
+  /** @type {AbreastError | undefined} */
+  #error;
+  #closing = false;
+
+  /**
+   * @param {Session} session
+   * @param {Members} members
+   * @param {(state: GroupState) => void} onState
+   * @param {ErrorListener} onError
+   */
+  constructor(session, members, onState, onError) {
+    this.#session = session;
+    this.#members = JSON.parse(encode(members));
+    this.#onState = onState;
+    this.#onError = onError;
+  }
+
+  /** @returns {[number, string]} */
+  attempt() {
+    const id = this.#session.newId();
+    const resume = { after: this.state?.revision, fingerprint: this.#fingerprint };
+    return [id, encode({ op: "subscribe", id, ...resume, members: this.#members })];
+  }
+
+  /** @param {Message} message */
+  receive(message) {
+    if (message.op === "subscribed") {
+      this.#onSubscribed();
+    } else if (message.op === "snapshot" || message.op === "delta") {
+      this.#onPush(message);
+    } else if (message.op === "lagging") {
+      const reason = `the group is ${message.ms} ms behind the cluster`;
+      this.#lag = { reason, heardAt: performance.now() };
+      this.#mark(reason);
+    } else if (message.op === "error") {
+      this.#modifies.shift()?.reject(new AbreastError(message));
+      this.#sendModify();
+    }
+  }
+
+  /** A lag ends on a message, not by a timer: silence must not look like health. */
+  overhear() {
+    if (this.#lag && performance.now() - this.#lag.heardAt >= LAG_OVER_MS) {
+      this.#lag = undefined;
+      if (this.#caughtUp) this.#mark(null);
+    }
+  }
+
+  /** @param {Failure} failure */
+  refused({ message }) {
+    this.disconnected(message);
+    return true;
+  }
+
+  /** @param {string} reason */
+  disconnected(reason) {
+    this.served = this.#caughtUp = false;
+    this.#version = 0;
+    this.#lag = undefined;
+    this.#mark(reason);
+  }
+
+  /** @param {AbreastError} error */
+  failed(error) {
+    this.#error = error;
+    this.disconnected(error.message);
+    for (const { timeout } of this.#syncs) clearTimeout(timeout);
+    for (const waiter of [...this.#modifies.splice(0), ...this.#syncs]) waiter.reject(error);
+    this.#syncs.clear();
+    if (!this.#closing && !this.#session.closed) queueMicrotask(() => this.#onError(error));
+  }
+
+  /**
+   * @param {Members} set
+   * @param {readonly string[]} drop
+   * @returns {Promise<GroupState>}
+   */
+  modify(set, drop) {
+    return new Promise((resolve, reject) => {
+      if (this.#error) throw this.#error;
+      this.#modifies.push({ ...JSON.parse(encode({ set, drop })), resolve, reject });
+      if (this.#modifies.length === 1) this.#sendModify();
+    });
+  }
+
+  /** @returns {Promise<GroupState>} */
+  sync(min = this.#session.writtenRevision) {
+    return new Promise((resolve, reject) => {
+      if (this.state && this.state.revision >= min) return resolve(this.state);
+      if (this.#error) throw this.#error;
+      const { timeoutMs } = this.#session;
+      const timeout = setTimeout(() => {
+        this.#syncs.delete(sync);
+        const message = `no push at revision ${min} or later in ${timeoutMs} ms`;
+        reject(new AbreastError({ code: this.served ? "behind" : "unavailable", message }));
+      }, timeoutMs);
+      const sync = { min, resolve, reject, timeout };
+      this.#syncs.add(sync);
+      if (this.served) this.#session.tell(this, { op: "sync", min });
+    });
+  }
+
+  close() {
+    this.#closing = true;
+    this.#session.tell(this, { op: "unsubscribe" });
+    this.#session.fail(this, CLOSED);
+  }
+
+  #onSubscribed() {
+    this.served = true;
+    this.#sendModify();
+    for (const { min } of this.#syncs) this.#session.tell(this, { op: "sync", min });
+    // With nothing newer, no push follows. With something newer, only the push makes it live.
+    if (this.#fingerprint && this.state && this.state.revision >= this.#session.newestRevision) {
+      this.#caughtUp = true;
+      this.#session.link.confirmWorking();
+      this.#mark(this.#lag?.reason ?? null);
+    }
+  }
+
+  /** @param {Push} push */
+  #onPush(push) {
+    // If the push proves faulty, the next attempt must start from a snapshot.
+    const heldFingerprint = this.#fingerprint;
+    this.#fingerprint = undefined;
+    const modify = this.#takingEffect(push);
+    let next = this.#members;
+    if (modify) {
+      const kept = Object.entries(next).filter(([name]) => !modify.drop.includes(name));
+      next = { ...Object.fromEntries(kept), ...modify.set };
+    }
+    const members = applyPush(this.state, push, Object.keys(next), Object.keys(modify?.set ?? {}));
+    this.#members = next;
+    this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
+    this.#caughtUp = true;
+    const { revision, time } = push;
+    const staleReason = this.#lag?.reason ?? null;
+    const state = Object.freeze({ revision, time, members, live: !this.#lag, staleReason });
+    if (modify) {
+      this.#version++;
+      this.#modifies.shift()?.resolve(state);
+      this.#sendModify();
+    }
+    for (const sync of this.#syncs) {
+      if (sync.min > revision) continue;
+      this.#syncs.delete(sync);
+      clearTimeout(sync.timeout);
+      sync.resolve(state);
+    }
+    this.#publish(state);
+  }
+
+  /** @param {Push} push */
+  #takingEffect({ version = 0 }) {
+    if (version <= this.#version) return undefined;
+    if (version === this.#version + 1 && this.#modifies[0]) return this.#modifies[0];
+    throw new ProtocolViolation(`no modify was sent for version ${version}`);
+  }
+
+  #sendModify() {
+    const next = this.#modifies[0];
+    if (!next || !this.served) return;
+    this.#session.tell(this, { op: "modify", set: next.set, drop: next.drop });
+  }
+
+  /**
+   * Publishes the same revision again, if it has turned live or stale.
+   * @param {string | null} staleReason
+   */
+  #mark(staleReason) {
+    const live = staleReason === null;
+    if (this.state && this.state.live !== live) {
+      this.#publish(Object.freeze({ ...this.state, live, staleReason }));
+    }
+  }
+
+  /** @param {GroupState} state */
+  #publish(state) {
+    this.state = state;
+    try {
+      if (!this.#closing) this.#onState(state);
+    } catch (error) {
+      report(error);
+    }
+  }
+}
