@@ -20,7 +20,7 @@ import { table } from "./table.js";
 
 const DESKS = 12;
 
-/** @param {{ id: number }} item */
+/** @type {<Item extends { id: number }>(item: Item) => number} */
 const idOf = ({ id }) => id;
 
 /** @param {number} id */

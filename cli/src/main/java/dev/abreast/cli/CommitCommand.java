@@ -29,7 +29,10 @@ import picocli.CommandLine.Parameters;
       "  abreast commit --json < reassign.json"
     })
 final class CommitCommand implements Callable<Integer> {
-  @Parameters(arity = "0..1", paramLabel = "JSON", description = "The commit (default: standard input).")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "JSON",
+      description = "The commit (default: standard input).")
   private @Nullable String body;
 
   @Option(names = "--file", paramLabel = "FILE", description = "A file that holds the commit.")
@@ -47,7 +50,9 @@ final class CommitCommand implements Callable<Integer> {
     try (Client client = connection.client()) {
       Committed done = client.commit(commit).join();
       System.out.println(
-          json ? new String(ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), UTF_8) : "committed at revision " + done.revision());
+          json
+              ? new String(ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), UTF_8)
+              : "committed at revision " + done.revision());
       return Exit.OK;
     }
   }

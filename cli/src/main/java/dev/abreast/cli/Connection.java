@@ -29,25 +29,40 @@ import picocli.CommandLine.Option;
 
 /** The options by which a command reaches a cluster. */
 final class Connection {
-  @Option(names = "--url", split = ",", paramLabel = "URL", defaultValue = "${env:ABREAST_URL:-http://127.0.0.1:7400}",
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue = "${env:ABREAST_URL:-http://127.0.0.1:7400}",
       description = "Nodes of the cluster (default: $$ABREAST_URL, or http://127.0.0.1:7400).")
   private List<String> urls;
 
-  @Option(names = "--token", paramLabel = "JWT", description = "Other users can see arguments, so prefer $$ABREAST_TOKEN or --token-file.")
+  @Option(
+      names = "--token",
+      paramLabel = "JWT",
+      description = "Other users can see arguments, so prefer $$ABREAST_TOKEN or --token-file.")
   private @Nullable String token;
 
   @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds the token.")
   private @Nullable Path tokenFile;
 
-  @Option(names = "--ca-cert", paramLabel = "FILE", description = "PEM certificates to trust, in place of the JDK's.")
+  @Option(
+      names = "--ca-cert",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust, in place of the JDK's.")
   private @Nullable Path trusted;
 
-  @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "10", description = "How long a request keeps trying (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "10",
+      description = "How long a request keeps trying (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds;
 
   /** A client that stays with the nodes that were named. */
   Client client() throws IOException {
-    ClientBuilder builder = Client.builder(urls).followHints(false).timeout(Duration.ofSeconds(timeoutSeconds));
+    ClientBuilder builder =
+        Client.builder(urls).followHints(false).timeout(Duration.ofSeconds(timeoutSeconds));
     String bearer = token();
     if (bearer != null) {
       builder.token(bearer);
@@ -68,23 +83,29 @@ final class Connection {
     return exchange(HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), path);
   }
 
-  private byte[] exchange(HttpRequest.Builder request, String path) throws IOException, InterruptedException {
+  private byte[] exchange(HttpRequest.Builder request, String path)
+      throws IOException, InterruptedException {
     String bearer = token();
     if (bearer != null) {
       request.header("Authorization", "Bearer " + bearer);
     }
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(timeoutSeconds));
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(timeoutSeconds));
     if (trusted != null) {
       builder.sslContext(trust(trusted));
     }
     List<String> problems = new ArrayList<>();
     try (HttpClient http = builder.build()) {
       for (String url : urls) {
-        URI node = URI.create((url.contains("://") ? url : "http://" + url).replaceFirst("/*$", path));
+        URI node =
+            URI.create((url.contains("://") ? url : "http://" + url).replaceFirst("/*$", path));
         try {
           return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofByteArray()));
         } catch (IOException e) {
-          problems.add(url + ": " + (e instanceof ConnectException ? "cannot connect" : e.getMessage()));
+          problems.add(
+              url + ": " + (e instanceof ConnectException ? "cannot connect" : e.getMessage()));
         }
       }
     }
@@ -106,12 +127,18 @@ final class Connection {
   }
 
   private @Nullable String token() throws IOException {
-    String given = token != null ? token : tokenFile != null ? Files.readString(tokenFile) : System.getenv("ABREAST_TOKEN");
+    String given =
+        token != null
+            ? token
+            : tokenFile != null ? Files.readString(tokenFile) : System.getenv("ABREAST_TOKEN");
     return given == null || given.isBlank() ? null : given.strip();
   }
 
   private static SSLContext trust(Path certificates) throws IOException {
-    SslContextBuilder tls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(certificates.toFile());
+    SslContextBuilder tls =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(certificates.toFile());
     return ((JdkSslContext) tls.build()).context();
   }
 }

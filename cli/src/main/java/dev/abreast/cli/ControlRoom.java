@@ -23,7 +23,9 @@ import java.util.regex.Pattern;
 final class ControlRoom implements AutoCloseable {
   private static final Duration DOWNTIME = Duration.ofSeconds(4);
   private static final Pattern FILE = Pattern.compile("/(abreast/)?[a-z-]+\\.(html|css|js|svg)");
-  private static final Map<String, String> TYPES = Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
   private record NodeCard(String name, String url, String role, boolean ready, long revision) {}
 
@@ -33,7 +35,9 @@ final class ControlRoom implements AutoCloseable {
 
   ControlRoom(int port, LocalCluster cluster) throws IOException {
     this.cluster = cluster;
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/", this::answer);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/", this::answer);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
@@ -46,15 +50,22 @@ final class ControlRoom implements AutoCloseable {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       try {
-        gate.requireLocal(exchange.getRequestHeaders().getFirst("Host"), exchange.getRequestHeaders().getFirst("Origin"));
+        gate.requireLocal(
+            exchange.getRequestHeaders().getFirst("Host"),
+            exchange.getRequestHeaders().getFirst("Origin"));
       } catch (AbreastException refused) {
-        send(exchange, 403, "text/plain", "Open the control room at its own address.".getBytes(UTF_8));
+        send(
+            exchange,
+            403,
+            "text/plain",
+            "Open the control room at its own address.".getBytes(UTF_8));
         return;
       }
       String path = exchange.getRequestURI().getPath();
       switch (exchange.getRequestMethod() + " " + path) {
         case "GET /" -> sendFile(exchange, "/index.html");
-        case "GET /nodes" -> send(exchange, 200, "application/json", Json.MAPPER.writeValueAsBytes(cards()));
+        case "GET /nodes" ->
+            send(exchange, 200, "application/json", Json.MAPPER.writeValueAsBytes(cards()));
         case "POST /kill-leader" -> send(exchange, 200, "text/plain", killLeader().getBytes(UTF_8));
         default -> sendFile(exchange, path);
       }
@@ -69,8 +80,15 @@ final class ControlRoom implements AutoCloseable {
     return cluster
         .get(node, "/v1/status")
         .map(json -> Status.JSON.readValue(json, Status.class))
-        .map(status -> new NodeCard(node.name(), node.url(), status.role(), status.ready(), status.revision()))
-        .orElseGet(() -> new NodeCard(node.name(), node.url(), cluster.process(node).isAlive() ? "starting" : "down", false, 0));
+        .map(status ->
+            new NodeCard(node.name(), node.url(), status.role(), status.ready(), status.revision()))
+        .orElseGet(() ->
+            new NodeCard(
+                node.name(),
+                node.url(),
+                cluster.process(node).isAlive() ? "starting" : "down",
+                false,
+                0));
   }
 
   /** One node at a time, or the cluster would have no majority. */
@@ -90,12 +108,14 @@ final class ControlRoom implements AutoCloseable {
         System.err.println("abreast: " + node.name() + " was not restarted: " + e.getMessage());
       }
     });
-    return "Killed %s with SIGKILL. It restarts in %d s.".formatted(node.name(), DOWNTIME.toSeconds());
+    return "Killed %s with SIGKILL. It restarts in %d s."
+        .formatted(node.name(), DOWNTIME.toSeconds());
   }
 
   private static void sendFile(HttpExchange exchange, String path) throws IOException {
     Matcher file = FILE.matcher(path);
-    try (InputStream in = file.matches() ? ControlRoom.class.getResourceAsStream("/control-room" + path) : null) {
+    try (InputStream in =
+        file.matches() ? ControlRoom.class.getResourceAsStream("/control-room" + path) : null) {
       if (in == null) {
         send(exchange, 404, "text/plain", "No such page.".getBytes(UTF_8));
       } else {
@@ -104,10 +124,15 @@ final class ControlRoom implements AutoCloseable {
     }
   }
 
-  private static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
+  private static void send(HttpExchange exchange, int status, String type, byte[] body)
+      throws IOException {
     exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'; connect-src 'self' ws://127.0.0.1:*; frame-ancestors 'none'");
+    exchange
+        .getResponseHeaders()
+        .set(
+            "Content-Security-Policy",
+            "default-src 'self'; connect-src 'self' ws://127.0.0.1:*; frame-ancestors 'none'");
     exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);
   }

@@ -27,7 +27,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "demo",
-    description = "Runs a local cluster with freight data and writers, and serves a control room for it.",
+    description =
+        "Runs a local cluster with freight data and writers, and serves a control room for it.",
     footer = {"  abreast demo", "  abreast demo --port 8400 --rate 2000 --seconds 60"})
 final class DemoCommand implements Callable<Integer> {
   private static final int VOTERS = 3;
@@ -39,13 +40,24 @@ final class DemoCommand implements Callable<Integer> {
   private static final int OPEN_COMMITS = 1000;
   private static final int LINE_SECONDS = 2;
 
-  @Option(names = "--port", paramLabel = "PORT", description = "The first of 10 ports; the page takes the last (default: the first free from 7400).")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description =
+          "The first of 10 ports; the page takes the last (default: the first free from 7400).")
   private @Nullable Integer port;
 
-  @Option(names = "--rate", paramLabel = "N", defaultValue = "300", description = "Commits a second (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      defaultValue = "300",
+      description = "Commits a second (default: ${DEFAULT-VALUE}).")
   private int rate;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "Stop after this long (default: run until interrupted).")
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Stop after this long (default: run until interrupted).")
   private int seconds = Integer.MAX_VALUE;
 
   @Override
@@ -53,7 +65,12 @@ final class DemoCommand implements Callable<Integer> {
     Freight freight = new Freight(new Scale(EDGES, DESKS, rate, 1));
     int first = port != null ? port : freePorts();
     int pagePort = first + PORTS - 1;
-    List<String> origins = List.of("--allow-origin", "http://127.0.0.1:" + pagePort, "--allow-origin", "http://localhost:" + pagePort);
+    List<String> origins =
+        List.of(
+            "--allow-origin",
+            "http://127.0.0.1:" + pagePort,
+            "--allow-origin",
+            "http://localhost:" + pagePort);
     Path folder = Files.createTempDirectory("abreast-demo");
     LocalCluster cluster = new LocalCluster(folder, new Layout(VOTERS, 0, first), origins);
     Foreground.closeOnExit(() -> {
@@ -66,7 +83,10 @@ final class DemoCommand implements Callable<Integer> {
     try (Client client = Client.builder(urls).connect()) {
       freight.graph().forEach(commit -> client.commit(commit).join());
       try (ControlRoom _ = new ControlRoom(pagePort, cluster);
-          Group desk = client.watch(freight.members(0, List.of(Panel.LOADS, Panel.TRUCKS, Panel.LATE_LOADS)), _ -> {})) {
+          Group desk =
+              client.watch(
+                  freight.members(0, List.of(Panel.LOADS, Panel.TRUCKS, Panel.LATE_LOADS)),
+                  _ -> {})) {
         System.out.printf(
             """
             Loaded %s.
@@ -99,14 +119,25 @@ final class DemoCommand implements Callable<Integer> {
       if (step % (LINE_SECONDS * STEPS_PER_SECOND) == 0) {
         desk.state().map(DemoCommand::summary).ifPresent(System.out::println);
       }
-      Thread.sleep(Duration.ofSeconds(step + 1).dividedBy(STEPS_PER_SECOND).minusNanos(System.nanoTime() - startNanos));
+      Thread.sleep(
+          Duration.ofSeconds(step + 1)
+              .dividedBy(STEPS_PER_SECOND)
+              .minusNanos(System.nanoTime() - startNanos));
     }
   }
 
   private static String summary(GroupState state) {
-    int onTrucks = state.rows(Panel.TRUCKS.memberName()).stream().mapToInt(row -> row.get(2) instanceof List<?> loads ? loads.size() : 0).sum();
+    int onTrucks =
+        state.rows(Panel.TRUCKS.memberName()).stream()
+            .mapToInt(row -> row.get(2) instanceof List<?> loads ? loads.size() : 0)
+            .sum();
     return "revision %,9d  %-5s  loads panel: %2d loads   trucks panel: %2d loads   late panel: %2d"
-        .formatted(state.revision(), state.isLive() ? "live" : "stale", state.rows(Panel.LOADS.memberName()).size(), onTrucks, state.rows(Panel.LATE_LOADS.memberName()).size());
+        .formatted(
+            state.revision(),
+            state.isLive() ? "live" : "stale",
+            state.rows(Panel.LOADS.memberName()).size(),
+            onTrucks,
+            state.rows(Panel.LATE_LOADS.memberName()).size());
   }
 
   private static int freePorts() throws IOException {
@@ -114,7 +145,8 @@ final class DemoCommand implements Callable<Integer> {
         .limit(100)
         .filter(first -> IntStream.range(first, first + PORTS).allMatch(DemoCommand::isFree))
         .findFirst()
-        .orElseThrow(() -> new IOException("found no " + PORTS + " free ports in a row; give --port"));
+        .orElseThrow(
+            () -> new IOException("found no " + PORTS + " free ports in a row; give --port"));
   }
 
   private static boolean isFree(int port) {

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "explain",
     description = "Shows each query's plan, what it watches and what it shares.",
-    footer = "  abreast explain -p me=7 'MATCH (l:Load)<-[:OWNS]-(:Dispatcher {id: $me}) RETURN l.eta'")
+    footer =
+        "  abreast explain -p me=7 'MATCH (l:Load)<-[:OWNS]-(:Dispatcher {id: $me}) RETURN l.eta'")
 final class ExplainCommand implements Callable<Integer> {
   @Mixin private Members members;
 
@@ -49,7 +50,10 @@ final class ExplainCommand implements Callable<Integer> {
           });
       case List<?> items when items.isEmpty() -> System.out.println(indent + "nothing");
       case List<?> items -> items.forEach(item -> print(item, indent));
-      case null, default -> GroupText.cell(part).lines().forEach(line -> System.out.println(indent + Table.plain(line)));
+      case null, default ->
+          GroupText.cell(part)
+              .lines()
+              .forEach(line -> System.out.println(indent + Table.plain(line)));
     }
   }
 }

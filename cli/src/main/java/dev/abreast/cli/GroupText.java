@@ -23,27 +23,38 @@ final class GroupText {
     }
     String stale = state.staleReason();
     text.append(stale == null ? "\n" : ", STALE: " + Table.plain(stale) + "\n");
-    state.members().forEach((name, member) -> {
-      text.append('\n').append(Table.plain(name)).append(": ");
-      switch (member) {
-        case Rows(var columns, var rows) -> {
-          Table table = new Table(columns);
-          rows.forEach(row -> table.add(row.stream().map(GroupText::cell).toArray()));
-          text.append(rows.size()).append(rows.size() == 1 ? " row\n" : " rows\n").append(table);
-        }
-        case Failure failure -> text.append(failure.code().wireName()).append(": ").append(Table.plain(failure.message())).append('\n');
-      }
-    });
+    state
+        .members()
+        .forEach((name, member) -> {
+          text.append('\n').append(Table.plain(name)).append(": ");
+          switch (member) {
+            case Rows(var columns, var rows) -> {
+              Table table = new Table(columns);
+              rows.forEach(row -> table.add(row.stream().map(GroupText::cell).toArray()));
+              text.append(rows.size())
+                  .append(rows.size() == 1 ? " row\n" : " rows\n")
+                  .append(table);
+            }
+            case Failure failure ->
+                text.append(failure.code().wireName())
+                    .append(": ")
+                    .append(Table.plain(failure.message()))
+                    .append('\n');
+          }
+        });
     return text.toString();
   }
 
   /** The same object as {@code POST /v1/query} returns. */
   static String json(GroupState state) {
-    var result = new Response.Result(Protocol.NO_ID, state.revision(), state.timeMillis(), state.members());
+    var result =
+        new Response.Result(Protocol.NO_ID, state.revision(), state.timeMillis(), state.members());
     return new String(ResponseJson.encodeBody(result), UTF_8);
   }
 
   static String cell(@Nullable Object value) {
-    return value instanceof String || value instanceof Number ? value.toString() : new String(ValueJson.encode(value), UTF_8);
+    return value instanceof String || value instanceof Number
+        ? value.toString()
+        : new String(ValueJson.encode(value), UTF_8);
   }
 }

@@ -10,6 +10,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.net.http.HttpResponse;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -60,7 +60,8 @@ final class LocalCluster implements AutoCloseable {
   private final FileChannel lock;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Node, Process> processes = new ConcurrentHashMap<>();
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private boolean closed;
 
   /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
@@ -157,9 +158,13 @@ final class LocalCluster implements AutoCloseable {
 
   /** The body of a node's answer, if it listens and answers 200. */
   Optional<byte[]> get(Node node, String path) {
-    HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + path)).timeout(Duration.ofSeconds(2)).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.url() + path))
+            .timeout(Duration.ofSeconds(2))
+            .build();
     return http.sendAsync(request, BodyHandlers.ofByteArray())
-        .handle((answer, _) -> Optional.ofNullable(answer).filter(a -> a.statusCode() == 200).map(HttpResponse::body))
+        .handle((answer, _) ->
+            Optional.ofNullable(answer).filter(a -> a.statusCode() == 200).map(HttpResponse::body))
         .join();
   }
 

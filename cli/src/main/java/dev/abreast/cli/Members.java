@@ -26,10 +26,16 @@ final class Members {
   @Parameters(paramLabel = "[NAME=]QUERY", description = "A member of the group, in Cypher.")
   private List<String> queries = new ArrayList<>();
 
-  @Option(names = {"-p", "--param"}, paramLabel = "NAME=VALUE", description = "A parameter: JSON such as 17 or '\"17\"', or else plain text.")
+  @Option(
+      names = {"-p", "--param"},
+      paramLabel = "NAME=VALUE",
+      description = "A parameter: JSON such as 17 or '\"17\"', or else plain text.")
   private Map<String, String> params = new LinkedHashMap<>();
 
-  @Option(names = "--file", paramLabel = "FILE", description = "A group as JSON: {\"members\":{NAME:{\"query\",\"params\"}}}.")
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "A group as JSON: {\"members\":{NAME:{\"query\",\"params\"}}}.")
   private @Nullable Path file;
 
   Map<String, Member> read() throws IOException {
@@ -41,13 +47,17 @@ final class Members {
     for (String query : queries) {
       Matcher named = NAMED.matcher(query);
       boolean hasName = named.matches();
-      String name = hasName ? named.group(1) : queries.size() == 1 ? "result" : "result" + (members.size() + 1);
+      String name =
+          hasName
+              ? named.group(1)
+              : queries.size() == 1 ? "result" : "result" + (members.size() + 1);
       if (members.put(name, new Member(hasName ? named.group(2) : query)) != null) {
         throw new IllegalArgumentException("two members are named " + name);
       }
     }
     if (members.isEmpty()) {
-      throw new IllegalArgumentException("give a query, such as 'MATCH (n) RETURN count(n)', or --file");
+      throw new IllegalArgumentException(
+          "give a query, such as 'MATCH (n) RETURN count(n)', or --file");
     }
     members.replaceAll((_, member) -> withParams(member));
     return members;

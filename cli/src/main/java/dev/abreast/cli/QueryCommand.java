@@ -24,7 +24,10 @@ import picocli.CommandLine.Option;
 final class QueryCommand implements Callable<Integer> {
   @Mixin private Members members;
 
-  @Option(names = "--min", paramLabel = "REVISION", description = "Read at this revision or later; 0 takes what the node has.")
+  @Option(
+      names = "--min",
+      paramLabel = "REVISION",
+      description = "Read at this revision or later; 0 takes what the node has.")
   private @Nullable Long min;
 
   @Option(names = "--at", paramLabel = "REVISION", description = "Read at exactly this revision.")
@@ -40,12 +43,17 @@ final class QueryCommand implements Callable<Integer> {
     if (min != null && at != null) {
       throw new IllegalArgumentException("give --min or --at, not both");
     }
-    Freshness freshness = at != null ? new Freshness.Exactly(at) : min != null ? new Freshness.AtLeast(min) : new Freshness.Latest();
+    Freshness freshness =
+        at != null
+            ? new Freshness.Exactly(at)
+            : min != null ? new Freshness.AtLeast(min) : new Freshness.Latest();
     Map<String, Member> group = members.read();
     try (Client client = connection.client()) {
       GroupState state = client.query(group, freshness).join();
       System.out.print(json ? GroupText.json(state) + "\n" : GroupText.tables(state));
-      return state.members().values().stream().anyMatch(Failure.class::isInstance) ? Exit.FAILED : Exit.OK;
+      return state.members().values().stream().anyMatch(Failure.class::isInstance)
+          ? Exit.FAILED
+          : Exit.OK;
     }
   }
 }

@@ -18,7 +18,11 @@ import picocli.CommandLine.Option;
     },
     footer = "  abreast recover --data /var/lib/abreast")
 final class RecoverCommand implements Callable<Integer> {
-  @Option(names = "--data", required = true, paramLabel = "DIR", description = "The stopped voter's data folder.")
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The stopped voter's data folder.")
   private Path data;
 
   @Override

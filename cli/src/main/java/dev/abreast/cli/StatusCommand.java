@@ -31,21 +31,45 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String describe(Status node) {
     Status.Fleet all = node.summary();
-    Table table = new Table(List.of("node", "role", "url", "ready", "revision", "lag ms", "depth", "consoles", "groups"));
+    Table table =
+        new Table(
+            List.of(
+                "node",
+                "role",
+                "url",
+                "ready",
+                "revision",
+                "lag ms",
+                "depth",
+                "consoles",
+                "groups"));
     Stream.concat(all.voters().stream(), all.worstReplicas().stream())
-        .forEach(n -> table.add(n.node(), n.role(), n.url(), n.ready() ? "yes" : "NO", n.revision(), n.lagMs(), n.depth(), n.consoles(), n.groups()));
+        .forEach(n ->
+            table.add(
+                n.node(),
+                n.role(),
+                n.url(),
+                n.ready() ? "yes" : "NO",
+                n.revision(),
+                n.lagMs(),
+                n.depth(),
+                n.consoles(),
+                n.groups()));
     int unlisted = all.replicas() - all.worstReplicas().size();
     return """
-        %s: %s, %s
-        cluster %s at revision %d: %,d vertices, %,d edges
-        voters: %s
-        %,d nodes heard from, %,d ready; %,d of %d voters and %,d replicas, %d deep; %,d consoles, %,d groups
+    %s: %s, %s
+    cluster %s at revision %d: %,d vertices, %,d edges
+    voters: %s
+    %,d nodes heard from, %,d ready; %,d of %d voters and %,d replicas, %d deep; %,d consoles, %,d groups
 
-        %s%s"""
+    %s%s\
+    """
         .formatted(
             Table.plain(node.node()),
             node.role(),
-            node.ready() ? "ready" : "NOT READY: " + (node.waitingFor() == null ? "stopping" : node.waitingFor()),
+            node.ready()
+                ? "ready"
+                : "NOT READY: " + (node.waitingFor() == null ? "stopping" : node.waitingFor()),
             node.cluster() == null ? "(none yet)" : node.cluster(),
             node.revision(),
             node.vertices(),

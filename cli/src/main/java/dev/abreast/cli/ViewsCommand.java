@@ -14,7 +14,11 @@ import picocli.CommandLine.Option;
     description = "Lists the views that have cost one node the most work.",
     footer = "  abreast views --url http://127.0.0.1:7403 --top 5")
 final class ViewsCommand implements Callable<Integer> {
-  @Option(names = "--top", paramLabel = "N", defaultValue = "20", description = "How many rows the table has, up to 100 (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      defaultValue = "20",
+      description = "How many rows the table has, up to 100 (default: ${DEFAULT-VALUE}).")
   private int top;
 
   @Option(names = "--json", description = "Print JSON.")
@@ -26,9 +30,19 @@ final class ViewsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     byte[] body = connection.get("/v1/views");
     Table table = new Table(List.of("work", "advances", "bytes", "groups", "params", "query"));
-    Json.MAPPER.readTree(body).path("views").valueStream().limit(top).forEach(view ->
-        table.add(view.path("work"), view.path("advances"), view.path("memory_bytes"), view.path("groups"), view.path("params"),
-            view.path("query").asString().replaceAll("\\s+", " ")));
+    Json.MAPPER
+        .readTree(body)
+        .path("views")
+        .valueStream()
+        .limit(top)
+        .forEach(view ->
+            table.add(
+                view.path("work"),
+                view.path("advances"),
+                view.path("memory_bytes"),
+                view.path("groups"),
+                view.path("params"),
+                view.path("query").asString().replaceAll("\\s+", " ")));
     System.out.print(json ? new String(body, UTF_8) + "\n" : table.toString());
     return Exit.OK;
   }

@@ -26,7 +26,10 @@ final class VotersCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "add|remove")
   private Action action;
 
-  @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The voter's advertised address.")
+  @Parameters(
+      index = "1",
+      paramLabel = "HOST:PORT",
+      description = "The voter's advertised address.")
   private Address voter;
 
   @Mixin private Connection connection;
@@ -34,8 +37,12 @@ final class VotersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     byte[] request = Json.MAPPER.writeValueAsBytes(Map.of("address", voter.toString()));
-    Status status = Status.JSON.readValue(connection.post("/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request), Status.class);
-    System.out.println("Done. Start nodes from now on with: --voters " + String.join(",", status.voters()));
+    Status status =
+        Status.JSON.readValue(
+            connection.post("/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request),
+            Status.class);
+    System.out.println(
+        "Done. Start nodes from now on with: --voters " + String.join(",", status.voters()));
     return Exit.OK;
   }
 }

@@ -4,8 +4,10 @@ import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.Member;
+import java.io.Console;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +28,15 @@ final class WatchCommand implements Callable<Integer> {
 
   @Mixin private Members members;
 
-  @Option(names = "--count", paramLabel = "N", description = "Stop after showing the group N times.")
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "Stop after showing the group N times.")
   private long count = Long.MAX_VALUE;
 
-  @Option(names = "--json", description = "Print a line of JSON each time. Staleness goes to standard error.")
+  @Option(
+      names = "--json",
+      description = "Print a line of JSON each time. Staleness goes to standard error.")
   private boolean json;
 
   @Mixin private Connection connection;
@@ -49,6 +56,10 @@ final class WatchCommand implements Callable<Integer> {
     }
   }
 
+  private static boolean isTerminal() {
+    return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+  }
+
   private void show(GroupState state) {
     GroupState before = shown;
     shown = state;
@@ -58,12 +69,14 @@ final class WatchCommand implements Callable<Integer> {
       return;
     }
     if (!json) {
-      System.out.print((System.console() != null ? CLEAR_SCREEN : before != null ? "\n" : "") + GroupText.tables(state));
+      System.out.print(
+          (isTerminal() ? CLEAR_SCREEN : before != null ? "\n" : "") + GroupText.tables(state));
     } else if (changed) {
       System.out.println(GroupText.json(state));
     }
     if (json && turned) {
-      System.err.println(state.isLive() ? "abreast: live again" : "abreast: stale: " + state.staleReason());
+      System.err.println(
+          state.isLive() ? "abreast: live again" : "abreast: stale: " + state.staleReason());
     }
     if (System.out.checkError() || (changed && --count <= 0)) {
       done.complete(true);

@@ -5,8 +5,11 @@ import dev.abreast.live.LiveStats;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.replication.feed.Role;
+import dev.abreast.replication.raft.RaftStats;
+import dev.abreast.replication.voter.Voter;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.Reply;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -19,11 +22,13 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /metrics}. The parts keep plain counts, which are read at each scrape.
@@ -38,7 +43,17 @@ final class Metrics {
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
+    Histogram pushSeconds =
+        Histogram.builder()
+            .name("abreast_push_delay_seconds")
+            .help("From applying a revision to writing a push with it, for a sample of pushes")
+            .classicOnly()
+            .classicExponentialUpperBounds(0.001, 2, 14)
+            .withoutExemplars()
+            .register(registry);
+    backend.engine().observePushDelay(millis -> pushSeconds.observe(Unit.millisToSeconds(millis)));
     register(this::node);
+    register(() -> voter(backend.replication().voterStats()));
     register(() -> graph(backend.replication().graph().stats()));
     register(() -> feed(backend.replication().stats()));
     register(() -> live(backend.engine().stats()));
@@ -70,6 +85,22 @@ final class Metrics {
             replication.lagMillis() / 1000.0),
         gauge("connections", "Open client connections", backend.traffic().connections()),
         gauge("consoles", "Open WebSockets", backend.traffic().consoles()));
+  }
+
+  private static List<MetricSnapshot> voter(Voter.@Nullable Stats voter) {
+    if (voter == null) {
+      return List.of();
+    }
+    RaftStats log = voter.raft();
+    return List.of(
+        gauge("raft_term", "Rises with each election", log.term()),
+        gauge("log_bytes", "The log on disk", log.logBytes()),
+        gauge(
+            "log_unapplied_entries",
+            "Log entries not yet applied",
+            log.lastIndex() - log.appliedIndex()),
+        gauge("queued_commits", "Commits that wait for a place in the log", voter.queuedCommits()),
+        counter("checkpoints", "Checkpoints written", log.checkpoints()));
   }
 
   private static List<MetricSnapshot> graph(GraphStats graph) {

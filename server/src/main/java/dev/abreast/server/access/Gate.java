@@ -54,8 +54,8 @@ public final class Gate {
   }
 
   /**
-   * Throws {@code forbidden} for a page from an origin that is not allowed. The host is checked too,
-   * or a page could point a name of its own at loopback.
+   * Throws {@code forbidden} for a page from an origin that is not allowed. The host is checked
+   * too, or a page could point a name of its own at loopback.
    */
   public void requireLocal(@Nullable String host, @Nullable String origin) {
     if (host != null && !LOOPBACK_HOST.matcher(host).matches()) {

@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's HTTP requests in turn, until one of them opens a WebSocket. */
@@ -139,8 +138,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     byte[] body = ByteBufUtil.getBytes(request.content());
     return body.length < Backend.LARGE_REQUEST_BYTES
         ? route.endpoint().answer(body)
-        : CompletableFuture.supplyAsync(() -> route.endpoint().answer(body), backend.background())
-            .thenCompose(Function.identity());
+        : CompletableFuture.completedFuture(body)
+            .thenComposeAsync(route.endpoint()::answer, backend.background());
   }
 
   private void send(

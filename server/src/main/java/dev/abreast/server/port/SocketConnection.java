@@ -187,7 +187,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
               .writeAndFlush(new CloseWebSocketFrame(status))
               .addListener(_ -> thread.linger(channel));
       // A stalled client never takes the close frame.
-      var _ = thread.schedule(CLOSE_NANOS, channel::close);
+      thread.closeAfter(CLOSE_NANOS, channel);
       thread.execute(session::end);
     }
   }

@@ -72,7 +72,17 @@ final class SocketThread implements Executor {
   void linger(Channel channel) {
     var _ = ((SocketChannel) channel).shutdownOutput();
     channel.config().setAutoRead(true);
-    Future<?> timeout = schedule(LINGER_NANOS, channel::close);
+    closeAfter(LINGER_NANOS, channel);
+  }
+
+  /** Closes a connection that is still open by then. */
+  void closeAfter(long delayNanos, Channel channel) {
+    Future<?> timeout =
+        schedule(
+            delayNanos,
+            () -> {
+              var _ = channel.close();
+            });
     var _ = channel.closeFuture().addListener(_ -> timeout.cancel(false));
   }
 

@@ -1,0 +1,32 @@
+/** A WebSocket whose other end is the test. */
+export class FakeSocket extends EventTarget {
+  state = "dialling";
+  sent = [];
+
+  constructor(url) {
+    super();
+    this.node = url.replace(/^ws/, "http").replace(/\/v1\/ws$/, "");
+  }
+
+  send(message) {
+    this.sent.push(JSON.parse(message));
+  }
+
+  close() {
+    this.state = "closed";
+  }
+
+  open() {
+    this.state = "open";
+    this.dispatchEvent(new Event("open"));
+  }
+
+  receive(message) {
+    this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) }));
+  }
+
+  drop() {
+    this.close();
+    this.dispatchEvent(new Event("close"));
+  }
+}
