@@ -17,5 +17,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-oracle</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,155 @@
+package dev.abreast.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveGraph;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.RandomCommits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs random commits through the naive store, two voters and a replica. One voter keeps a short
+ * history and is often restarted from a checkpoint, so its handles and layout drift from the
+ * other's. {@code -Dabreast.seeds=N} runs more seeds.
+ */
+class ModelTest {
+  private static final GraphOptions SHORT_HISTORY = new GraphOptions(300, 1 << 20);
+  private static final Name LABEL = Name.of("A");
+  private static final List<Name> INDEXED = List.of(Name.of("n"), Name.of("m"), Name.of("l"));
+
+  private final NaiveStore model = new NaiveStore();
+  private final Graph voter = new Graph();
+  private final Graph replica = new Graph(SHORT_HISTORY);
+  private Graph restarted = new Graph(SHORT_HISTORY);
+  private final List<Commit> sent = new ArrayList<>();
+  private long timeMillis = 1_000_000;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("abreast.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void smallGraphsAgreeWithTheModel(long seed) throws IOException {
+    RandomCommits commits = new RandomCommits(seed);
+    applyEntry(List.of(commits.population(timeMillis)));
+    run(seed, 500, commits::next);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void graphsWithHubsAgreeWithTheModel(long seed) throws IOException {
+    HubCommits commits = new HubCommits(seed, seed % 3 == 0 ? 3000 : 300);
+    run(seed, 50, _ -> commits.next());
+  }
+
+  private void run(long seed, int entries, Function<NaiveGraph, Commit> commits)
+      throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int entry = 0; entry < entries; entry++) {
+      Checkpoint checkpoint = random.nextInt(20) == 0 ? restarted.checkpoint(true) : null;
+      timeMillis += random.nextInt(100);
+      List<Commit> batch = new ArrayList<>();
+      for (int i = random.nextInt(5); i > 0; i--) {
+        batch.add(withRetries(commits.apply(model.newest()), random));
+      }
+      applyEntry(batch);
+      if (checkpoint != null) {
+        // Written only now, so it must find the old values of what that entry changed.
+        Graph loaded = Graphs.load(Graphs.bytes(checkpoint), SHORT_HISTORY);
+        loaded.apply(timeMillis, encode(batch));
+        restarted.close();
+        restarted = loaded;
+      }
+      for (Graph graph : List.of(voter, replica, restarted)) {
+        assertThat(graph.head()).isEqualTo(voter.head());
+        if (random.nextInt(8) == 0) {
+          graph.buildIndex(LABEL, INDEXED.get(random.nextInt(INDEXED.size())));
+        }
+        checkSomeRevisions(graph, random);
+      }
+    }
+    assertThat(voter.stats().vertices()).isEqualTo(model.newest().vertices().size());
+    assertThat(restarted.stats().edges()).isEqualTo(model.newest().edges().size());
+    List.of(voter, replica, restarted).forEach(Graph::close);
+  }
+
+  private Commit withRetries(Commit commit, SplittableRandom random) {
+    if (!sent.isEmpty() && random.nextInt(10) == 0) {
+      return sent.get(random.nextInt(sent.size()));
+    }
+    sent.add(commit.withRetryKey(new RetryKey("w" + random.nextInt(3), random.nextLong())));
+    return random.nextBoolean() ? commit : sent.getLast();
+  }
+
+  private void applyEntry(List<Commit> batch) {
+    Applied applied = voter.apply(timeMillis, encode(batch));
+    for (int i = 0; i < batch.size(); i++) {
+      assertThat(withoutMessage(applied.outcomes().get(i)))
+          .as("the outcome of %s", batch.get(i))
+          .isEqualTo(withoutMessage(model.apply(timeMillis, batch.get(i))));
+    }
+    Applied again = restarted.apply(timeMillis, encode(batch));
+    assertThat(again.outcomes()).isEqualTo(applied.outcomes());
+    if (applied.block() != null) {
+      assertThat(again.block().bytes()).isEqualTo(applied.block().bytes());
+      replica.replay(Block.of(applied.block().bytes().clone()));
+    }
+  }
+
+  private void checkSomeRevisions(Graph graph, SplittableRandom random) {
+    long from = random.nextLong(graph.oldestRevision(), graph.revision() + 1);
+    long to = random.nextBoolean() ? graph.revision() : random.nextLong(from, graph.revision() + 1);
+    Snapshot snapshot = graph.pin(random.nextBoolean() ? from : to);
+    NaiveGraph expected = model.at(snapshot.revision());
+    assertThat(Graphs.contents(snapshot)).isEqualTo(expected);
+    TouchCheck.check(graph, model.at(from), model.at(to));
+    for (Name property : INDEXED) {
+      if (snapshot.hasIndex(LABEL, property)) {
+        for (Object value : List.of(1L, 2.0, -0.0, "a", Double.NaN, List.of(1.0), List.of())) {
+          checkIndex(snapshot, expected, property, value);
+        }
+      }
+    }
+  }
+
+  private static void checkIndex(
+      Snapshot snapshot, NaiveGraph expected, Name property, Object value) {
+    List<VertexId> holders = new ArrayList<>();
+    expected
+        .vertices()
+        .forEach((id, properties) -> {
+          if (id.label().equals(LABEL.text())
+              && Boolean.TRUE.equals(Equality.equal(properties.get(property.text()), value))) {
+            holders.add(id);
+          }
+        });
+    assertThat(Graphs.vertices(snapshot.verticesWith(LABEL, property, value, new Cursor())))
+        .map(snapshot::vertexId)
+        .hasSameSizeAs(holders)
+        .containsAll(holders);
+  }
+
+  private static List<byte[]> encode(List<Commit> batch) {
+    return batch.stream().map(CommitCodec::encode).toList();
+  }
+
+  private static Outcome withoutMessage(Outcome outcome) {
+    return outcome instanceof Failure failure
+        ? new Failure(failure.code(), "", failure.index(), failure.revision(), Failure.NONE)
+        : outcome;
+  }
+}

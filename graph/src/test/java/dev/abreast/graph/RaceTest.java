@@ -1,0 +1,187 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveGraph;
+import dev.abreast.oracle.NaiveStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Real threads read while the writer overwrites and reuses memory under them. A read must give the
+ * right answer or {@code compacted}. {@code -Dabreast.seeds=N} runs longer.
+ */
+class RaceTest {
+  private static final int READERS = 4;
+  private static final long SCALE = Math.max(1, Long.getLong("abreast.seeds", 6) / 6);
+  private static final int WINDOW = 20_000;
+  private static final VertexId DEPOT = new VertexId("Depot", 0);
+  private static final Name TRUCK = Name.of("Truck");
+  private static final Name AT = Name.of("AT");
+  private static final Name NUMBER = Name.of("number");
+
+  private final LongAdder goodReads = new LongAdder();
+
+  private interface Read {
+    void run() throws Exception;
+  }
+
+  @Test
+  void readersSeeTheModelAtEveryRevisionTheyPin() throws Exception {
+    NaiveStore model = new NaiveStore();
+    HubCommits generator = new HubCommits(1, 200);
+    List<Commit> commits = Stream.generate(generator::next).limit(1500).toList();
+    commits.forEach(commit -> model.apply(0, commit));
+    for (int round = 0; round < 8 * SCALE; round++) {
+      Graph graph = new Graph(new GraphOptions(60_000, 64 << 10 << round % 8));
+      race(
+          () -> {
+            commits.forEach(commit -> graph.apply(0, commit));
+            graph.close();
+          },
+          () -> {
+            Snapshot snapshot = pinAny(graph);
+            NaiveGraph expected = model.at(snapshot.revision());
+            assertThat(Graphs.contents(snapshot)).isEqualTo(expected);
+            TouchCheck.check(graph, model.at(Math.max(0, expected.revision() - 1)), expected);
+          });
+    }
+  }
+
+  @Test
+  void lookUpsAreRightWhileVerticesComeAndGo() throws Exception {
+    Graph graph = new Graph(new GraphOptions(60_000, 256 << 10));
+    race(
+        () -> write(graph, 400_000 * SCALE, RaceTest::slide),
+        () -> {
+          graph.buildIndex(TRUCK, NUMBER);
+          for (int i = 0; i < 100; i++) {
+            checkSlide(pinAny(graph));
+          }
+        });
+  }
+
+  @Test
+  void aCheckpointHoldsOneRevisionWhileCommitsGoOn() throws Exception {
+    Graph graph = new Graph(new GraphOptions(0, 0));
+    race(
+        () -> write(graph, 300_000 * SCALE, RaceTest::slide),
+        () -> {
+          Checkpoint checkpoint = graph.checkpoint(true);
+          try (Graph loaded = Graphs.load(Graphs.bytes(checkpoint), GraphOptions.DEFAULT)) {
+            long revision = checkpoint.head().revision();
+            NaiveGraph contents = Graphs.contents(loaded.pin(revision));
+            assertThat(contents.edges()).hasSize((int) Math.min(revision, WINDOW));
+            for (long id = Math.max(1, revision - WINDOW + 1); id <= revision; id++) {
+              assertThat(contents.vertices().get(truck(id))).containsEntry("number", id);
+            }
+            checkSlide(loaded.pinNewest());
+          }
+        });
+  }
+
+  /** After revision r, the trucks from r - WINDOW + 1 to r exist, and are at the depot. */
+  private static Commit slide(long revision) {
+    return Commit.of(
+        Graphs.put(DEPOT, "revision", revision),
+        Graphs.put(DEPOT, "padding", "x".repeat((int) (revision % 400))),
+        Graphs.put(truck(revision), "number", revision),
+        Graphs.link(truck(revision), "AT", DEPOT),
+        new Change.Unlink(new EdgePattern(truck(revision - WINDOW), "AT", null)),
+        new Change.Delete(truck(revision - WINDOW)));
+  }
+
+  private static void checkSlide(Snapshot snapshot) {
+    long revision = snapshot.revision();
+    if (revision == 0) {
+      return;
+    }
+    assertThat(Graphs.property(snapshot, DEPOT, "revision")).isEqualTo(revision);
+    assertThat(Graphs.property(snapshot, DEPOT, "padding"))
+        .isEqualTo("x".repeat((int) (revision % 400)));
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long id = revision - random.nextLong(3) * (WINDOW / 2) + random.nextInt(-20, 20);
+    int truck = Graphs.find(snapshot, truck(id));
+    boolean exists = id > 0 && id <= revision && id > revision - WINDOW;
+    assertThat(truck != Snapshot.NONE).as("truck %d at %d", id, revision).isEqualTo(exists);
+    Cursor cursor = new Cursor();
+    if (exists) {
+      assertThat(snapshot.vertexProperty(truck, NUMBER)).isEqualTo(id);
+      assertThat(Graphs.vertices(snapshot.edges(truck, AT, Direction.OUT, cursor)))
+          .containsExactly(Graphs.find(snapshot, DEPOT));
+    }
+    if (snapshot.hasIndex(TRUCK, NUMBER)) {
+      assertThat(Graphs.vertices(snapshot.verticesWith(TRUCK, NUMBER, id, cursor)))
+          .isEqualTo(exists ? List.of(truck) : List.of());
+    }
+    if (random.nextInt(100) == 0) {
+      snapshot.edges(Graphs.find(snapshot, DEPOT), AT, Direction.IN, cursor);
+      assertThat(Graphs.vertices(cursor)).hasSize((int) Math.min(revision, WINDOW));
+    }
+  }
+
+  private static void write(Graph graph, long revisions, LongFunction<Commit> commits) {
+    for (long revision = 1; revision <= revisions; revision++) {
+      graph.apply(0, commits.apply(revision));
+    }
+  }
+
+  /** Often the oldest revision, which is about to go, or the newest, which is being overwritten. */
+  private static Snapshot pinAny(Graph graph) {
+    long oldest = graph.oldestRevision();
+    long newest = graph.revision();
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return graph.pin(
+        oldest > newest
+            ? newest
+            : Math.clamp(
+                random.nextLong(2 * oldest - newest, 2 * newest - oldest + 1), oldest, newest));
+  }
+
+  private void race(Runnable writer, Read read) throws Exception {
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    List<Future<?>> readers = new ArrayList<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
+      for (int i = 0; i < READERS; i++) {
+        readers.add(threads.submit(() -> readWhile(isWriting, read)));
+      }
+      try {
+        writer.run();
+      } finally {
+        isWriting.set(false);
+      }
+    }
+    for (Future<?> reader : readers) {
+      reader.get();
+    }
+    assertThat(goodReads.sum()).isPositive();
+  }
+
+  private Void readWhile(AtomicBoolean isWriting, Read read) throws Exception {
+    do {
+      try {
+        read.run();
+        goodReads.increment();
+      } catch (AbreastException e) {
+        assertThat(e.code()).isEqualTo(ErrorCode.COMPACTED);
+      }
+    } while (isWriting.get());
+    return null;
+  }
+}

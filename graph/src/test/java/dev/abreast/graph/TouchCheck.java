@@ -1,0 +1,114 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Direction.IN;
+import static dev.abreast.graph.Direction.OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveGraph;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Checks that each difference between two revisions of the model was reported under its keys. */
+final class TouchCheck {
+  private record Touch(long key, long detail) {}
+
+  private final Map<Touch, Long> masks = new HashMap<>();
+  private final Snapshot before;
+  private final Snapshot after;
+
+  private TouchCheck(Graph graph, long from, long to) {
+    before = graph.pin(from);
+    after = graph.pin(to);
+    graph.changes(
+        from,
+        to,
+        (key, mask, detail, _) -> masks.merge(new Touch(key, detail), mask, (a, b) -> a | b));
+  }
+
+  static void check(Graph graph, NaiveGraph from, NaiveGraph to) {
+    TouchCheck check = new TouchCheck(graph, from.revision(), to.revision());
+    for (VertexId id : union(from.vertices(), to.vertices())) {
+      check.vertex(id, from.vertices().get(id), to.vertices().get(id));
+    }
+    for (EdgeId id : union(from.edges(), to.edges())) {
+      check.edge(id, from.edges().get(id), to.edges().get(id));
+    }
+  }
+
+  private void vertex(VertexId id, Map<String, Object> was, Map<String, Object> is) {
+    int vertex = Graphs.find(is == null ? before : after, id);
+    assertThat(before.hasVertex(vertex)).isEqualTo(was != null);
+    assertThat(after.hasVertex(vertex)).isEqualTo(is != null);
+    assertThat(before.vertexId(vertex)).isEqualTo(after.vertexId(vertex)).isEqualTo(id);
+    Name label = Name.of(id.label());
+    long mask = difference(was, is);
+    expect(Keys.vertex(vertex), vertex, mask);
+    expect(Keys.label(label), vertex, mask);
+    expect(Keys.label(null), vertex, mask);
+    expect(Keys.vertexId(label, id.id()), vertex, mask & Keys.EXISTENCE);
+    for (String name : union(orEmpty(was), orEmpty(is))) {
+      Object old = orEmpty(was).get(name);
+      Object now = orEmpty(is).get(name);
+      if (before.hasIndex(label, Name.of(name)) && !Objects.equals(old, now)) {
+        for (Object value : new Object[] {old, now}) {
+          if (value != null) {
+            expect(Keys.indexValue(label, Name.of(name), value), vertex, Keys.EXISTENCE);
+          }
+        }
+      }
+    }
+  }
+
+  private void edge(EdgeId id, Map<String, Object> was, Map<String, Object> is) {
+    long mask = difference(was, is);
+    if (mask == 0) {
+      return;
+    }
+    Snapshot holder = is == null ? before : after;
+    int from = Graphs.find(holder, id.from());
+    int to = Graphs.find(holder, id.to());
+    Name type = Name.of(id.type());
+    long edge =
+        Graphs.edges(holder.edgesBetween(from, type, to, new Cursor())).stream()
+            .filter(candidate -> holder.key(candidate).equals(id.key()))
+            .findFirst()
+            .orElseThrow();
+    assertThat(before.hasEdge(edge)).isEqualTo(was != null);
+    assertThat(after.hasEdge(edge)).isEqualTo(is != null);
+    assertThat(before.edgeId(edge)).isEqualTo(after.edgeId(edge)).isEqualTo(id);
+    assertThat(Keys.concernsEdges(Keys.edges(from, type, OUT))).isTrue();
+    expect(Keys.edges(from, type, OUT), edge, mask);
+    expect(Keys.edges(from, null, OUT), edge, mask);
+    expect(Keys.edges(to, type, IN), edge, mask);
+    expect(Keys.edges(to, null, IN), edge, mask);
+  }
+
+  private long difference(Map<String, Object> was, Map<String, Object> is) {
+    long mask = (was == null) == (is == null) ? 0 : Keys.EXISTENCE;
+    for (String name : union(orEmpty(was), orEmpty(is))) {
+      if (!Objects.equals(orEmpty(was).get(name), orEmpty(is).get(name))) {
+        mask |= after.mask(Name.of(name));
+      }
+    }
+    return mask;
+  }
+
+  private void expect(long key, long detail, long mask) {
+    assertThat(masks.getOrDefault(new Touch(key, detail), 0L) & mask).isEqualTo(mask);
+  }
+
+  private static Map<String, Object> orEmpty(Map<String, Object> properties) {
+    return properties == null ? Map.of() : properties;
+  }
+
+  private static <K> Set<K> union(Map<K, ?> first, Map<K, ?> second) {
+    Set<K> keys = new HashSet<>(first.keySet());
+    keys.addAll(second.keySet());
+    return keys;
+  }
+}
