@@ -1,0 +1,160 @@
+package dev.abreast.faults.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.faults.load.Bank;
+import dev.abreast.faults.load.Panel;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The {@link Bank} at every revision, and its panels written out by hand. It knows only the commits
+ * that the bank makes, which lets it keep up with a cluster; a test holds it to the naive evaluator.
+ */
+final class Ledger {
+  private static final class Item {
+    final long id;
+    final int number;
+
+    /** An account's balance, or a counter's count. */
+    final Versions amount = new Versions();
+
+    /** An account's team, by its number. */
+    final Versions team = new Versions();
+
+    /** A team's accounts in order of id, by their place in {@link Ledger#rosters}. */
+    final Versions roster = new Versions();
+
+    Item(long id, int number) {
+      this.id = id;
+      this.number = number;
+    }
+  }
+
+  private final Map<VertexId, Item> byName = new HashMap<>();
+  private final List<Item> byNumber = new ArrayList<>();
+  private final List<List<Item>> rosters = new ArrayList<>();
+
+  /** Applies the changes of a commit. Revisions come in order. */
+  void apply(Commit commit, long revision) {
+    for (Change change : commit.changes()) {
+      switch (change) {
+        case Change.Put put -> {
+          for (Number added : put.update().add().values()) {
+            Versions amount = item(put.vertex()).amount;
+            int before = amount.at(revision);
+            amount.set(revision, (before == Versions.ABSENT ? 0 : before) + added.intValue());
+          }
+        }
+        case Change.Delete delete -> {
+          leave(item(delete.vertex()), revision);
+          item(delete.vertex()).amount.set(revision, Versions.ABSENT);
+        }
+        case Change.Unlink unlink -> leave(item(requireNonNull(unlink.edges().from())), revision);
+        case Change.Link link -> join(item(link.edge().from()), item(link.edge().to()), revision);
+      }
+    }
+  }
+
+  boolean guardsHold(Commit commit, long revision) {
+    for (Guard guard : commit.guards()) {
+      var edge = (EdgePattern) ((Guard.Exists) guard).target();
+      Item account = item(requireNonNull(edge.from()));
+      if (account.team.at(revision) != item(requireNonNull(edge.to())).number) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The rows that a member must have at a revision. */
+  List<List<Long>> rows(Member member, long revision) {
+    long id = (Long) requireNonNull(member.params().get("id"));
+    return switch (Panel.of(member)) {
+      case ROSTER ->
+          accounts(id, revision).stream().map(it -> List.of(it.id, amount(it, revision))).toList();
+      case TOTAL -> {
+        List<Item> accounts = accounts(id, revision);
+        long total = accounts.stream().mapToLong(it -> amount(it, revision)).sum();
+        yield List.of(List.of((long) accounts.size(), total));
+      }
+      case RICHEST ->
+          accounts(id, revision).stream()
+              .map(it -> List.of(amount(it, revision), it.id))
+              .filter(row -> row.getFirst() > 0)
+              .sorted(Comparator.comparingLong(row -> -row.getFirst()))
+              .limit(2)
+              .toList();
+      case TEAMMATES -> {
+        int number = item(new VertexId(Bank.ACCOUNT, id)).team.at(revision);
+        if (number == Versions.ABSENT) {
+          yield List.of();
+        }
+        Item team = byNumber.get(number);
+        yield roster(team, revision).stream()
+            .filter(other -> other.id != id)
+            .map(other -> List.of(team.id, other.id))
+            .toList();
+      }
+      case COUNTER -> {
+        long count = amount(item(new VertexId(Bank.COUNTER, id)), revision);
+        yield count == Versions.ABSENT ? List.of() : List.of(List.of(count));
+      }
+    };
+  }
+
+  private void leave(Item account, long revision) {
+    int number = account.team.at(revision);
+    if (number != Versions.ABSENT) {
+      Item team = byNumber.get(number);
+      var accounts = new ArrayList<>(roster(team, revision));
+      accounts.remove(account);
+      setRoster(team, accounts, revision);
+      account.team.set(revision, Versions.ABSENT);
+    }
+  }
+
+  private void join(Item account, Item team, long revision) {
+    var accounts = new ArrayList<>(roster(team, revision));
+    accounts.add(account);
+    accounts.sort(Comparator.comparingLong(it -> it.id));
+    setRoster(team, accounts, revision);
+    account.team.set(revision, team.number);
+  }
+
+  private void setRoster(Item team, List<Item> accounts, long revision) {
+    team.roster.set(revision, rosters.size());
+    rosters.add(List.copyOf(accounts));
+  }
+
+  private List<Item> accounts(long teamId, long revision) {
+    return roster(item(new VertexId(Bank.TEAM, teamId)), revision);
+  }
+
+  private List<Item> roster(Item team, long revision) {
+    int place = team.roster.at(revision);
+    return place == Versions.ABSENT ? List.of() : rosters.get(place);
+  }
+
+  private static long amount(Item item, long revision) {
+    return item.amount.at(revision);
+  }
+
+  private Item item(VertexId name) {
+    return byName.computeIfAbsent(
+        name,
+        _ -> {
+          byNumber.add(new Item((Long) name.id(), byNumber.size()));
+          return byNumber.getLast();
+        });
+  }
+}

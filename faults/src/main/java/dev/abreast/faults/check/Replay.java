@@ -1,0 +1,165 @@
+package dev.abreast.faults.check;
+
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import dev.abreast.protocol.Response;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Applies acknowledged commits to the ledger in order, and runs the checks that wait for them. */
+final class Replay {
+  private static final long UNKNOWN_TIME = -1;
+
+  private record Acknowledged(Commit commit, long timeMillis, Seen seen) {}
+
+  private record Waiting(long revision, Runnable check) {}
+
+  final Ledger ledger = new Ledger();
+
+  private final Verdict verdict;
+  private final TreeMap<Long, Acknowledged> unapplied = new TreeMap<>();
+  private final PriorityQueue<Waiting> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(Waiting::revision));
+
+  /** The time of each revision from {@link #firstRevision} to {@link #revision}. */
+  private final LongArrayList times = new LongArrayList();
+
+  private long firstRevision;
+  private long revision = -1;
+  private long lastTimeMillis;
+  private long emptyCommitsAllowed;
+
+  Replay(Verdict verdict) {
+    this.verdict = verdict;
+  }
+
+  /** A request has been sent for which the cluster may make a commit of its own. */
+  void allowEmptyCommit() {
+    emptyCommitsAllowed++;
+  }
+
+  void add(Commit commit, Response.Committed answer, Seen seen) {
+    boolean unique =
+        answer.revision() > revision
+            && unapplied.putIfAbsent(
+                    answer.revision(), new Acknowledged(commit, answer.timeMillis(), seen))
+                == null;
+    verdict.check(Promise.REVISIONS_UNIQUE, unique, seen, () -> "taken twice: " + commit);
+  }
+
+  /**
+   * Applies all that can be. A gap before an acknowledged revision can only be filled by a commit
+   * that was sent before that acknowledgement came. Once none of those is unanswered, it is empty.
+   *
+   * @param oldestUnanswered the position in the record of the oldest commit without an outcome
+   */
+  void advance(long oldestUnanswered) {
+    while (!unapplied.isEmpty()) {
+      long next = unapplied.firstKey();
+      Acknowledged acknowledged = unapplied.firstEntry().getValue();
+      if (next != revision + 1 && oldestUnanswered < acknowledged.seen().position()) {
+        break;
+      }
+      unapplied.remove(next);
+      apply(next, acknowledged);
+    }
+    runChecksUpTo(revision);
+  }
+
+  /** Runs the checks that still wait: their revisions can only follow empty commits. */
+  void finish() {
+    runChecksUpTo(Long.MAX_VALUE);
+  }
+
+  private void apply(long next, Acknowledged acknowledged) {
+    Seen seen = acknowledged.seen();
+    if (times.isEmpty()) {
+      firstRevision = next;
+      revision = next - 1;
+    }
+    long gap = next - revision - 1;
+    boolean dense = gap <= emptyCommitsAllowed;
+    verdict.check(Promise.REVISIONS_DENSE, dense, seen, () -> gap + " revisions before it are gone");
+    emptyCommitsAllowed -= dense ? gap : 0;
+    while (times.size() < next - firstRevision) {
+      times.add(UNKNOWN_TIME);
+    }
+    long earlierMillis = lastTimeMillis;
+    verdict.check(
+        Promise.TIME_NEVER_GOES_BACK,
+        acknowledged.timeMillis() >= earlierMillis,
+        seen,
+        () -> "an earlier revision has the time " + earlierMillis);
+    lastTimeMillis = acknowledged.timeMillis();
+    times.add(lastTimeMillis);
+    Commit commit = acknowledged.commit();
+    if (!commit.guards().isEmpty()) {
+      boolean held = ledger.guardsHold(commit, next - 1);
+      verdict.check(Promise.GUARDS_DECIDE, held, seen, () -> "accepted despite " + commit.guards());
+    }
+    ledger.apply(commit, next);
+    revision = next;
+  }
+
+  /** Runs a check once the ledger holds this revision. */
+  void at(long wanted, Runnable check) {
+    if (wanted <= revision) {
+      check.run();
+    } else {
+      waiting.add(new Waiting(wanted, check));
+    }
+  }
+
+  private void runChecksUpTo(long reached) {
+    while (!waiting.isEmpty() && waiting.element().revision() <= reached) {
+      waiting.remove().check().run();
+    }
+  }
+
+  /** Checks that a message gives its revision the time that the commit's writer was told. */
+  void checkTime(long at, long timeMillis, Seen seen) {
+    at(
+        at,
+        () -> {
+          long known =
+              at >= firstRevision && at <= revision
+                  ? times.getLong((int) (at - firstRevision))
+                  : UNKNOWN_TIME;
+          verdict.check(
+              Promise.TIME_NEVER_GOES_BACK,
+              known == UNKNOWN_TIME || known == timeMillis,
+              seen,
+              () -> "this revision was acknowledged with the time " + known);
+        });
+  }
+
+  /** Checks each member's result against the ledger at a revision, under its own promise. */
+  void compare(
+      Map<String, Member> members,
+      Map<String, MemberResult> results,
+      long at,
+      Function<Member, Promise> promise,
+      Seen seen) {
+    at(
+        at,
+        () ->
+            members.forEach(
+                (name, member) -> {
+                  Object expected = ledger.rows(member, at);
+                  MemberResult result = results.get(name);
+                  verdict.check(
+                      promise.apply(member),
+                      result instanceof Rows rows && expected.equals(rows.rows()),
+                      seen,
+                      () ->
+                          "at revision %d, \"%s\" %s must be %s, but the client holds %s"
+                              .formatted(at, name, member.params(), expected, result));
+                }));
+  }
+}

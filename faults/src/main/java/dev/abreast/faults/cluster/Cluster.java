@@ -1,0 +1,96 @@
+package dev.abreast.faults.cluster;
+
+import dev.abreast.faults.load.Patience;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The nodes of a run, and the network between them. */
+public final class Cluster implements AutoCloseable {
+  private static final Duration RECOVERY = Duration.ofSeconds(120);
+
+  final List<Node> nodes = new ArrayList<>();
+  final Network network = new Network();
+
+  private final Consumer<String> onFailure;
+  private final Thread reaper = new Thread(() -> kill(nodes));
+
+  /**
+   * Plans the nodes, with their data and logs in {@code folder}.
+   *
+   * @param onFailure hears, on any thread, of a node that exits by itself or never becomes ready
+   */
+  public Cluster(Path folder, ClusterOptions options, Consumer<String> onFailure)
+      throws IOException {
+    this.onFailure = onFailure;
+    int size = options.voters() + options.replicas();
+    for (int number = 0; number < size; number++) {
+      nodes.add(new Node(number, folder, options, onFailure));
+      for (int from = 0; from < size; from++) {
+        network.route(from, number, options.port(number) + 1);
+        network.route(from, number, options.port(number) + 2);
+      }
+    }
+    Runtime.getRuntime().addShutdownHook(reaper);
+  }
+
+  public List<String> urls() {
+    return nodes.stream().map(node -> node.url).toList();
+  }
+
+  /** Each node's resident memory. Any thread may ask. */
+  public List<Long> residentMib() {
+    return nodes.stream().map(Node::residentMib).toList();
+  }
+
+  /** Heals the network, starts each node that is down, and says whether all became ready. */
+  public boolean recover() throws IOException, InterruptedException {
+    network.heal();
+    for (Node node : nodes) {
+      node.start();
+    }
+    if (Patience.await(RECOVERY, () -> nodes.stream().allMatch(Node::isReady))) {
+      return true;
+    }
+    for (Node node : nodes) {
+      if (!node.isReady()) {
+        onFailure.accept(node + " is not ready after two minutes: " + node.status());
+      }
+    }
+    return false;
+  }
+
+  List<Node> voters() {
+    return nodes.stream().filter(node -> node.votes).toList();
+  }
+
+  Node leader() throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < 300; attempt++) {
+      Optional<Node> leader =
+          voters().stream().filter(node -> "leader".equals(node.status().get("role"))).findFirst();
+      if (leader.isPresent()) {
+        return leader.get();
+      }
+      Thread.sleep(100);
+    }
+    throw new IOException("no voter has led for 30 s");
+  }
+
+  /** Kills these nodes at the same moment, and waits until they are gone. */
+  static void kill(List<Node> victims) {
+    List<Process> dying = victims.stream().map(Node::beginKill).filter(Objects::nonNull).toList();
+    dying.forEach(process -> process.onExit().join());
+  }
+
+  @Override
+  public void close() throws IOException {
+    kill(nodes);
+    network.close();
+    Runtime.getRuntime().removeShutdownHook(reaper);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.abreast.faults.cluster;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run the nodes.
+ *
+ * @param launcher the {@code abreast} command
+ * @param port the first node's; each takes three
+ * @param fakeTimeLibrary libfaketime, if clocks are to jump
+ */
+public record ClusterOptions(
+    Path launcher,
+    int voters,
+    int replicas,
+    int port,
+    String javaOptions,
+    @Nullable Path fakeTimeLibrary) {
+  int port(int node) {
+    return port + 3 * node;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.abreast.faults.cluster;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
+
+import dev.abreast.protocol.ValueJson;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One node's process and disk. The thread that makes the faults steers it. */
+final class Node {
+  private static final int STATUS_TIMEOUT_MILLIS = 2000;
+
+  final int number;
+  final boolean votes;
+  final String name;
+  final String url;
+
+  private final Path data;
+  private final Path oldData;
+  private final Path clock;
+  private final ProcessBuilder command;
+  private final Consumer<String> onFailure;
+
+  /** Null while the node is meant to be down. */
+  private volatile @Nullable Process process;
+
+  Node(int number, Path folder, ClusterOptions options, Consumer<String> onFailure)
+      throws IOException {
+    this.number = number;
+    this.onFailure = onFailure;
+    votes = number < options.voters();
+    name = (votes ? "voter-" : "replica-") + (number + 1);
+    String listen = "127.0.0.1:" + options.port(number);
+    url = "http://" + listen;
+    Path home = Files.createDirectory(folder.resolve(name));
+    data = home.resolve("data");
+    oldData = home.resolve("old-data");
+    clock = home.resolve("clock");
+    Path hosts =
+        Files.writeString(
+            home.resolve("hosts"),
+            Network.address(number) + " " + Network.HOST + "\n127.0.0.1 localhost\n");
+    String voters =
+        IntStream.range(0, options.voters())
+            .mapToObj(voter -> Network.HOST + ":" + options.port(voter))
+            .collect(joining(","));
+    command =
+        new ProcessBuilder(
+                options.launcher().toString(),
+                "node",
+                "--name=" + name,
+                "--data=" + data,
+                "--listen=" + listen,
+                "--advertise=" + Network.HOST + ":" + options.port(number),
+                "--client-url=" + url,
+                "--voters=" + voters)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(folder.resolve(name + ".log").toFile()));
+    Map<String, String> environment = command.environment();
+    environment.put("ABREAST_JAVA_OPTS", options.javaOptions() + " -Djdk.net.hosts.file=" + hosts);
+    if (options.fakeTimeLibrary() != null) {
+      setClock(0);
+      environment.put("LD_PRELOAD", options.fakeTimeLibrary().toString());
+      environment.put("FAKETIME_TIMESTAMP_FILE", clock.toString());
+      environment.put("FAKETIME_CACHE_DURATION", "1");
+      environment.put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+      environment.put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+      environment.put("FAKETIME_DISABLE_SHM", "1");
+      environment.put("NO_FAKE_STAT", "1");
+    }
+  }
+
+  /** Starts the node, unless it runs. */
+  void start() throws IOException {
+    if (process != null) {
+      return;
+    }
+    Process started = command.start();
+    process = started;
+    var _ =
+        started
+            .onExit()
+            .thenRun(
+                () -> {
+                  if (started.equals(process)) {
+                    onFailure.accept(name + " exited by itself with " + started.exitValue());
+                    process = null;
+                  }
+                });
+  }
+
+  /** Sends SIGKILL, and returns the process without waiting for it. */
+  @Nullable Process beginKill() {
+    Process running = process;
+    process = null;
+    return running == null ? null : running.destroyForcibly();
+  }
+
+  /** Sends SIGTERM, and waits for the node to hand over and drain. */
+  void terminate() throws InterruptedException {
+    Process running = process;
+    process = null;
+    if (running != null) {
+      running.destroy();
+      if (!running.waitFor(60, TimeUnit.SECONDS)) {
+        onFailure.accept(name + " was still running a minute after SIGTERM");
+        running.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  private void signal(String signal) throws IOException, InterruptedException {
+    Process running = process;
+    if (running != null) {
+      run("sh", "-c", "kill -" + signal + " " + running.pid());
+    }
+  }
+
+  /** Sets the time of day this far from the true one, within a second. */
+  void setClock(long offsetSeconds) throws IOException {
+    Path draft = clock.resolveSibling("clock.draft");
+    Files.move(Files.writeString(draft, "%+d\n".formatted(offsetSeconds)), clock, ATOMIC_MOVE);
+  }
+
+  void wipeDisk() throws IOException, InterruptedException {
+    run("rm", "-rf", data.toString());
+  }
+
+  /** Copies the disk as a snapshot of the volume would, while the node stands still. */
+  void saveDisk() throws IOException, InterruptedException {
+    run("rm", "-rf", oldData.toString());
+    pause();
+    run("cp", "-a", data.toString(), oldData.toString());
+    resume();
+  }
+
+  boolean hasSavedDisk() {
+    return Files.exists(oldData);
+  }
+
+  void restoreDisk() throws IOException, InterruptedException {
+    wipeDisk();
+    run("cp", "-a", oldData.toString(), data.toString());
+  }
+
+  /** Whether a checkpoint is half written, be it the node's own or one from a peer. */
+  boolean hasCheckpointDraft() {
+    try (Stream<Path> files = Files.list(data.resolve("checkpoints"))) {
+      return files.anyMatch(file -> file.toString().endsWith(".draft"));
+    } catch (IOException notCreatedYet) {
+      return false;
+    }
+  }
+
+  /** The fields of {@code /v1/status}; none if the node does not answer. */
+  Map<?, ?> status() {
+    try {
+      URLConnection connection = URI.create(url + "/v1/status").toURL().openConnection();
+      connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+      connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
+      try (var body = connection.getInputStream()) {
+        return ValueJson.decode(body.readAllBytes()) instanceof Map<?, ?> map ? map : Map.of();
+      }
+    } catch (IOException down) {
+      return Map.of();
+    }
+  }
+
+  boolean isReady() {
+    return status().get("ready") instanceof Boolean ready && ready;
+  }
+
+  /** Resident memory, or 0 while the node is down. Any thread may ask. */
+  long residentMib() {
+    Process running = process;
+    if (running == null) {
+      return 0;
+    }
+    try {
+      String pages = Files.readString(Path.of("/proc/" + running.pid() + "/statm"));
+      return Long.parseLong(pages.split(" ", -1)[1]) >> 8;
+    } catch (IOException exited) {
+      return 0;
+    }
+  }
+
+  private static void run(String... command) throws IOException, InterruptedException {
+    if (new ProcessBuilder(command).redirectError(Redirect.INHERIT).start().waitFor() != 0) {
+      throw new IOException("failed: " + String.join(" ", command));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.abreast.faults.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+
+/** Puts the events of all threads in one order, and writes them out twice a second. */
+public final class Recorder {
+  private final Path folder;
+  private final long startNanos = System.nanoTime();
+  private final CountDownLatch finishing = new CountDownLatch(1);
+  private final FutureTask<Integer> writer = new FutureTask<>(this::writeAll);
+  private List<Event> unwritten = new ArrayList<>();
+
+  /** Starts a record in a new folder. */
+  public Recorder(Path folder) throws IOException {
+    this.folder = Files.createDirectory(folder);
+    Thread.ofPlatform().name("recorder").daemon().start(writer);
+  }
+
+  public long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  public synchronized void add(Event.Kind kind, int client, byte[] body) {
+    unwritten.add(new Event(kind, client, millis(), body));
+  }
+
+  public void note(Event.Kind kind, int client, String text) {
+    add(kind, client, text.getBytes(UTF_8));
+  }
+
+  /** Whether more may still be written. */
+  public boolean isGrowing() {
+    return !writer.isDone();
+  }
+
+  /** Writes what is left, and throws if any write has failed. */
+  public void finish() throws Exception {
+    finishing.countDown();
+    writer.get();
+  }
+
+  private int writeAll() throws IOException, InterruptedException {
+    int segments = 0;
+    for (boolean last = false; !last; ) {
+      last = finishing.await(500, TimeUnit.MILLISECONDS);
+      Segments.write(folder, segments++, take());
+    }
+    return segments;
+  }
+
+  private synchronized List<Event> take() {
+    List<Event> taken = unwritten;
+    unwritten = new ArrayList<>(taken.size());
+    return taken;
+  }
+}

@@ -1,0 +1,256 @@
+package dev.abreast.faults.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.abreast.client.Client;
+import dev.abreast.client.Group;
+import dev.abreast.client.GroupState;
+import dev.abreast.client.JdkEnvironment;
+import dev.abreast.faults.history.Event;
+import dev.abreast.faults.history.Recorder;
+import dev.abreast.faults.history.Tap;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+
+/** Writers, readers and consoles on the {@link Bank}. One thread starts, steers and ends it. */
+public final class Load implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final int CONSOLES_PER_THREAD = 1000;
+  private static final int MOST_UNANSWERED = 20_000;
+
+  /** A stalled console watches this many teams, so that its socket's buffers fill. */
+  private static final int STALLING_WIDTH = 8;
+
+  private final List<String> urls;
+  private final LoadOptions options;
+  private final Recorder recorder;
+  private final Bank bank;
+  private final SplittableRandom random;
+  private final List<JdkEnvironment> threads = new ArrayList<>();
+  private final JdkEnvironment stallingThread = newThread();
+  private final List<Client> clients = new ArrayList<>();
+  private final List<Writer> writers = new ArrayList<>();
+  private final List<Client> readers = new ArrayList<>();
+  private final List<Group> consoles = new ArrayList<>();
+  private final List<Thread> pacers = new ArrayList<>();
+  private final LongAdder states = new LongAdder();
+  private final AtomicLong ballast = new AtomicLong();
+  private final ScheduledExecutorService chores =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+  private volatile int rate;
+  private volatile boolean commitsMustSucceed;
+  private volatile boolean stopping;
+
+  public Load(List<String> urls, LoadOptions options, Recorder recorder) {
+    this.urls = urls;
+    this.options = options;
+    this.recorder = recorder;
+    rate = options.rate();
+    random = new SplittableRandom(options.seed());
+    long firstId = System.currentTimeMillis() / 1000 % 1_000_000 * 1_000_000;
+    bank = new Bank(firstId, Math.max(10, options.consoles()));
+    JdkEnvironment[] writing = {newThread(), newThread()};
+    for (int i = 0; i < Bank.WRITERS; i++) {
+      Client client = connect(writing[i % writing.length], urls);
+      writers.add(new Writer(client, "bank-" + firstId + "-" + i, this::onGivenUp));
+    }
+    // A reader never leaves its node, so it asks that node even while it is cut off or catching up.
+    JdkEnvironment reading = newThread();
+    urls.forEach(url -> readers.add(connect(reading, List.of(url))));
+  }
+
+  /** Creates the bank, opens the consoles, and starts to write and read. */
+  public void start() throws Exception {
+    Writer first = writers.getFirst();
+    for (Commit commit : bank.opening()) {
+      first.send(first.name(commit)).get(PATIENCE.toSeconds(), SECONDS);
+    }
+    JdkEnvironment thread = stallingThread;
+    for (int i = -options.stallingConsoles(); consoles.size() < options.consoles(); i++) {
+      if (i < 0) {
+        recorder.note(Event.Kind.STALLS, clients.size(), "");
+      } else if (i % CONSOLES_PER_THREAD == 0) {
+        thread = newThread();
+      }
+      Map<String, Member> members = bank.console(i < 0 ? STALLING_WIDTH : 1, random);
+      consoles.add(connect(thread, urls).watch(members, _ -> states.increment()));
+    }
+    Patience.await(PATIENCE, () -> consoles.stream().allMatch(it -> it.state().isPresent()));
+    for (int i = 0; i < writers.size(); i++) {
+      int writer = i;
+      SplittableRandom own = random.split();
+      pacers.add(Thread.ofPlatform().daemon().start(() -> pace(writer, own)));
+    }
+    every(20, this::read);
+    every(100, this::modify);
+    every(10_000, this::commitHot);
+  }
+
+  private void every(long millis, Runnable chore) {
+    var _ = chores.scheduleWithFixedDelay(chore, millis, millis, MILLISECONDS);
+  }
+
+  /** Open loop, except that a writer with too much unanswered skips its turns. */
+  private void pace(int number, SplittableRandom random) {
+    Writer writer = writers.get(number);
+    for (long dueNanos = System.nanoTime(); !stopping; ) {
+      int ownRate = Math.max(1, rate / writers.size());
+      dueNanos += SECONDS.toNanos(1) / ownRate;
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
+      if (writer.unanswered() < Math.min(MOST_UNANSWERED, 2 * ownRate)) {
+        Commit commit = writer.name(bank.next(number, random));
+        var _ = writer.send(commit);
+        if (random.nextInt(100) == 0) {
+          repeat(commit, random);
+        }
+      }
+    }
+  }
+
+  /** Sends a commit again through any writer's node: at once, racing the first, or much later. */
+  private void repeat(Commit commit, SplittableRandom random) {
+    Writer other = writers.get(random.nextInt(writers.size()));
+    long delayMillis = random.nextBoolean() ? 0 : random.nextLong(20_000);
+    var _ = chores.schedule(() -> other.send(commit), delayMillis, MILLISECONDS);
+  }
+
+  private void read() {
+    long revision = lastRevision();
+    Freshness freshness =
+        switch (random.nextInt(4)) {
+          case 0 -> new Freshness.AtLeast(random.nextBoolean() ? 0 : revision);
+          case 1 -> new Freshness.Exactly(Math.max(0, revision - random.nextLong(5L * rate)));
+          default -> new Freshness.Latest();
+        };
+    Map<String, Member> members = random.nextBoolean() ? bank.counters() : bank.console(1, random);
+    var _ = readers.get(random.nextInt(readers.size())).query(members, freshness);
+  }
+
+  private void modify() {
+    if (consoles.size() > options.stallingConsoles()) {
+      Group console = consoles.get(random.nextInt(options.stallingConsoles(), consoles.size()));
+      Map<String, Member> members = bank.console(1, random);
+      var _ = console.modify(members, List.of());
+    }
+  }
+
+  /** Sends a commit that changes 60% of the consoles. */
+  public void commitHot() {
+    Writer writer = writers.getLast();
+    var _ = writer.send(writer.name(bank.hot()));
+  }
+
+  /** Sends 32 KiB that nobody watches; completes once that has an outcome. */
+  public CompletableFuture<Void> commitBallast() {
+    Writer writer = writers.getFirst();
+    return writer.send(writer.name(bank.ballast(ballast.getAndIncrement())));
+  }
+
+  /** Has the stalling consoles read nothing for this long. */
+  public void stall(Duration duration) {
+    var over =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, duration.toMillis(), MILLISECONDS);
+    stallingThread.execute(over::join);
+  }
+
+  /** Sets the rate of commits to a multiple of the usual one. */
+  public void multiplyRate(int factor) {
+    rate = options.rate() * factor;
+  }
+
+  /** While this is on, a commit that the client library gives up on breaks a promise. */
+  public void requireCommitsToSucceed(boolean required) {
+    commitsMustSucceed = required;
+  }
+
+  private void onGivenUp(String reason) {
+    if (commitsMustSucceed) {
+      recorder.note(Event.Kind.COMMIT_FAILED, Event.NOBODY, reason);
+    }
+  }
+
+  /** The commits acknowledged so far. Any thread may ask. */
+  public long commits() {
+    return writers.stream().mapToLong(Writer::accepted).sum();
+  }
+
+  /** The states that consoles have been given so far. Any thread may ask. */
+  public long states() {
+    return states.sum();
+  }
+
+  /** The consoles that are not live now. Any thread may ask, once the load has started. */
+  public long staleConsoles() {
+    return consoles.stream().filter(it -> it.state().filter(GroupState::isLive).isEmpty()).count();
+  }
+
+  /**
+   * Stops writing, lets the consoles reach the last commit unasked, and reads the whole bank at
+   * every node. The checker judges whatever did not finish.
+   */
+  public void settle() throws InterruptedException {
+    stopping = true;
+    for (Thread pacer : pacers) {
+      pacer.join();
+    }
+    chores.shutdownNow();
+    Patience.await(PATIENCE, () -> writers.stream().allMatch(writer -> writer.unanswered() == 0));
+    long last = lastRevision();
+    Patience.await(
+        PATIENCE,
+        () ->
+            consoles.stream()
+                .allMatch(it -> it.state().filter(state -> state.revision() >= last).isPresent()));
+    for (int node = 0; node < readers.size(); node++) {
+      String url = urls.get(node);
+      for (Map<String, Member> group : bank.audit()) {
+        Throwable error = readers.get(node).query(group).handle((_, it) -> it).join();
+        if (error != null) {
+          recorder.note(Event.Kind.NODE_FAILED, Event.NOBODY, url + " failed the audit: " + error);
+          break;
+        }
+      }
+    }
+    recorder.note(Event.Kind.SETTLED, Event.NOBODY, "");
+  }
+
+  private long lastRevision() {
+    return writers.stream().mapToLong(Writer::lastRevision).max().orElse(0);
+  }
+
+  private JdkEnvironment newThread() {
+    threads.add(new JdkEnvironment());
+    return threads.getLast();
+  }
+
+  private Client connect(JdkEnvironment thread, List<String> nodes) {
+    var builder = Client.builder(nodes).followHints(nodes.size() > 1);
+    if (options.token() != null) {
+      builder.token(options.token());
+    }
+    clients.add(builder.environment(new Tap(thread, recorder, clients.size())).connect());
+    return clients.getLast();
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    chores.shutdownNow();
+    writers.forEach(Writer::stop);
+    clients.forEach(Client::close);
+    threads.forEach(JdkEnvironment::close);
+  }
+}

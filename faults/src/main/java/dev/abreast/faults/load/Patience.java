@@ -1,0 +1,27 @@
+package dev.abreast.faults.load;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Waits for things that other processes do. */
+public final class Patience {
+  private Patience() {}
+
+  /** Waits until the condition holds or the time is up, and says whether it holds. */
+  public static boolean await(Duration limit, BooleanSupplier condition)
+      throws InterruptedException {
+    return await(limit, Duration.ofMillis(50), condition);
+  }
+
+  public static boolean await(Duration limit, Duration poll, BooleanSupplier condition)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - endNanos > 0) {
+        return false;
+      }
+      Thread.sleep(poll);
+    }
+    return true;
+  }
+}
