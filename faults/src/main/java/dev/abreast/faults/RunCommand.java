@@ -58,7 +58,9 @@ final class RunCommand implements Callable<Integer> {
     Path folder = load.createFolder();
     for (int count : voters) {
       System.out.printf("%d voters, --seed %d, in %s%n", count, load.seed, folder);
-      if (!run(count, Files.createDirectory(folder.resolve(count + "-voters"))).broken().isEmpty()) {
+      if (!run(count, Files.createDirectory(folder.resolve(count + "-voters")))
+          .broken()
+          .isEmpty()) {
         return Faults.BROKEN;
       }
     }

@@ -202,11 +202,10 @@ public final class Checker implements Consumer<Event> {
   private void onSettled(Seen seen) {
     settled = true;
     commits.onSettled();
-    clients.forEach(
-        (number, client) -> {
-          if (client.group != null) {
-            client.group.onSettled(number, seen);
-          }
-        });
+    clients.forEach((number, client) -> {
+      if (client.group != null) {
+        client.group.onSettled(number, seen);
+      }
+    });
   }
 }

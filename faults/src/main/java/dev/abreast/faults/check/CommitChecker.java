@@ -109,7 +109,8 @@ final class CommitChecker {
           Promise.RETRIES_GET_FIRST_OUTCOME,
           outcome == first,
           seen,
-          () -> key + " was first " + (first > 0 ? "accepted at " + first : "refused at " + ~first));
+          () ->
+              key + " was first " + (first > 0 ? "accepted at " + first : "refused at " + ~first));
       return;
     }
     outcomes.revisions().set((int) key.seq(), outcome);
@@ -122,10 +123,9 @@ final class CommitChecker {
 
   /** Checks that every commit has an outcome. If not, later revisions cannot be checked. */
   void onSettled() {
-    unanswered.forEach(
-        (key, attempts) ->
-            verdict.check(
-                Promise.EVERYTHING_SETTLES, false, attempts.firstSent, () -> "it has no outcome"));
+    unanswered.forEach((key, attempts) ->
+        verdict.check(
+            Promise.EVERYTHING_SETTLES, false, attempts.firstSent, () -> "it has no outcome"));
     if (unanswered.isEmpty()) {
       replay.finish();
     }

@@ -182,6 +182,7 @@ final class GroupChecker {
         Promise.EVERYTHING_SETTLES,
         revision >= seen.acknowledgedRevision(),
         seen,
-        () -> "client %d ended at %d of %d".formatted(client, revision, seen.acknowledgedRevision()));
+        () ->
+            "client %d ended at %d of %d".formatted(client, revision, seen.acknowledgedRevision()));
   }
 }

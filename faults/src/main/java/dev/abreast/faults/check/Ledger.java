@@ -18,7 +18,8 @@ import java.util.Map;
 
 /**
  * The {@link Bank} at every revision, and its panels written out by hand. It knows only the commits
- * that the bank makes, which lets it keep up with a cluster; a test holds it to the naive evaluator.
+ * that the bank makes, which lets it keep up with a cluster; a test holds it to the naive
+ * evaluator.
  */
 final class Ledger {
   private static final class Item {

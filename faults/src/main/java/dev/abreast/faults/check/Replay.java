@@ -85,7 +85,8 @@ final class Replay {
     }
     long gap = next - revision - 1;
     boolean dense = gap <= emptyCommitsAllowed;
-    verdict.check(Promise.REVISIONS_DENSE, dense, seen, () -> gap + " revisions before it are gone");
+    verdict.check(
+        Promise.REVISIONS_DENSE, dense, seen, () -> gap + " revisions before it are gone");
     emptyCommitsAllowed -= dense ? gap : 0;
     while (times.size() < next - firstRevision) {
       times.add(UNKNOWN_TIME);
@@ -149,17 +150,16 @@ final class Replay {
     at(
         at,
         () ->
-            members.forEach(
-                (name, member) -> {
-                  Object expected = ledger.rows(member, at);
-                  MemberResult result = results.get(name);
-                  verdict.check(
-                      promise.apply(member),
-                      result instanceof Rows rows && expected.equals(rows.rows()),
-                      seen,
-                      () ->
-                          "at revision %d, \"%s\" %s must be %s, but the client holds %s"
-                              .formatted(at, name, member.params(), expected, result));
-                }));
+            members.forEach((name, member) -> {
+              Object expected = ledger.rows(member, at);
+              MemberResult result = results.get(name);
+              verdict.check(
+                  promise.apply(member),
+                  result instanceof Rows rows && expected.equals(rows.rows()),
+                  seen,
+                  () ->
+                      "at revision %d, \"%s\" %s must be %s, but the client holds %s"
+                          .formatted(at, name, member.params(), expected, result));
+            }));
   }
 }

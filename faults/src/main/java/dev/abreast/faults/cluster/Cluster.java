@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** The nodes of a run, and the network between them. */
 public final class Cluster implements AutoCloseable {
-  private static final Duration RECOVERY = Duration.ofSeconds(120);
+  private static final Duration RECOVERY = Duration.ofMinutes(2);
 
   final List<Node> nodes = new ArrayList<>();
   final Network network = new Network();

@@ -91,13 +91,12 @@ final class Node {
     var _ =
         started
             .onExit()
-            .thenRun(
-                () -> {
-                  if (started.equals(process)) {
-                    onFailure.accept(name + " exited by itself with " + started.exitValue());
-                    process = null;
-                  }
-                });
+            .thenRun(() -> {
+              if (started.equals(process)) {
+                onFailure.accept(name + " exited by itself with " + started.exitValue());
+                process = null;
+              }
+            });
   }
 
   /** Sends SIGKILL, and returns the process without waiting for it. */

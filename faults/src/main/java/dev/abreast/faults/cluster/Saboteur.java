@@ -103,7 +103,7 @@ public final class Saboteur {
     var writing = new ArrayList<Node>();
     var ballast = new ArrayList<CompletableFuture<Void>>();
     Patience.await(
-        Duration.ofSeconds(120),
+        Duration.ofMinutes(2),
         CLOSE_WATCH,
         () -> {
           ballast.removeIf(CompletableFuture::isDone);
@@ -125,7 +125,7 @@ public final class Saboteur {
     Node node = any(cluster.nodes);
     wipe(node);
     node.start();
-    Patience.await(Duration.ofSeconds(60), () -> !node.status().isEmpty());
+    Patience.await(Duration.ofMinutes(1), () -> !node.status().isEmpty());
     Patience.await(Duration.ofMillis(random.nextInt(1500)), CLOSE_WATCH, node::hasCheckpointDraft);
     kill(List.of(node));
     log.accept("checkpoint half copied: " + node.hasCheckpointDraft());
@@ -188,7 +188,7 @@ public final class Saboteur {
     for (Node node : absent) {
       node.start();
     }
-    Patience.await(Duration.ofSeconds(60), () -> !forgetful.status().isEmpty());
+    Patience.await(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
     sleepSeconds(5, 7);
   }
 

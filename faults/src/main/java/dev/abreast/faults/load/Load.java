@@ -27,7 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Writers, readers and consoles on the {@link Bank}. One thread starts, steers and ends it. */
 public final class Load implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int CONSOLES_PER_THREAD = 1000;
   private static final int MOST_UNANSWERED = 20_000;
 
@@ -124,7 +124,8 @@ public final class Load implements AutoCloseable {
   private void repeat(Commit commit, SplittableRandom random) {
     Writer other = writers.get(random.nextInt(writers.size()));
     long delayMillis = random.nextBoolean() ? 0 : random.nextLong(20_000);
-    var _ = chores.schedule(() -> other.send(commit), delayMillis, MILLISECONDS);
+    Runnable again = () -> { var _ = other.send(commit); };
+ var _ = chores.schedule(again, delayMillis, MILLISECONDS);
   }
 
   private void read() {

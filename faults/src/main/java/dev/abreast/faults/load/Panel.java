@@ -5,8 +5,7 @@ import java.util.Map;
 
 /** The queries of the {@link Bank}. Each has one parameter, the id of the vertex it starts from. */
 public enum Panel {
-  ROSTER(
-      "MATCH (a:Account)-[:IN]->(:Team {id:$id}) RETURN a.id AS account, a.balance AS balance"),
+  ROSTER("MATCH (a:Account)-[:IN]->(:Team {id:$id}) RETURN a.id AS account, a.balance AS balance"),
   TOTAL(
       "MATCH (:Team {id:$id})<-[:IN]-(a:Account) RETURN count(a) AS size, sum(a.balance) AS total"),
   RICHEST(

@@ -26,7 +26,9 @@ final class Writer {
   private final AtomicLong lastRevision = new AtomicLong();
   private volatile boolean stopped;
 
-  /** {@code onGivenUp} hears whenever the client library stops trying before there is an outcome. */
+  /**
+   * {@code onGivenUp} hears whenever the client library stops trying before there is an outcome.
+   */
   Writer(Client client, String name, Consumer<String> onGivenUp) {
     this.client = client;
     this.name = name;

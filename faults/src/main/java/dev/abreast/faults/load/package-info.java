@@ -1,6 +1,4 @@
-/**
- * The clients of a run: writers, readers and consoles, all on the Java client.
- */
+/** The clients of a run: writers, readers and consoles, all on the Java client. */
 @NullMarked
 package dev.abreast.faults.load;
 

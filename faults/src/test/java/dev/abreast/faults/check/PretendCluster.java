@@ -96,15 +96,14 @@ final class PretendCluster {
     } else {
       receive(WRITER, Response.of(id, outcome));
     }
-    delayed.add(
-        () -> {
-          send(WRITER, request);
-          if (has(Bug.FORGETS_AN_OUTCOME)) {
-            receive(WRITER, Response.of(id, new Failure(ErrorCode.OUTCOME_FORGOTTEN, "")));
-          } else {
-            receive(WRITER, Response.of(id, has(Bug.ANSWERS_A_RETRY_AFRESH) ? apply(body) : outcome));
-          }
-        });
+    delayed.add(() -> {
+      send(WRITER, request);
+      if (has(Bug.FORGETS_AN_OUTCOME)) {
+        receive(WRITER, Response.of(id, new Failure(ErrorCode.OUTCOME_FORGOTTEN, "")));
+      } else {
+        receive(WRITER, Response.of(id, has(Bug.ANSWERS_A_RETRY_AFRESH) ? apply(body) : outcome));
+      }
+    });
   }
 
   private Outcome apply(Commit body) {
@@ -146,12 +145,11 @@ final class PretendCluster {
     Map<String, MemberResult> held = evaluate(watched, pushed);
     var changed = new LinkedHashMap<String, MemberUpdate>();
     evaluate(watched, has(Bug.MISLABELS_PUSHES) ? newest() - 1 : newest())
-        .forEach(
-            (name, result) -> {
-              if (!result.equals(held.get(name))) {
-                changed.put(name, new MemberUpdate.Whole(result));
-              }
-            });
+        .forEach((name, result) -> {
+          if (!result.equals(held.get(name))) {
+            changed.put(name, new MemberUpdate.Whole(result));
+          }
+        });
     if (has(Bug.LEAVES_OUT_A_CHANGED_MEMBER)) {
       changed.pollFirstEntry();
     }
@@ -179,7 +177,8 @@ final class PretendCluster {
 
   private Map<String, MemberResult> evaluate(Map<String, Member> members, long revision) {
     var results = new LinkedHashMap<String, MemberResult>();
-    members.forEach((name, it) -> results.put(name, NaiveEvaluator.evaluate(it, store.at(revision))));
+    members.forEach(
+        (name, it) -> results.put(name, NaiveEvaluator.evaluate(it, store.at(revision))));
     return results;
   }
 
