@@ -124,8 +124,11 @@ public final class Load implements AutoCloseable {
   private void repeat(Commit commit, SplittableRandom random) {
     Writer other = writers.get(random.nextInt(writers.size()));
     long delayMillis = random.nextBoolean() ? 0 : random.nextLong(20_000);
-    Runnable again = () -> { var _ = other.send(commit); };
- var _ = chores.schedule(again, delayMillis, MILLISECONDS);
+    Runnable again =
+        () -> {
+          var _ = other.send(commit);
+        };
+    var _ = chores.schedule(again, delayMillis, MILLISECONDS);
   }
 
   private void read() {
