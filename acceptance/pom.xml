@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.abreast</groupId>
+      <artifactId>abreast-oracle</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
       <artifactId>abreast-cli</artifactId>
       <scope>test</scope>
     </dependency>

@@ -1,5 +1,7 @@
 package dev.abreast.cli;
 
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -60,8 +62,7 @@ final class LocalCluster implements AutoCloseable {
   private final FileChannel lock;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Node, Process> processes = new ConcurrentHashMap<>();
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http;
   private boolean closed;
 
   /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
@@ -72,8 +73,11 @@ final class LocalCluster implements AutoCloseable {
       lock.close();
       throw new IOException(this.folder + " is in use by a cluster that is running");
     }
-    String voters =
-        IntStream.range(0, layout.voters()).mapToObj(layout::address).collect(joining(","));
+    // It asks only its own children whether they are ready, and sends them nothing.
+    http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
+        .sslContext(Connection.trusting(SslContextBuilder.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE))).build();
+    String voters = IntStream.range(0, layout.voters()).mapToObj(layout::address).collect(joining(","));
+    String scheme = nodeOptions.stream().anyMatch(option -> option.startsWith("--tls-cert")) ? "https://" : "http://";
     for (int i = 0; i < layout.voters() + layout.replicas(); i++) {
       boolean votes = i < layout.voters();
       String role = votes ? "voter" : "replica";
@@ -84,7 +88,7 @@ final class LocalCluster implements AutoCloseable {
       command.addAll(List.of("--name", name, "--data", data.toString()));
       command.addAll(List.of("--listen", layout.address(i), "--voters", voters));
       command.addAll(nodeOptions);
-      nodes.add(new Node(name, role, "http://" + layout.address(i), data, List.copyOf(command)));
+      nodes.add(new Node(name, role, scheme + layout.address(i), data, List.copyOf(command)));
     }
   }
 

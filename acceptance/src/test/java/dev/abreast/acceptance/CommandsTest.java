@@ -1,0 +1,124 @@
+package dev.abreast.acceptance;
+
+import static dev.abreast.acceptance.Wire.http;
+import static dev.abreast.acceptance.Wire.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The command line, on real clusters. */
+class CommandsTest {
+  private static final String TRUCKS = "trucks=MATCH (t:Truck) RETURN t.id AS id, t.name AS name";
+
+  private final int port = Shell.freePorts();
+  private final String url = "--url=http://127.0.0.1:" + port;
+  private Shell shell;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    shell = new Shell(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    shell.close();
+  }
+
+  @Test
+  void commitQueryWatchAndExplain() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    var watch = shell.abreast("watch", url, "--json", "--count", 2, TRUCKS).awaitOutput("\"rows\":[]");
+    assertThat(putTruck(17, "Zoë\\u001b[2J")).contains("revision 1");
+    assertThat(json(watch.result().lines().toList().getLast()).at("/members/trucks/rows/0/0").asInt()).isEqualTo(17);
+    assertThat(shell.abreast("query", url, TRUCKS).result()).contains("trucks: 1 row", "17  Zoë\\u001b[2J").doesNotContain("\033");
+    assertThat(shell.abreast("query", url, "--at", 0, TRUCKS).result()).contains("0 rows");
+    assertThat(shell.abreast("query", url, "-p", "id=\"17\"", "MATCH (t:Truck {id: $id}) RETURN t").result()).contains("0 rows");
+    assertThat(shell.abreast("explain", url, TRUCKS).result()).contains("Truck");
+    assertThat(shell.abreast("views", url).result()).contains("MATCH (t:Truck)");
+
+    assertThat(shell.abreast("query", url, "RETURN 1 / 0").exitCode()).isEqualTo(1);
+    assertThat(shell.abreast("query", url, "MATCH (").exitCode()).isEqualTo(2);
+    assertThat(shell.abreast("commit", url, "{\"if\":[{\"absent\":[\"Truck\",17]}],\"do\":[]}").exitCode()).isEqualTo(3);
+    assertThat(shell.abreast("query", "--url", "127.0.0.1:" + (port + 19), "--timeout", 1, TRUCKS).exitCode()).isEqualTo(4);
+  }
+
+  @Test
+  void aClusterReopensItsDataAndRefusesASecondUser() throws Exception {
+    var cluster = shell.cluster(port);
+    putTruck(1, "kept");
+    assertThat(shell.abreast("cluster", "--dir", "data").awaitOutput("in use").exitCode()).isEqualTo(1);
+    cluster.process().destroy();
+    cluster.exitCode();
+    assertThat(shell.abreast("cluster", "--dir", "data", "--voters", 5).exitCode()).isEqualTo(2);
+    shell.abreast("cluster", "--dir", "data").awaitOutput("ready");
+    assertThat(shell.abreast("query", url, TRUCKS).result()).contains("kept");
+  }
+
+  @Test
+  void aStoppingNodeSendsItsConsolesAwayAndComesBackByItsCommand() throws Exception {
+    shell.cluster(port);
+    JsonNode node = manifest().get(0);
+    try (Wire console = new Wire(port)) {
+      console.expect("hello");
+      ProcessHandle process = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
+      process.destroy();
+      assertThat(console.expect("closed").path("status").asInt()).isEqualTo(1001);
+      process.onExit().join();
+    }
+    shell.start(node.path("command").valueStream().map(JsonNode::asString).toArray()).awaitOutput("serves clients");
+    Shell.await(() -> http(port, "/readyz", null).statusCode() == 200);
+    assertThat(putTruck(2, "back")).contains("revision 1");
+  }
+
+  @Test
+  void votersAreAddedAndRemovedThroughAnyNode() throws Exception {
+    shell.cluster(port);
+    putTruck(1, "before");
+    String fourth = "127.0.0.1:" + (port + 9);
+    String voters = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,%s".formatted(port, port + 3, port + 6, fourth);
+    shell.abreast("node", "--data", "fourth", "--listen", fourth, "--voters", voters).awaitOutput("serves clients");
+    assertThat(shell.abreast("voters", url, "add", fourth).result()).contains(fourth);
+    assertThat(shell.abreast("voters", url, "remove", "127.0.0.1:" + (port + 3)).result()).contains(fourth).doesNotContain(":" + (port + 3));
+    assertThat(shell.abreast("query", "--url", fourth, TRUCKS).result()).contains("before");
+  }
+
+  @Test
+  void recoverStartsANewClusterFromOneVoter() throws Exception {
+    var cluster = shell.cluster(port);
+    putTruck(1, "saved");
+    shell.abreast("query", url, TRUCKS).result();
+    String before = json(http(port, "/v1/status", null).body()).path("cluster").asString();
+    cluster.process().destroy();
+    cluster.exitCode();
+    assertThat(shell.abreast("recover", "--data", "data/voter-1").result()).contains("at revision 1").doesNotContain(before);
+    String self = "127.0.0.1:" + port;
+    shell.abreast("node", "--data", "data/voter-1", "--listen", self, "--voters", self).awaitOutput("serves clients");
+    assertThat(shell.abreast("query", url, "--timeout", 60, TRUCKS).result()).contains("saved");
+  }
+
+  @Test
+  void benchChecksAFreightRun() throws Exception {
+    shell.cluster(port, "--replicas", 1);
+    shell.abreast("workload", "freight", "--edges", 20_000, "--consoles", 40, "--commits", 1000, "--seed", 1, "--out", "freight").result();
+    shell.abreast("bench", url + ",http://127.0.0.1:" + (port + 9), "--workload", "freight", "--rate", 100, "--seconds", 8, "--report", "report.json").exitCode();
+    JsonNode report = json(Files.readString(shell.folder.resolve("report.json")));
+    assertThat(report.path("violations").asInt(-1)).isZero();
+    assertThat(report.path("consoles").asInt()).isEqualTo(40);
+    assertThat(report.path("checked").asInt()).isPositive();
+  }
+
+  private String putTruck(int id, String name) throws Exception {
+    Path file = Files.writeString(shell.folder.resolve("commit.json"), "{\"do\":[{\"put\":[\"Truck\",%d],\"set\":{\"name\":\"%s\"}}]}".formatted(id, name));
+    return shell.abreast("commit", url, "--file", file).result();
+  }
+
+  private JsonNode manifest() throws Exception {
+    return json(Files.readString(shell.folder.resolve("data/cluster.json"))).path("nodes");
+  }
+}

@@ -1,0 +1,98 @@
+package dev.abreast.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModuleLinesTest {
+  private static final List<String> MODULES =
+      List.of("model", "protocol", "graph", "cypher", "oracle", "view", "live", "replication", "server", "client", "bench", "cli");
+  private static final String[] CORE = packages(Stream.of("model", "graph", "cypher", "view", "live"));
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("dev.abreast");
+
+  @ParameterizedTest
+  @CsvSource({
+    "model, ''",
+    "protocol, model",
+    "graph, model",
+    "cypher, model",
+    "oracle, model cypher",
+    "view, model graph cypher",
+    "live, model graph cypher view protocol",
+    "replication, model graph",
+    "server, model protocol graph live replication",
+    "client, model protocol",
+    "bench, model protocol client"
+  })
+  void aModuleUsesOnlyThoseBelowIt(String module, String below) {
+    List<String> allowed = Arrays.asList((module + " " + below).split(" "));
+    noClasses()
+        .that()
+        .resideInAPackage("dev.abreast." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages(MODULES.stream().filter(other -> !allowed.contains(other))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void modulesFormNoCycle() {
+    slices().matching("dev.abreast.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void theCoreOwnsNoSocketFileThreadOrRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(CORE)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.(RandomAccess)?File.*|java\\.nio\\.channels\\.(File|Socket)Channel|java\\..*\\.(Executors|ForkJoinPool|Timer|Thread\\$Builder.*|\\w*Random)")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .check(CLASSES);
+  }
+
+  @Test
+  void theCoreReadsNoClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(CORE)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.time\\.(Clock|Instant|InstantSource)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyOnePackageKnowsTheRaftLibrary() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.abreast.replication.raft..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("com.alipay..")
+        .check(CLASSES);
+  }
+
+  private static String[] packages(Stream<String> modules) {
+    return modules.map(module -> "dev.abreast." + module + "..").toArray(String[]::new);
+  }
+}

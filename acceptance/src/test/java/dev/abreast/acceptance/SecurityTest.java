@@ -1,0 +1,97 @@
+package dev.abreast.acceptance;
+
+import static dev.abreast.acceptance.Wire.http;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+  private static final String SECRET = "0f5c1d7e9a3b48c2a6e1f0d4b7c8e912";
+  private static final String COMMIT = "{\"op\":\"commit\",\"id\":1,\"do\":[]}";
+
+  private final int port = Shell.freePorts();
+  private Shell shell;
+
+  @BeforeEach
+  void writeSecret(@TempDir Path folder) throws Exception {
+    shell = new Shell(folder);
+    Files.writeString(folder.resolve("secret"), SECRET + "\r\n");
+  }
+
+  @AfterEach
+  void stop() {
+    shell.close();
+  }
+
+  @Test
+  void aNodeOffLoopbackWillNotStartWithoutASecret() throws Exception {
+    var node = shell.abreast("node", "--data", "d", "--listen", "0.0.0.0:" + port, "--voters", "127.0.0.1:" + port);
+    assertThat(node.exitCode()).isEqualTo(2);
+    assertThat(node.err()).contains("--secret-file");
+  }
+
+  @Test
+  void everyRequestNeedsATokenWithTheRightRole() throws Exception {
+    shell.cluster(port, "--voters", 1, "--", "--secret-file", "secret");
+    String read = token("read");
+    String write = token("write");
+    assertThat(http(port, "/readyz", null).statusCode()).isEqualTo(200);
+    assertThat(http(port, "/v1/status", null).statusCode()).isEqualTo(401);
+    assertThat(http(port, "/metrics", null, "Authorization", "Bearer " + read + "x").statusCode()).isEqualTo(401);
+    assertThat(http(port, "/v1/commit", "{\"do\":[]}", "Authorization", "Bearer " + read).statusCode()).isEqualTo(403);
+    assertThat(http(port, "/v1/commit", "{\"do\":[]}", "Authorization", "Bearer " + write).statusCode()).isEqualTo(200);
+    assertThat(http(port, "/v1/views", null, "Authorization", "Bearer " + write).statusCode()).isEqualTo(403);
+
+    try (Wire stranger = new Wire(port);
+        Wire console = new Wire(port);
+        Wire backend = new Wire(port, "Authorization", "Bearer " + write)) {
+      assertThat(stranger.send(COMMIT).expect("error").path("code").asString()).isEqualTo("unauthorized");
+      stranger.expect("closed");
+      console.send(auth(read)).expect("hello");
+      assertThat(console.send(COMMIT).expect("error").path("code").asString()).isEqualTo("forbidden");
+      console.send(auth(write)).send(COMMIT).expect("committed");
+      backend.expect("hello");
+      backend.send(COMMIT).expect("committed");
+    }
+
+    String url = "http://127.0.0.1:" + port;
+    assertThat(shell.abreast("status", "--url", url).exitCode()).isEqualTo(5);
+    String status = shell.abreast("status", "--url", url, "--token", read, "--json").result();
+    assertThat(status + Files.readString(shell.folder.resolve("data/voter-1.log")) + Files.readString(shell.folder.resolve("data/cluster.json")))
+        .doesNotContain(SECRET, read, write);
+  }
+
+  @Test
+  void aConnectionEndsWithItsToken() throws Exception {
+    shell.cluster(port, "--voters", 1, "--", "--secret-file", "secret");
+    try (Wire console = new Wire(port)) {
+      console.send(auth(token("read"))).expect("hello");
+      console.send(auth(shell.abreast("token", "--secret-file", "secret", "--role", "read", "--seconds", 2).result().strip()));
+      assertThat(console.expect("error").path("code").asString()).isEqualTo("unauthorized");
+      console.expect("closed");
+    }
+  }
+
+  @Test
+  void clientsAndPeersSpeakTls() throws Exception {
+    shell.start("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=abreast", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem", "-out", "cert.pem").result();
+    Files.writeString(shell.folder.resolve("token"), token("write"));
+    shell.cluster(port, "--replicas", 1, "--", "--secret-file", "secret", "--tls-cert", "cert.pem", "--tls-key", "key.pem");
+    String replica = "https://127.0.0.1:" + (port + 9);
+    assertThat(shell.abreast("commit", "--url", replica, "--token-file", "token", "--ca-cert", "cert.pem", "{\"do\":[]}").result()).contains("revision 1");
+    assertThat(shell.abreast("status", "--url", replica, "--token-file", "token").exitCode()).isEqualTo(4);
+  }
+
+  private String token(String role) throws Exception {
+    return shell.abreast("token", "--secret-file", "secret", "--role", role).result().strip();
+  }
+
+  private static String auth(String token) {
+    return "{\"op\":\"auth\",\"token\":\"" + token + "\"}";
+  }
+}

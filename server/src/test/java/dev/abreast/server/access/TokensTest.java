@@ -1,0 +1,80 @@
+package dev.abreast.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import dev.abreast.model.AbreastException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokensTest {
+  @TempDir Path folder;
+  private Instant now = Instant.ofEpochSecond(1000);
+  private Tokens tokens;
+
+  @BeforeEach
+  void makeTokens() throws Exception {
+    tokens = tokensFor("one secret of enough length");
+  }
+
+  @Test
+  void aTokenGivesItsRoleUntilItExpires() {
+    String token = tokens.mint(Role.WRITE, "backend", Duration.ofSeconds(60));
+    assertThat(tokens.verify(token)).isEqualTo(new Grant(Role.WRITE, 1_060_000));
+    now = now.plusSeconds(61);
+    assertRefused(token);
+  }
+
+  @Test
+  void aBackendWithTheReadKeyMintsReadTokensAndNoOthers() throws Exception {
+    assertThat(tokens.verify(signedWithReadKey(Map.of("role", "read", "sub", "ann", "exp", 2000))).role()).isEqualTo(Role.READ);
+    assertRefused(signedWithReadKey(Map.of("role", "admin", "sub", "ann", "exp", 2000)));
+  }
+
+  @Test
+  void aTokenNeedsEveryClaim() throws Exception {
+    assertRefused(signedWithReadKey(Map.of("role", "read", "sub", "ann")));
+    assertRefused(signedWithReadKey(Map.of("role", "read", "exp", 2000)));
+    assertRefused(signedWithReadKey(Map.of("sub", "ann", "exp", 2000)));
+  }
+
+  @Test
+  void unsignedForeignAndMalformedTokensAreRefused() throws Exception {
+    assertRefused(new PlainJWT(JWTClaimsSet.parse(Map.of("role", "read", "sub", "ann", "exp", 2000))).serialize());
+    assertRefused(tokensFor("another cluster's secret").mint(Role.READ, "ann", Duration.ofDays(1)));
+    assertRefused("");
+    assertRefused("bnVsbA.bnVsbA.bnVsbA");
+  }
+
+  @Test
+  void aSecretReadsTheSameWithALineEndAndMustBeLongEnough() throws Exception {
+    assertThat(tokensFor("one secret of enough length\r\n").signingKey(Role.READ)).isEqualTo(tokens.signingKey(Role.READ));
+    assertThatThrownBy(() -> tokensFor("short")).hasMessageContaining("16 or more");
+  }
+
+  private Tokens tokensFor(String secret) throws Exception {
+    return new Tokens(Secret.read(Files.writeString(folder.resolve("secret"), secret)), () -> now);
+  }
+
+  private String signedWithReadKey(Map<String, Object> claims) throws Exception {
+    SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), JWTClaimsSet.parse(claims));
+    token.sign(new MACSigner(tokens.signingKey(Role.READ)));
+    return token.serialize();
+  }
+
+  private void assertRefused(String token) {
+    assertThatThrownBy(() -> tokens.verify(token)).isInstanceOf(AbreastException.class).hasMessageContaining("not valid");
+  }
+}
