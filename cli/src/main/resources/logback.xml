@@ -8,7 +8,8 @@
     </encoder>
   </appender>
   <logger name="dev.abreast" level="${ABREAST_LOG:-INFO}"/>
-  <logger name="com.alipay" level="${ABREAST_RAFT_LOG:-ERROR}"/>
+  <!-- JRaft logs ordinary events as errors. Its real failures halt the node, with a message. -->
+  <logger name="com.alipay" level="${ABREAST_RAFT_LOG:-OFF}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -37,28 +37,38 @@ class ClientPortTest {
 
   @Test
   void aCommitOnOneNodeMovesBothMembersOnAnotherInOnePush() throws Exception {
-    commit("""
-        {"do":[{"put":["Load",5]},{"put":["Truck",9]},{"put":["Truck",17]},{"link":[["Load",5],"ON",["Truck",9]]}]}""");
-    String members = """
+    commit(
+        """
+        {"do":[{"put":["Load",5]},{"put":["Truck",9]},{"put":["Truck",17]},{"link":[["Load",5],"ON",["Truck",9]]}]}\
+        """);
+    String members =
+        """
         {"on":{"query":"MATCH (:Load {id:5})-[:ON]->(t) RETURN t.id AS truck"},
-         "idle":{"query":"MATCH (t:Truck) WHERE NOT (t)<-[:ON]-() RETURN t.id AS truck"}}""";
+         "idle":{"query":"MATCH (t:Truck) WHERE NOT (t)<-[:ON]-() RETURN t.id AS truck"}}\
+        """;
     try (Wire console = new Wire(REPLICA)) {
       assertThat(console.expect("hello").path("node").asString()).isEqualTo("replica-1");
-      console.send("{\"op\":\"subscribe\",\"id\":3,\"members\":" + members + "}").expect("subscribed");
+      console
+          .send("{\"op\":\"subscribe\",\"id\":3,\"members\":" + members + "}")
+          .expect("subscribed");
       JsonNode snapshot = console.expect("snapshot");
       assertThat(snapshot.at("/members/on/rows")).isEqualTo(json("[[9]]"));
       assertThat(snapshot.at("/members/idle/rows")).isEqualTo(json("[[17]]"));
 
-      long moved = commit("""
-          {"if":[{"absent":[null,"ON",["Truck",17]]}],
-           "do":[{"unlink":[["Load",5],"ON",null]},{"link":[["Load",5],"ON",["Truck",17]]}]}""");
+      long moved =
+          commit(
+              """
+              {"if":[{"absent":[null,"ON",["Truck",17]]}],
+               "do":[{"unlink":[["Load",5],"ON",null]},{"link":[["Load",5],"ON",["Truck",17]]}]}\
+              """);
       JsonNode delta = console.next(message -> !message.path("members").isEmpty());
       assertThat(delta.path("revision").asLong()).isEqualTo(moved);
       assertThat(delta.at("/members/on").toString()).contains("[17]");
       assertThat(delta.at("/members/idle").toString()).contains("[9]");
 
       String then = "{\"at\":" + snapshot.path("revision") + ",\"members\":" + members + "}";
-      assertThat(json(http(VOTER + 3, "/v1/query", then).body()).path("members")).isEqualTo(snapshot.path("members"));
+      assertThat(json(http(VOTER + 3, "/v1/query", then).body()).path("members"))
+          .isEqualTo(snapshot.path("members"));
     }
   }
 
@@ -69,7 +79,9 @@ class ClientPortTest {
       writer.expect("hello");
       for (int id = 0; id < commits; id++) {
         String note = id % 1000 == 0 ? "x".repeat(200_000) : "";
-        writer.send("{\"op\":\"commit\",\"id\":%d,\"do\":[{\"put\":[\"Order\",1],\"set\":{\"note\":\"%s\"}}]}".formatted(id, note));
+        writer.send(
+            "{\"op\":\"commit\",\"id\":%d,\"do\":[{\"put\":[\"Order\",1],\"set\":{\"note\":\"%s\"}}]}"
+                .formatted(id, note));
       }
       long[] revisions = new long[commits];
       for (int i = 0; i < commits; i++) {
@@ -84,12 +96,23 @@ class ClientPortTest {
   void badInputGetsItsErrorAndLeavesTheConnectionWorking() throws Exception {
     try (Wire client = new Wire(VOTER)) {
       client.expect("hello");
-      assertThat(client.send("{\"op\":").expect("error").path("code").asString()).isEqualTo("bad_request");
-      JsonNode misspelt = client.send("{\"op\":\"commit\",\"id\":1,\"iff\":[],\"do\":[]}").expect("error");
+      assertThat(client.send("{\"op\":").expect("error").path("code").asString())
+          .isEqualTo("bad_request");
+      JsonNode misspelt =
+          client.send("{\"op\":\"commit\",\"id\":1,\"iff\":[],\"do\":[]}").expect("error");
       assertThat(misspelt.toString()).contains("\"id\":1", "bad_request", "iff");
-      JsonNode badQuery = client.send("{\"op\":\"query\",\"id\":2,\"members\":{\"m\":{\"query\":\"MATCH (n RETURN n\"}}}").expect("error");
+      JsonNode badQuery =
+          client
+              .send(
+                  "{\"op\":\"query\",\"id\":2,\"members\":{\"m\":{\"query\":\"MATCH (n RETURN n\"}}}")
+              .expect("error");
       assertThat(badQuery.toString()).contains("bad_query", "line 1", "column");
-      assertThat(client.send("{\"op\":\"commit\",\"id\":3,\"cluster\":\"other\",\"do\":[]}").expect("error").toString()).contains("wrong_cluster");
+      assertThat(
+              client
+                  .send("{\"op\":\"commit\",\"id\":3,\"cluster\":\"other\",\"do\":[]}")
+                  .expect("error")
+                  .toString())
+          .contains("wrong_cluster");
       client.send("{\"op\":\"commit\",\"id\":4,\"do\":[]}").expect("committed");
       client.expect("alive");
     }
@@ -110,30 +133,38 @@ class ClientPortTest {
 
   @Test
   void httpErrorsHaveFittingStatuses() throws Exception {
-    assertThat(http(VOTER, "/v1/commit", "{\"if\":[{\"exists\":[\"Nobody\",1]}],\"do\":[]}").statusCode()).isEqualTo(409);
+    assertThat(
+            http(VOTER, "/v1/commit", "{\"if\":[{\"exists\":[\"Nobody\",1]}],\"do\":[]}")
+                .statusCode())
+        .isEqualTo(409);
     assertThat(http(VOTER, "/v1/commit", "").statusCode()).isEqualTo(400);
     assertThat(http(VOTER, "/v1/commit", null).statusCode()).isEqualTo(405);
     assertThat(http(VOTER, "/nowhere", null).statusCode()).isEqualTo(404);
     assertThat(http(VOTER, "/v1/ws", null).statusCode()).isEqualTo(426);
-    String future = "{\"min\":999999999,\"wait_ms\":1,\"members\":{\"m\":{\"query\":\"RETURN 1\"}}}";
+    String future =
+        "{\"min\":999999999,\"wait_ms\":1,\"members\":{\"m\":{\"query\":\"RETURN 1\"}}}";
     assertThat(http(REPLICA, "/v1/query", future).body()).contains("\"behind\"");
   }
 
   @Test
   void pipelinedHttpAnswersKeepTheirOrder() throws Exception {
     String answers =
-        raw("POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{\"do\":[]}"
-            + "GET /readyz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+        raw(
+            "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{\"do\":[]}"
+                + "GET /readyz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
     assertThat(answers).containsSubsequence("200 OK", "\"revision\"", "200 OK", "ready");
   }
 
   @Test
   void aPageFromAnotherOriginCanNeitherReadNorWrite() throws Exception {
     String stranger = "http://localhost:9";
-    assertThat(http(VOTER, "/v1/commit", "{\"do\":[]}", "Origin", stranger).statusCode()).isEqualTo(403);
+    assertThat(http(VOTER, "/v1/commit", "{\"do\":[]}", "Origin", stranger).statusCode())
+        .isEqualTo(403);
     assertThat(http(VOTER, "/v1/status", null, "Origin", "null").statusCode()).isEqualTo(403);
-    assertThatThrownBy(() -> new Wire(VOTER, "Origin", stranger)).hasCauseInstanceOf(WebSocketHandshakeException.class);
-    assertThat(raw("GET /v1/status HTTP/1.1\r\nHost: rebound.example\r\nConnection: close\r\n\r\n")).startsWith("HTTP/1.1 403");
+    assertThatThrownBy(() -> new Wire(VOTER, "Origin", stranger))
+        .hasCauseInstanceOf(WebSocketHandshakeException.class);
+    assertThat(raw("GET /v1/status HTTP/1.1\r\nHost: rebound.example\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 403");
 
     var allowed = http(VOTER, "/v1/status", null, "Origin", PAGE);
     assertThat(allowed.headers().firstValue("Access-Control-Allow-Origin")).contains(PAGE);
@@ -143,11 +174,17 @@ class ClientPortTest {
   void statusAndMetricsDescribeTheNode() throws Exception {
     long revision = commit("{\"do\":[]}");
     JsonNode status = json(http(REPLICA, "/v1/status", null).body());
-    assertThat(status.propertyNames()).contains("cluster", "node", "role", "ready", "revision", "groups", "empty_commits");
+    assertThat(status.propertyNames())
+        .contains("cluster", "node", "role", "ready", "revision", "groups", "empty_commits");
     assertThat(status.path("role").asString()).isEqualTo("replica");
     assertThat(revision).isPositive();
     assertThat(http(VOTER, "/metrics", null).body())
-        .contains("abreast_lag_seconds ", "abreast_history_bytes ", "abreast_queued_commits ", "abreast_push_delay_seconds_bucket", "jvm_memory_used_bytes");
+        .contains(
+            "abreast_lag_seconds ",
+            "abreast_history_bytes ",
+            "abreast_queued_commits ",
+            "abreast_push_delay_seconds_bucket",
+            "jvm_memory_used_bytes");
   }
 
   private static long commit(String body) throws Exception {

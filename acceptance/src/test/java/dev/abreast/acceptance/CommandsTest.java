@@ -33,26 +33,44 @@ class CommandsTest {
   @Test
   void commitQueryWatchAndExplain() throws Exception {
     shell.cluster(port, "--voters", 1);
-    var watch = shell.abreast("watch", url, "--json", "--count", 2, TRUCKS).awaitOutput("\"rows\":[]");
+    var watch =
+        shell.abreast("watch", url, "--json", "--count", 2, TRUCKS).awaitOutput("\"rows\":[]");
     assertThat(putTruck(17, "Zoë\\u001b[2J")).contains("revision 1");
-    assertThat(json(watch.result().lines().toList().getLast()).at("/members/trucks/rows/0/0").asInt()).isEqualTo(17);
-    assertThat(shell.abreast("query", url, TRUCKS).result()).contains("trucks: 1 row", "17  Zoë\\u001b[2J").doesNotContain("\033");
+    assertThat(
+            json(watch.result().lines().toList().getLast()).at("/members/trucks/rows/0/0").asInt())
+        .isEqualTo(17);
+    assertThat(shell.abreast("query", url, TRUCKS).result())
+        .contains("trucks: 1 row", "17  Zoë\\u001b[2J")
+        .doesNotContain("\033");
     assertThat(shell.abreast("query", url, "--at", 0, TRUCKS).result()).contains("0 rows");
-    assertThat(shell.abreast("query", url, "-p", "id=\"17\"", "MATCH (t:Truck {id: $id}) RETURN t").result()).contains("0 rows");
+    assertThat(
+            shell
+                .abreast("query", url, "-p", "id=\"17\"", "MATCH (t:Truck {id: $id}) RETURN t")
+                .result())
+        .contains("0 rows");
     assertThat(shell.abreast("explain", url, TRUCKS).result()).contains("Truck");
     assertThat(shell.abreast("views", url).result()).contains("MATCH (t:Truck)");
 
     assertThat(shell.abreast("query", url, "RETURN 1 / 0").exitCode()).isEqualTo(1);
     assertThat(shell.abreast("query", url, "MATCH (").exitCode()).isEqualTo(2);
-    assertThat(shell.abreast("commit", url, "{\"if\":[{\"absent\":[\"Truck\",17]}],\"do\":[]}").exitCode()).isEqualTo(3);
-    assertThat(shell.abreast("query", "--url", "127.0.0.1:" + (port + 19), "--timeout", 1, TRUCKS).exitCode()).isEqualTo(4);
+    assertThat(
+            shell
+                .abreast("commit", url, "{\"if\":[{\"absent\":[\"Truck\",17]}],\"do\":[]}")
+                .exitCode())
+        .isEqualTo(3);
+    assertThat(
+            shell
+                .abreast("query", "--url", "127.0.0.1:" + (port + 19), "--timeout", 1, TRUCKS)
+                .exitCode())
+        .isEqualTo(4);
   }
 
   @Test
   void aClusterReopensItsDataAndRefusesASecondUser() throws Exception {
     var cluster = shell.cluster(port);
     putTruck(1, "kept");
-    assertThat(shell.abreast("cluster", "--dir", "data").awaitOutput("in use").exitCode()).isEqualTo(1);
+    assertThat(shell.abreast("cluster", "--dir", "data").awaitOutput("in use").exitCode())
+        .isEqualTo(1);
     cluster.process().destroy();
     cluster.exitCode();
     assertThat(shell.abreast("cluster", "--dir", "data", "--voters", 5).exitCode()).isEqualTo(2);
@@ -71,7 +89,9 @@ class CommandsTest {
       assertThat(console.expect("closed").path("status").asInt()).isEqualTo(1001);
       process.onExit().join();
     }
-    shell.start(node.path("command").valueStream().map(JsonNode::asString).toArray()).awaitOutput("serves clients");
+    shell
+        .start(node.path("command").valueStream().map(JsonNode::asString).toArray())
+        .awaitOutput("serves clients");
     Shell.await(() -> http(port, "/readyz", null).statusCode() == 200);
     assertThat(putTruck(2, "back")).contains("revision 1");
   }
@@ -81,10 +101,15 @@ class CommandsTest {
     shell.cluster(port);
     putTruck(1, "before");
     String fourth = "127.0.0.1:" + (port + 9);
-    String voters = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,%s".formatted(port, port + 3, port + 6, fourth);
-    shell.abreast("node", "--data", "fourth", "--listen", fourth, "--voters", voters).awaitOutput("serves clients");
+    String voters =
+        "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,%s".formatted(port, port + 3, port + 6, fourth);
+    shell
+        .abreast("node", "--data", "fourth", "--listen", fourth, "--voters", voters)
+        .awaitOutput("serves clients");
     assertThat(shell.abreast("voters", url, "add", fourth).result()).contains(fourth);
-    assertThat(shell.abreast("voters", url, "remove", "127.0.0.1:" + (port + 3)).result()).contains(fourth).doesNotContain(":" + (port + 3));
+    assertThat(shell.abreast("voters", url, "remove", "127.0.0.1:" + (port + 3)).result())
+        .contains(fourth)
+        .doesNotContain(":" + (port + 3));
     assertThat(shell.abreast("query", "--url", fourth, TRUCKS).result()).contains("before");
   }
 
@@ -96,17 +121,47 @@ class CommandsTest {
     String before = json(http(port, "/v1/status", null).body()).path("cluster").asString();
     cluster.process().destroy();
     cluster.exitCode();
-    assertThat(shell.abreast("recover", "--data", "data/voter-1").result()).contains("at revision 1").doesNotContain(before);
+    assertThat(shell.abreast("recover", "--data", "data/voter-1").result())
+        .contains("at revision 1")
+        .doesNotContain(before);
     String self = "127.0.0.1:" + port;
-    shell.abreast("node", "--data", "data/voter-1", "--listen", self, "--voters", self).awaitOutput("serves clients");
+    shell
+        .abreast("node", "--data", "data/voter-1", "--listen", self, "--voters", self)
+        .awaitOutput("serves clients");
     assertThat(shell.abreast("query", url, "--timeout", 60, TRUCKS).result()).contains("saved");
   }
 
   @Test
   void benchChecksAFreightRun() throws Exception {
     shell.cluster(port, "--replicas", 1);
-    shell.abreast("workload", "freight", "--edges", 20_000, "--consoles", 40, "--commits", 1000, "--seed", 1, "--out", "freight").result();
-    shell.abreast("bench", url + ",http://127.0.0.1:" + (port + 9), "--workload", "freight", "--rate", 100, "--seconds", 8, "--report", "report.json").exitCode();
+    shell
+        .abreast(
+            "workload",
+            "freight",
+            "--edges",
+            20_000,
+            "--consoles",
+            40,
+            "--commits",
+            1000,
+            "--seed",
+            1,
+            "--out",
+            "freight")
+        .result();
+    shell
+        .abreast(
+            "bench",
+            url + ",http://127.0.0.1:" + (port + 9),
+            "--workload",
+            "freight",
+            "--rate",
+            100,
+            "--seconds",
+            8,
+            "--report",
+            "report.json")
+        .exitCode();
     JsonNode report = json(Files.readString(shell.folder.resolve("report.json")));
     assertThat(report.path("violations").asInt(-1)).isZero();
     assertThat(report.path("consoles").asInt()).isEqualTo(40);
@@ -114,7 +169,10 @@ class CommandsTest {
   }
 
   private String putTruck(int id, String name) throws Exception {
-    Path file = Files.writeString(shell.folder.resolve("commit.json"), "{\"do\":[{\"put\":[\"Truck\",%d],\"set\":{\"name\":\"%s\"}}]}".formatted(id, name));
+    Path file =
+        Files.writeString(
+            shell.folder.resolve("commit.json"),
+            "{\"do\":[{\"put\":[\"Truck\",%d],\"set\":{\"name\":\"%s\"}}]}".formatted(id, name));
     return shell.abreast("commit", url, "--file", file).result();
   }
 

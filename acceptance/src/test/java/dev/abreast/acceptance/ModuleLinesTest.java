@@ -15,10 +15,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ModuleLinesTest {
   private static final List<String> MODULES =
-      List.of("model", "protocol", "graph", "cypher", "oracle", "view", "live", "replication", "server", "client", "bench", "cli");
-  private static final String[] CORE = packages(Stream.of("model", "graph", "cypher", "view", "live"));
+      List.of(
+          "model",
+          "protocol",
+          "graph",
+          "cypher",
+          "oracle",
+          "view",
+          "live",
+          "replication",
+          "server",
+          "client",
+          "bench",
+          "cli");
+  private static final String[] CORE =
+      packages(Stream.of("model", "graph", "cypher", "view", "live"));
   private static final JavaClasses CLASSES =
-      new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("dev.abreast");
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("dev.abreast");
 
   @ParameterizedTest
   @CsvSource({
@@ -60,7 +75,8 @@ class ModuleLinesTest {
         .resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
         .orShould()
         .dependOnClassesThat()
-        .haveNameMatching("java\\.io\\.(RandomAccess)?File.*|java\\.nio\\.channels\\.(File|Socket)Channel|java\\..*\\.(Executors|ForkJoinPool|Timer|Thread\\$Builder.*|\\w*Random)")
+        .haveNameMatching(
+            "java\\.io\\.(RandomAccess)?File.*|java\\.nio\\.channels\\.(File|Socket)Channel|java\\..*\\.(Executors|ForkJoinPool|Timer|Thread\\$Builder.*|\\w*Random)")
         .orShould()
         .callMethod(Thread.class, "start")
         .check(CLASSES);

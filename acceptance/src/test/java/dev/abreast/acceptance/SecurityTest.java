@@ -30,7 +30,9 @@ class SecurityTest {
 
   @Test
   void aNodeOffLoopbackWillNotStartWithoutASecret() throws Exception {
-    var node = shell.abreast("node", "--data", "d", "--listen", "0.0.0.0:" + port, "--voters", "127.0.0.1:" + port);
+    var node =
+        shell.abreast(
+            "node", "--data", "d", "--listen", "0.0.0.0:" + port, "--voters", "127.0.0.1:" + port);
     assertThat(node.exitCode()).isEqualTo(2);
     assertThat(node.err()).contains("--secret-file");
   }
@@ -42,18 +44,27 @@ class SecurityTest {
     String write = token("write");
     assertThat(http(port, "/readyz", null).statusCode()).isEqualTo(200);
     assertThat(http(port, "/v1/status", null).statusCode()).isEqualTo(401);
-    assertThat(http(port, "/metrics", null, "Authorization", "Bearer " + read + "x").statusCode()).isEqualTo(401);
-    assertThat(http(port, "/v1/commit", "{\"do\":[]}", "Authorization", "Bearer " + read).statusCode()).isEqualTo(403);
-    assertThat(http(port, "/v1/commit", "{\"do\":[]}", "Authorization", "Bearer " + write).statusCode()).isEqualTo(200);
-    assertThat(http(port, "/v1/views", null, "Authorization", "Bearer " + write).statusCode()).isEqualTo(403);
+    assertThat(http(port, "/metrics", null, "Authorization", "Bearer " + read + "x").statusCode())
+        .isEqualTo(401);
+    assertThat(
+            http(port, "/v1/commit", "{\"do\":[]}", "Authorization", "Bearer " + read).statusCode())
+        .isEqualTo(403);
+    assertThat(
+            http(port, "/v1/commit", "{\"do\":[]}", "Authorization", "Bearer " + write)
+                .statusCode())
+        .isEqualTo(200);
+    assertThat(http(port, "/v1/views", null, "Authorization", "Bearer " + write).statusCode())
+        .isEqualTo(403);
 
     try (Wire stranger = new Wire(port);
         Wire console = new Wire(port);
         Wire backend = new Wire(port, "Authorization", "Bearer " + write)) {
-      assertThat(stranger.send(COMMIT).expect("error").path("code").asString()).isEqualTo("unauthorized");
+      assertThat(stranger.send(COMMIT).expect("error").path("code").asString())
+          .isEqualTo("unauthorized");
       stranger.expect("closed");
       console.send(auth(read)).expect("hello");
-      assertThat(console.send(COMMIT).expect("error").path("code").asString()).isEqualTo("forbidden");
+      assertThat(console.send(COMMIT).expect("error").path("code").asString())
+          .isEqualTo("forbidden");
       console.send(auth(write)).send(COMMIT).expect("committed");
       backend.expect("hello");
       backend.send(COMMIT).expect("committed");
@@ -62,7 +73,10 @@ class SecurityTest {
     String url = "http://127.0.0.1:" + port;
     assertThat(shell.abreast("status", "--url", url).exitCode()).isEqualTo(5);
     String status = shell.abreast("status", "--url", url, "--token", read, "--json").result();
-    assertThat(status + Files.readString(shell.folder.resolve("data/voter-1.log")) + Files.readString(shell.folder.resolve("data/cluster.json")))
+    assertThat(
+            status
+                + Files.readString(shell.folder.resolve("data/voter-1.log"))
+                + Files.readString(shell.folder.resolve("data/cluster.json")))
         .doesNotContain(SECRET, read, write);
   }
 
@@ -71,7 +85,12 @@ class SecurityTest {
     shell.cluster(port, "--voters", 1, "--", "--secret-file", "secret");
     try (Wire console = new Wire(port)) {
       console.send(auth(token("read"))).expect("hello");
-      console.send(auth(shell.abreast("token", "--secret-file", "secret", "--role", "read", "--seconds", 2).result().strip()));
+      console.send(
+          auth(
+              shell
+                  .abreast("token", "--secret-file", "secret", "--role", "read", "--seconds", 2)
+                  .result()
+                  .strip()));
       assertThat(console.expect("error").path("code").asString()).isEqualTo("unauthorized");
       console.expect("closed");
     }
@@ -79,12 +98,51 @@ class SecurityTest {
 
   @Test
   void clientsAndPeersSpeakTls() throws Exception {
-    shell.start("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=abreast", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem", "-out", "cert.pem").result();
+    shell
+        .start(
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-subj",
+            "/CN=abreast",
+            "-addext",
+            "subjectAltName=IP:127.0.0.1",
+            "-keyout",
+            "key.pem",
+            "-out",
+            "cert.pem")
+        .result();
     Files.writeString(shell.folder.resolve("token"), token("write"));
-    shell.cluster(port, "--replicas", 1, "--", "--secret-file", "secret", "--tls-cert", "cert.pem", "--tls-key", "key.pem");
+    shell.cluster(
+        port,
+        "--replicas",
+        1,
+        "--",
+        "--secret-file",
+        "secret",
+        "--tls-cert",
+        "cert.pem",
+        "--tls-key",
+        "key.pem");
     String replica = "https://127.0.0.1:" + (port + 9);
-    assertThat(shell.abreast("commit", "--url", replica, "--token-file", "token", "--ca-cert", "cert.pem", "{\"do\":[]}").result()).contains("revision 1");
-    assertThat(shell.abreast("status", "--url", replica, "--token-file", "token").exitCode()).isEqualTo(4);
+    assertThat(
+            shell
+                .abreast(
+                    "commit",
+                    "--url",
+                    replica,
+                    "--token-file",
+                    "token",
+                    "--ca-cert",
+                    "cert.pem",
+                    "{\"do\":[]}")
+                .result())
+        .contains("revision 1");
+    assertThat(shell.abreast("status", "--url", replica, "--token-file", "token").exitCode())
+        .isEqualTo(4);
   }
 
   private String token(String role) throws Exception {

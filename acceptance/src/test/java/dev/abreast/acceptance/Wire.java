@@ -20,7 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The protocol with no client library: JSON text over one WebSocket, or over HTTP. */
 final class Wire implements WebSocket.Listener, AutoCloseable {
-  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final BlockingQueue<JsonNode> received = new LinkedBlockingQueue<>();
   private final StringBuilder partial = new StringBuilder();
@@ -36,12 +37,16 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
   }
 
   /** A GET if {@code body} is null, else a POST. */
-  static HttpResponse<String> http(int port, String path, String body, String... headers) throws IOException, InterruptedException {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+  static HttpResponse<String> http(int port, String path, String body, String... headers)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
     if (body != null) {
       request.POST(BodyPublishers.ofString(body));
     }
-    return HTTP.send((headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofString());
+    return HTTP.send(
+        (headers.length == 0 ? request : request.headers(headers)).build(),
+        BodyHandlers.ofString());
   }
 
   static JsonNode json(String text) {
@@ -74,7 +79,9 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
 
   private static boolean isFiller(JsonNode message) {
     String op = message.path("op").asString();
-    return op.equals("alive") || op.equals("lagging") || (op.equals("delta") && message.path("members").isEmpty());
+    return op.equals("alive")
+        || op.equals("lagging")
+        || (op.equals("delta") && message.path("members").isEmpty());
   }
 
   @Override

@@ -75,15 +75,17 @@ final class Connection {
 
   /** The body of an HTTP answer, from the first node that can be reached. */
   byte[] get(String path) throws IOException, InterruptedException {
-    return exchange(HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds)), path);
+    return exchange(
+        HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds)), urls, path);
   }
 
-  /** Like {@link #get}, but waits for as long as the node takes. */
-  byte[] post(String path, byte[] body) throws IOException, InterruptedException {
-    return exchange(HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), path);
+  /** Like {@link #get}, but to one node, and for as long as that takes. */
+  byte[] post(String url, String path, byte[] body) throws IOException, InterruptedException {
+    return exchange(
+        HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), List.of(url), path);
   }
 
-  private byte[] exchange(HttpRequest.Builder request, String path)
+  private byte[] exchange(HttpRequest.Builder request, List<String> nodes, String path)
       throws IOException, InterruptedException {
     String bearer = token();
     if (bearer != null) {
@@ -98,7 +100,7 @@ final class Connection {
     }
     List<String> problems = new ArrayList<>();
     try (HttpClient http = builder.build()) {
-      for (String url : urls) {
+      for (String url : nodes) {
         URI node =
             URI.create((url.contains("://") ? url : "http://" + url).replaceFirst("/*$", path));
         try {
@@ -135,10 +137,11 @@ final class Connection {
   }
 
   private static SSLContext trust(Path certificates) throws IOException {
-    SslContextBuilder tls =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(certificates.toFile());
-    return ((JdkSslContext) tls.build()).context();
+    return trusting(SslContextBuilder.forClient().trustManager(certificates.toFile()));
+  }
+
+  /** Netty reads PEM files, and the JDK's clients want the JDK's context. */
+  static SSLContext trusting(SslContextBuilder tls) throws IOException {
+    return ((JdkSslContext) tls.sslProvider(SslProvider.JDK).build()).context();
   }
 }

@@ -1,12 +1,12 @@
 package dev.abreast.cli;
 
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
@@ -74,10 +74,20 @@ final class LocalCluster implements AutoCloseable {
       throw new IOException(this.folder + " is in use by a cluster that is running");
     }
     // It asks only its own children whether they are ready, and sends them nothing.
-    http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
-        .sslContext(Connection.trusting(SslContextBuilder.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE))).build();
-    String voters = IntStream.range(0, layout.voters()).mapToObj(layout::address).collect(joining(","));
-    String scheme = nodeOptions.stream().anyMatch(option -> option.startsWith("--tls-cert")) ? "https://" : "http://";
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(
+                Connection.trusting(
+                    SslContextBuilder.forClient()
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE)))
+            .build();
+    String voters =
+        IntStream.range(0, layout.voters()).mapToObj(layout::address).collect(joining(","));
+    String scheme =
+        nodeOptions.stream().anyMatch(option -> option.startsWith("--tls-cert"))
+            ? "https://"
+            : "http://";
     for (int i = 0; i < layout.voters() + layout.replicas(); i++) {
       boolean votes = i < layout.voters();
       String role = votes ? "voter" : "replica";

@@ -1,5 +1,7 @@
 package dev.abreast.cli;
 
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.server.Status;
 import java.io.IOException;
@@ -37,9 +39,21 @@ final class VotersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     byte[] request = Json.MAPPER.writeValueAsBytes(Map.of("address", voter.toString()));
+    Status.Peer leader =
+        Status.JSON
+            .readValue(connection.get("/v1/status"), Status.class)
+            .summary()
+            .voters()
+            .stream()
+            .filter(node -> node.role().equals("leader"))
+            .findAny()
+            .orElseThrow(() ->
+                new AbreastException(
+                    ErrorCode.UNAVAILABLE, "the node knows of no leader; try again"));
     Status status =
         Status.JSON.readValue(
-            connection.post("/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request),
+            connection.post(
+                leader.url(), "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request),
             Status.class);
     System.out.println(
         "Done. Start nodes from now on with: --voters " + String.join(",", status.voters()));

@@ -39,7 +39,11 @@ class TokensTest {
 
   @Test
   void aBackendWithTheReadKeyMintsReadTokensAndNoOthers() throws Exception {
-    assertThat(tokens.verify(signedWithReadKey(Map.of("role", "read", "sub", "ann", "exp", 2000))).role()).isEqualTo(Role.READ);
+    assertThat(
+            tokens
+                .verify(signedWithReadKey(Map.of("role", "read", "sub", "ann", "exp", 2000)))
+                .role())
+        .isEqualTo(Role.READ);
     assertRefused(signedWithReadKey(Map.of("role", "admin", "sub", "ann", "exp", 2000)));
   }
 
@@ -52,7 +56,9 @@ class TokensTest {
 
   @Test
   void unsignedForeignAndMalformedTokensAreRefused() throws Exception {
-    assertRefused(new PlainJWT(JWTClaimsSet.parse(Map.of("role", "read", "sub", "ann", "exp", 2000))).serialize());
+    assertRefused(
+        new PlainJWT(JWTClaimsSet.parse(Map.of("role", "read", "sub", "ann", "exp", 2000)))
+            .serialize());
     assertRefused(tokensFor("another cluster's secret").mint(Role.READ, "ann", Duration.ofDays(1)));
     assertRefused("");
     assertRefused("bnVsbA.bnVsbA.bnVsbA");
@@ -60,7 +66,8 @@ class TokensTest {
 
   @Test
   void aSecretReadsTheSameWithALineEndAndMustBeLongEnough() throws Exception {
-    assertThat(tokensFor("one secret of enough length\r\n").signingKey(Role.READ)).isEqualTo(tokens.signingKey(Role.READ));
+    assertThat(tokensFor("one secret of enough length\r\n").signingKey(Role.READ))
+        .isEqualTo(tokens.signingKey(Role.READ));
     assertThatThrownBy(() -> tokensFor("short")).hasMessageContaining("16 or more");
   }
 
@@ -75,6 +82,8 @@ class TokensTest {
   }
 
   private void assertRefused(String token) {
-    assertThatThrownBy(() -> tokens.verify(token)).isInstanceOf(AbreastException.class).hasMessageContaining("not valid");
+    assertThatThrownBy(() -> tokens.verify(token))
+        .isInstanceOf(AbreastException.class)
+        .hasMessageContaining("not valid");
   }
 }
