@@ -153,9 +153,6 @@ final class Coordinator {
       context.counters.resyncs.add(context.counters.groups.get());
       scheduler.startOver();
     }
-    if (replaced) {
-      frontier.previous = newest;
-    }
     return true;
   }
 
