@@ -1,0 +1,7 @@
+# Untried: it has not been built. Build it in the unpacked archive:
+#   docker build -f deploy/Dockerfile -t abreast:0.1.0 .
+FROM eclipse-temurin:25-jre
+COPY bin /opt/abreast/bin
+COPY lib /opt/abreast/lib
+USER 10001
+ENTRYPOINT ["/opt/abreast/bin/abreast"]

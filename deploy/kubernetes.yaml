@@ -1,0 +1,124 @@
+# Three voters and two replicas. Untried: it has not been run on Kubernetes.
+# Make the secret first:
+#   openssl rand -hex 32 > secret && kubectl create secret generic abreast --from-file=secret
+apiVersion: v1
+kind: Service
+metadata:
+  name: nodes
+spec:
+  clusterIP: None
+  # Nodes must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: {app: abreast}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: abreast
+spec:
+  selector: {app: abreast}
+  ports: [{port: 7400}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: voter
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: abreast, role: voter}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: voter
+spec:
+  serviceName: nodes
+  replicas: 3
+  # Voters wait for each other at their first start.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: abreast, role: voter}
+  template:
+    metadata:
+      labels: {app: abreast, role: voter}
+    spec:
+      securityContext: {fsGroup: 10001}
+      containers:
+        - name: abreast
+          image: abreast:0.1.0
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          args:
+            - node
+            - --name=$(POD)
+            - --data=/data/abreast
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).nodes:7400
+            - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
+            - --secret-file=/secret/secret
+          readinessProbe:
+            httpGet: {path: /readyz, port: 7400}
+            periodSeconds: 2
+          resources:
+            requests: {cpu: "2", memory: 8Gi}
+            limits: {memory: 8Gi}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: secret, mountPath: /secret, readOnly: true}
+      volumes:
+        - name: secret
+          secret: {secretName: abreast}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 20Gi}}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: replica
+spec:
+  serviceName: nodes
+  replicas: 2
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: abreast, role: replica}
+  template:
+    metadata:
+      labels: {app: abreast, role: replica}
+    spec:
+      securityContext: {fsGroup: 10001}
+      containers:
+        - name: abreast
+          image: abreast:0.1.0
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          args:
+            - node
+            - --name=$(POD)
+            - --data=/data/abreast
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).nodes:7400
+            - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
+            - --secret-file=/secret/secret
+          readinessProbe:
+            httpGet: {path: /readyz, port: 7400}
+            periodSeconds: 2
+          resources:
+            requests: {cpu: "2", memory: 8Gi}
+            limits: {memory: 8Gi}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: secret, mountPath: /secret, readOnly: true}
+      volumes:
+        - name: secret
+          secret: {secretName: abreast}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 20Gi}}
