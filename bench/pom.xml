@@ -38,5 +38,10 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-graph</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
