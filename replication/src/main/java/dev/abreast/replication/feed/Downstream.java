@@ -79,7 +79,7 @@ final class Downstream {
   /** Keeps each child told where this node stands. */
   void announce() {
     Place place = feed.place();
-    Place toFollowers = feed.role() == Role.LEADER ? place : new Place(List.of(), false);
+    Place toFollowers = feed.role() == Role.LEADER ? place : new Place(List.of(), false, false);
     children.forEach(
         child -> child.tell(child.kind() == Child.Kind.FOLLOWER ? toFollowers : place));
   }

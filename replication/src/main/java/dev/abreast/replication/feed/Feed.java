@@ -206,8 +206,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
 
   abstract int fanOut();
 
-  /** The nodes from a voter down to this one, or none while it has no way up. */
+  /** The nodes from the top of its tree down to this one. */
   abstract List<Address> path();
+
+  /** Whether the top of its tree is a voter, as far as it knows. */
+  abstract boolean isRooted();
 
   /** Looks at the way to the leader, changes it if need be, and returns it if it can be used. */
   abstract @Nullable Upstream chooseUpstream();
@@ -231,11 +234,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   }
 
   final Place place() {
-    return new Place(path(), leaving);
+    return new Place(path(), isRooted(), leaving);
   }
 
   boolean takesChildren() {
-    return !leaving && !path().isEmpty() && freshness.lagNanos() < Timing.BEHIND;
+    return !leaving && isRooted() && freshness.lagNanos() < Timing.BEHIND;
   }
 
   final @Nullable Parent parent() {
@@ -263,7 +266,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
 
   void onParentClosed(Parent closed, String reason) {
     if (closed.equals(parent)) {
-      if (!closed.place().path().isEmpty()) {
+      if (closed.place().usable()) {
         LOG.info("Lost the link to {}: {}", closed.address(), reason);
       }
       parent = null;

@@ -51,10 +51,11 @@ sealed interface Message {
   /**
    * Where the parent stands. It is sent on any change, and as a heartbeat.
    *
-   * @param path the nodes from a voter down to the parent; empty while it has no way to the leader
+   * @param path the nodes from the top of its tree down to the parent, which shows up a cycle
+   * @param usable whether that leads to a voter, or for a follower whether the parent leads
    * @param leaving whether it is about to stop, so that the child should move
    */
-  record Place(List<Address> path, boolean leaving) implements Message {}
+  record Place(List<Address> path, boolean usable, boolean leaving) implements Message {}
 
   record Blocks(List<Block> blocks) implements Message {}
 

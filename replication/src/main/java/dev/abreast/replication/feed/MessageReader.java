@@ -66,7 +66,7 @@ final class MessageReader {
       case 'S' -> new Report(summary(), integer());
       case 'a' -> new Accept(flag());
       case 'r' -> new Refuse(Reason.valueOf(text()), list(this::lead));
-      case 'p' -> new Place(list(this::address), flag());
+      case 'p' -> new Place(list(this::address), flag(), flag());
       case 'b' -> new Blocks(list(() -> Block.of(bytes())));
       case 'w' -> new Outcomes(number(), list(this::outcome));
       case 'q' -> new Confirmed(number(), number());

@@ -55,7 +55,7 @@ final class MessageWriter {
       case Report m -> tag('S').summary(m.summary()).number(m.opening());
       case Accept m -> tag('a').flag(m.asGuest());
       case Refuse m -> tag('r').text(m.reason().name()).list(m.leads(), this::lead);
-      case Place m -> tag('p').list(m.path(), this::address).flag(m.leaving());
+      case Place m -> tag('p').list(m.path(), this::address).flag(m.usable()).flag(m.leaving());
       case Blocks m -> tag('b').list(m.blocks(), block -> bytes(block.bytes()));
       case Outcomes m -> tag('w').number(m.id()).list(m.outcomes(), this::outcome);
       case Confirmed m -> tag('q').number(m.id()).number(m.revision());

@@ -15,7 +15,7 @@ final class Parent implements Upstream, Connection.Handler {
   private final Feed feed;
   private final Address address;
   private final Connection connection;
-  private Place place = new Place(List.of(), false);
+  private Place place = new Place(List.of(), false, false);
 
   Parent(Feed feed, Address address, Connection connection) {
     this.feed = feed;
@@ -42,7 +42,7 @@ final class Parent implements Upstream, Connection.Handler {
 
   /** Whether a commit sent this way can be expected to reach the leader. */
   boolean isUsable() {
-    return !place.path().isEmpty() && !isSilent();
+    return place.usable() && !isSilent();
   }
 
   @Override

@@ -121,12 +121,15 @@ public final class ReplicaFeed extends Feed {
   @Override
   List<Address> path() {
     Parent parent = parent();
-    if (parent == null || !parent.isUsable()) {
-      return List.of();
-    }
-    List<Address> path = new ArrayList<>(parent.place().path());
+    List<Address> path = new ArrayList<>(parent == null ? List.of() : parent.place().path());
     path.add(options.self());
     return path;
+  }
+
+  @Override
+  boolean isRooted() {
+    Parent parent = parent();
+    return parent != null && parent.isUsable();
   }
 
   @Override

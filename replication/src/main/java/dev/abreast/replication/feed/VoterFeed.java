@@ -70,6 +70,11 @@ public final class VoterFeed extends Feed {
   }
 
   @Override
+  boolean isRooted() {
+    return true;
+  }
+
+  @Override
   @Nullable Upstream chooseUpstream() {
     Address leader = consensus.leader();
     Parent parent = parent();

@@ -1,0 +1,239 @@
+package dev.abreast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.feed.Role;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerSecurity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole nodes in one process, on real sockets and files. */
+@Timeout(180)
+class ReplicationTest {
+  private final Map<Address, Replication> nodes = new LinkedHashMap<>();
+  private final List<Address> voters = new ArrayList<>();
+  private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+  @TempDir Path folder;
+
+  @AfterEach
+  void stopNodes() {
+    List.copyOf(nodes.values()).reversed().forEach(Replication::close);
+  }
+
+  @Test
+  void everyNodeTakesCommitsInOrderAndReadsThemBack() throws Exception {
+    startVoters(3);
+    start(freeAddress());
+    start(freeAddress());
+    awaitReady();
+    long revision = 0;
+    for (Replication node : nodes.values()) {
+      for (Outcome outcome : commit(node, 500, 10)) {
+        assertThat(((Committed) outcome).revision()).isEqualTo(++revision);
+      }
+      for (Replication other : nodes.values()) {
+        assertThat(other.confirm().get()).isEqualTo(revision);
+      }
+    }
+    awaitSameHistory();
+    Replication replica = List.copyOf(nodes.values()).getLast();
+    Commit refused =
+        new Commit(List.of(new Guard.Exists(new VertexId("None", 1), Map.of())), List.of());
+    assertThat(send(replica, refused).get())
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.GUARD_FAILED));
+    await(() -> replica.summary().nodes() == 5 && replica.hints().size() == 4);
+  }
+
+  @Test
+  void commitsGoOnAfterTheLeaderStops() throws Exception {
+    startVoters(3);
+    Replication replica = start(freeAddress());
+    awaitReady();
+    stop(voters.stream().filter(v -> nodes.get(v).status().role() == Role.LEADER).findAny().get());
+    await(() -> commit(replica, 1, 10).getFirst() instanceof Committed);
+    awaitSameHistory();
+  }
+
+  @Test
+  void aReplicaRestartsFromItsOwnFilesEvenIfTheyAreTorn() throws Exception {
+    Replication voter = startVoters(1);
+    Address address = freeAddress();
+    start(address);
+    awaitReady();
+    for (int i = 0; i < 100; i++) {
+      commit(voter, 1, 1 << 20);
+    }
+    awaitSameHistory();
+    await(() -> !files(address, "checkpoints", ".checkpoint").isEmpty());
+    stop(address);
+    Path segment = files(address, "blocks", ".blocks").getLast();
+    byte[] whole = Files.readAllBytes(segment);
+    Files.write(segment, Arrays.copyOf(whole, whole.length - 10));
+    stop(voters.getFirst());
+
+    Replication replica = start(address);
+    await(() -> replica.graph().revision() == 99);
+    assertThat(replica.verified()).isFalse();
+    start(voters.getFirst());
+    awaitSameHistory();
+  }
+
+  @Test
+  void aReplicaThatNoRingReachesCopiesTheGraph() throws Exception {
+    Replication first = startVoters(1);
+    awaitReady();
+    while (files(voters.getFirst(), "checkpoints", ".checkpoint").isEmpty()
+        || first.graph().revision() < 100) {
+      commit(first, 1, 1 << 20);
+    }
+    stop(voters.getFirst());
+    Replication voter = start(voters.getFirst());
+    start(freeAddress());
+    awaitReady();
+    commit(voter, 10, 10);
+    awaitSameHistory();
+    await(() -> voter.stats().copiesServed() == 1);
+  }
+
+  @Test
+  void aNodeWithNoLeaderRefusesClearly() throws Exception {
+    voters.add(freeAddress());
+    Replication replica = start(freeAddress());
+    CompletableFuture<Long> read = replica.confirm();
+    assertThat(commit(replica, 1, 10).getFirst())
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    assertThatThrownBy(read::get).hasMessageContaining("no leader");
+    assertThat(replica.waitingFor()).contains(voters.getFirst().toString());
+  }
+
+  private Replication startVoters(int count) throws IOException {
+    IntStream.range(0, count).forEach(_ -> voters.add(freeAddress()));
+    for (Address voter : voters) {
+      start(voter);
+    }
+    return nodes.get(voters.getFirst());
+  }
+
+  private Replication start(Address address) throws IOException {
+    ReplicationConfig config =
+        new ReplicationConfig(
+            address.toString(),
+            "http://" + address,
+            data(address),
+            address,
+            address,
+            voters,
+            PeerSecurity.none(),
+            GraphOptions.DEFAULT);
+    nodes.put(address, Replication.start(config, new Deaf()));
+    return nodes.get(address);
+  }
+
+  private void stop(Address address) {
+    nodes.remove(address).close();
+  }
+
+  private Path data(Address address) {
+    return folder.resolve("node" + address.port());
+  }
+
+  private List<Path> files(Address address, String subfolder, String ending) {
+    try (var files = Files.list(data(address).resolve(subfolder))) {
+      return files.filter(file -> file.toString().endsWith(ending)).sorted().toList();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static List<Outcome> commit(Replication node, int count, int textBytes) {
+    List<CompletableFuture<Outcome>> answers = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Update note = new Update(Map.of("note", "x".repeat(textBytes) + i), Map.of(), false, false);
+      answers.add(send(node, Commit.of(new Change.Put(new VertexId("Truck", i), note))));
+    }
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static CompletableFuture<Outcome> send(Replication node, Commit commit) {
+    CompletableFuture<Outcome> answer = new CompletableFuture<>();
+    node.commit(CommitCodec.encode(commit), answer::complete);
+    return answer;
+  }
+
+  private void awaitReady() throws InterruptedException {
+    await(() -> nodes.values().stream().allMatch(Replication::ready));
+  }
+
+  private void awaitSameHistory() throws InterruptedException {
+    awaitReady();
+    await(() -> nodes.values().stream().map(node -> node.graph().head()).distinct().count() == 1);
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private Address freeAddress() {
+    do {
+      nextPort += 3;
+    } while (!IntStream.range(nextPort, nextPort + 3).allMatch(ReplicationTest::isFree));
+    return new Address("127.0.0.1", nextPort);
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static final class Deaf implements Replication.Listener {
+    @Override
+    public void onGraph(Graph graph) {}
+
+    @Override
+    public void onBlock(Block block) {}
+
+    @Override
+    public Load load() {
+      return Load.IDLE;
+    }
+  }
+}

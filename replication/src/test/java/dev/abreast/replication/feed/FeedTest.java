@@ -1,0 +1,170 @@
+package dev.abreast.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.graph.Head;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One behaviour of the feed at a time, in the simulation. */
+class FeedTest {
+  private final SimCluster cluster = new SimCluster(7, 3);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aHealthyClusterRefusesNothing() {
+    settle(40);
+    int before = cluster.clients.attempts.size();
+    cluster.settleAndCheck();
+    assertThat(cluster.clients.attempts.subList(before, cluster.clients.attempts.size()))
+        .isNotEmpty()
+        .allMatch(attempt -> attempt.answer instanceof Committed);
+    assertThat(cluster.clients.readsRefused).isZero();
+  }
+
+  @Test
+  void aCommitThatNeverLeftIsUnavailableAndOneThatDidIsUnknown() {
+    SimNode replica = settle(1).getFirst();
+    cluster.network.partition(Set.of(replica.address()), false);
+    SimClients.Attempt sent = cluster.clients.commit(replica);
+    cluster.network.run(1_000);
+    SimClients.Attempt held = cluster.clients.commit(replica);
+    cluster.network.run(3_000);
+    assertThat(sent.failedWith(ErrorCode.UNKNOWN_OUTCOME)).isTrue();
+    assertThat(held.failedWith(ErrorCode.UNAVAILABLE)).isTrue();
+    assertThat(replica.feed.waitingFor()).isNotNull();
+    cluster.settleAndCheck();
+  }
+
+  @Test
+  void commitsWaitOutAnElectionAndReplicasStayReady() {
+    List<SimNode> replicas = settle(30);
+    cluster.leader().process.kill();
+    cluster.network.run(50);
+    List<SimClients.Attempt> attempts = replicas.stream().map(cluster.clients::commit).toList();
+    for (int i = 0; i < 40; i++) {
+      cluster.network.run(50);
+      assertThat(replicas).allMatch(node -> node.feed.silenceMillis() < 1_500);
+    }
+    assertThat(attempts).allMatch(attempt -> attempt.answer instanceof Committed);
+  }
+
+  @Test
+  void aPausedParentIsReplacedWithinASecond() {
+    settle(30);
+    SimNode parent = innerNode();
+    parent.process.pause();
+    assertThat(cluster.awaitFresh(cluster.running())).isLessThan(1_000);
+  }
+
+  @Test
+  void replicasLeaveAVoterThatIsCutOffOnlyFromTheOtherVoters() {
+    settle(30);
+    SimNode follower =
+        cluster.nodes.stream().filter(n -> n.feed.role() == Role.FOLLOWER).findFirst().get();
+    cluster.raft.exclude(follower.address());
+    assertThat(cluster.awaitFresh(cluster.replicas())).isLessThan(2_000);
+  }
+
+  @Test
+  void aRetiringParentLosesNoCommit() {
+    settle(30);
+    cluster.commitGapMillis = 1;
+    SimNode parent = innerNode();
+    int before = cluster.clients.attempts.size();
+    parent.feed.retire();
+    cluster.await("the children to go", parent.feed::isDrained);
+    parent.process.kill();
+    cluster.settleAndCheck();
+    assertThat(cluster.clients.attempts.subList(before, cluster.clients.attempts.size()))
+        .allMatch(attempt -> attempt.answer instanceof Committed);
+  }
+
+  @Test
+  void aRestartWithinTheRingNeedsNoCopyAndOneBeyondItDoes() {
+    cluster.ringBytes = 100 << 10;
+    SimNode replica = settle(2).getFirst();
+    Head old = replica.head;
+    SimNode soon = cluster.restart(replica, old);
+    assertThat(soon.feed.verified()).isFalse();
+    cluster.network.run(30_000);
+    assertThat(soon.copiesInstalled).isZero();
+    SimNode late = cluster.restart(soon, old);
+    cluster.settleAndCheck();
+    assertThat(late.copiesInstalled).isOne();
+  }
+
+  @Test
+  void aDiskWithAnotherHistoryIsNeverServedAndIsReplaced() {
+    SimNode replica = settle(2).getFirst();
+    Head head = replica.head;
+    SimNode wrong = cluster.restart(replica, new Head(head.revision(), 0, head.digest() + 1));
+    cluster.await("the node to be verified", wrong.feed::verified);
+    assertThat(wrong.copiesInstalled).isOne();
+    cluster.settleAndCheck();
+  }
+
+  @Test
+  void aDiskAheadOfTheClusterIsNeverServed() {
+    SimNode ahead = cluster.restart(settle(2).getFirst(), new Head(1_000_000, 0, 1));
+    cluster.network.run(10_000);
+    assertThat(ahead.feed.verified()).isFalse();
+  }
+
+  @Test
+  void aRunningNodeWhoseHistoryDiffersHalts() {
+    Feed feed = settle(1).getFirst().feed;
+    feed.ring.reset(new Head(feed.ring.head().revision(), 0, 1));
+    assertThatThrownBy(() -> cluster.network.run(1_000)).isInstanceOf(BrokenInvariant.class);
+  }
+
+  @Test
+  void aFloodOfCommitsIsRefusedAtTheBound() {
+    SimNode replica = settle(1).getFirst();
+    cluster.network.partition(Set.of(replica.address()), false);
+    List<Outcome> answers = new ArrayList<>();
+    replica.feed.submit(
+        Collections.nCopies(Forwarder.MAX_PENDING_COMMITS, new byte[1]), answers::addAll);
+    assertThat(answers).isEmpty();
+    assertThat(cluster.clients.commit(replica).failedWith(ErrorCode.OVERLOADED)).isTrue();
+  }
+
+  @Test
+  void hintsFavourLightNodesAndLeaveOutFullOnes() {
+    List<SimNode> replicas = settle(40);
+    cluster.nodes.forEach(node -> node.load = new Load(1_000, 1_000, false));
+    replicas.get(0).load = new Load(0, 0, false);
+    replicas.get(1).load = new Load(0, 0, true);
+    cluster.network.run(6_000);
+    Feed asked = replicas.get(2).feed;
+    assertThat(asked.summary().consoles()).isEqualTo(41_000);
+    assertThat(asked.hints(cluster.network.random))
+        .startsWith(replicas.get(0).feed.status().url())
+        .doesNotContain(replicas.get(1).feed.status().url(), asked.status().url());
+  }
+
+  private List<SimNode> settle(int replicas) {
+    cluster.add(3 + replicas).network.run(8_000);
+    return cluster.replicas();
+  }
+
+  private SimNode innerNode() {
+    return cluster.replicas().stream()
+        .filter(n -> n.feed.status().children() > 0)
+        .findFirst()
+        .get();
+  }
+}

@@ -1,0 +1,247 @@
+package dev.abreast.replication.feed;
+
+import static dev.abreast.replication.feed.Timing.MICROSECOND;
+import static dev.abreast.replication.feed.Timing.MILLISECOND;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.Link;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Simulated time, processes and TCP links, all on one thread and all decided by one seed. */
+final class SimNetwork {
+  private record Event(long nanos, long order, Runnable task) {}
+
+  final Random random;
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
+  private final Map<Address, Program> processes = new HashMap<>();
+  private final Set<End> stalled = new LinkedHashSet<>();
+  private Set<Address> island = Set.of();
+  private boolean islandHears;
+  private long now;
+  private long order;
+
+  SimNetwork(long seed) {
+    random = new Random(seed);
+  }
+
+  long now() {
+    return now;
+  }
+
+  void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(now + delayNanos, order++, task));
+  }
+
+  void run(long millis) {
+    long end = now + millis * MILLISECOND;
+    while (!events.isEmpty() && events.peek().nanos() <= end) {
+      Event event = events.remove();
+      now = event.nanos();
+      event.task().run();
+    }
+    now = end;
+  }
+
+  /** Nothing gets out of these nodes to the rest, nor in unless they still hear. */
+  void partition(Set<Address> nodes, boolean stillHear) {
+    island = nodes;
+    islandHears = stillHear;
+    List<End> waiting = List.copyOf(stalled);
+    stalled.clear();
+    waiting.forEach(End::deliverDue);
+  }
+
+  void heal() {
+    partition(Set.of(), false);
+  }
+
+  boolean passes(Address from, Address to) {
+    return island.contains(from) == island.contains(to) || (islandHears && island.contains(to));
+  }
+
+  /** One run of a node's program. */
+  final class Program implements Environment {
+    final Address address;
+    Function<Link, Link.Listener> acceptor;
+    long messagesSent;
+    long linksAccepted;
+    private final List<Runnable> heldBack = new ArrayList<>();
+    private final Set<End> ends = new LinkedHashSet<>();
+    private boolean dead;
+    private boolean paused;
+
+    Program(Address address) {
+      this.address = address;
+      processes.put(address, this);
+    }
+
+    boolean isRunning() {
+      return !dead && !paused;
+    }
+
+    boolean isDead() {
+      return dead;
+    }
+
+    void kill() {
+      dead = true;
+      List.copyOf(ends).forEach(End::close);
+    }
+
+    void pause() {
+      paused = true;
+    }
+
+    void resume() {
+      paused = false;
+      List<Runnable> tasks = List.copyOf(heldBack);
+      heldBack.clear();
+      tasks.forEach(this::execute);
+    }
+
+    void execute(Runnable task) {
+      if (paused) {
+        heldBack.add(task);
+      } else if (!dead) {
+        task.run();
+      }
+    }
+
+    @Override
+    public long nanoTime() {
+      // No two machines agree on where a monotonic clock starts.
+      return now + address.hashCode() * 1_000_003L;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      SimNetwork.this.schedule(delayNanos, () -> execute(task));
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return random;
+    }
+
+    @Override
+    public Link dial(Address node, Link.Listener listener) {
+      Program target = processes.get(node);
+      End near = new End(this);
+      near.listener = listener;
+      if (target == null || target.dead) {
+        schedule(MILLISECOND, () -> near.end("connection refused"));
+        return near;
+      }
+      End far = new End(target);
+      near.other = far;
+      far.other = near;
+      // The handshake takes a few round trips.
+      near.lastDueNanos = now + 2 * MILLISECOND;
+      near.transmit(() -> {
+        target.linksAccepted++;
+        far.listener = target.acceptor.apply(far);
+      });
+      return near;
+    }
+  }
+
+  private record Packet(long dueNanos, Runnable arrival) {}
+
+  /** One end of a link. What it sends is delayed and may be stalled, but keeps its order. */
+  private final class End implements Link {
+    private final Program owner;
+    private final ArrayDeque<Packet> inTransit = new ArrayDeque<>();
+    private End other;
+    private Listener listener;
+    private long lastDueNanos;
+    private long receivedBytes;
+    private boolean closed;
+
+    End(Program owner) {
+      this.owner = owner;
+      owner.ends.add(this);
+    }
+
+    @Override
+    public void send(byte[]... parts) {
+      if (!closed && other != null) {
+        owner.messagesSent++;
+        transmit(() -> other.receive(parts[0]));
+      }
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        owner.schedule(0, () -> end("this node closed the link"));
+        if (other != null) {
+          transmit(() -> other.end("it closed the link"));
+        }
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return !closed;
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public long receivedBytes() {
+      return receivedBytes;
+    }
+
+    @Override
+    public String remoteClusterId() {
+      return "simulated";
+    }
+
+    private void receive(byte[] message) {
+      if (!closed) {
+        receivedBytes += message.length;
+        listener.onMessage(this, message);
+      }
+    }
+
+    private void end(String reason) {
+      closed = true;
+      if (owner.ends.remove(this)) {
+        listener.onClose(this, reason);
+      }
+    }
+
+    private void transmit(Runnable arrival) {
+      long delay = random.nextInt(100) == 0 ? 5 * MILLISECOND : 400 * MICROSECOND;
+      lastDueNanos = Math.max(lastDueNanos, now + random.nextLong(delay / 4, delay));
+      inTransit.add(new Packet(lastDueNanos, arrival));
+      schedule(lastDueNanos - now, this::deliverDue);
+    }
+
+    private void deliverDue() {
+      if (!passes(owner.address, other.owner.address)) {
+        stalled.add(this);
+        return;
+      }
+      while (!inTransit.isEmpty() && inTransit.getFirst().dueNanos() <= now) {
+        other.owner.execute(inTransit.remove().arrival());
+      }
+    }
+  }
+}
