@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Most bags hold one row, which costs no table.
  */
 public final class RowBag {
-  private static final Hash.Strategy<@Nullable Object[]> BY_VALUES = new ByValues();
+  /** Lets a hash table take arrays of values as its keys. */
+  public static final Hash.Strategy<@Nullable Object[]> BY_VALUES = new ByValues();
 
   private @Nullable Object @Nullable [] only;
   private long onlyWeight;

@@ -93,6 +93,19 @@ public final class RowTree {
     return cut(from, to).shortened();
   }
 
+  /** The position just after the last copy of the row at {@code position}. */
+  public long endOfCopies(long position) {
+    long start = 0;
+    for (Object item : items) {
+      long end = start + sizeOf(item);
+      if (position < end) {
+        return item instanceof RowTree child ? start + child.endOfCopies(position - start) : end;
+      }
+      start = end;
+    }
+    return size;
+  }
+
   static long sizeOf(Object item) {
     return item instanceof Row row ? row.weight() : ((RowTree) item).size;
   }

@@ -1,0 +1,208 @@
+package dev.abreast.view.eval;
+
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.Logic;
+import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.graph.Name;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the scalar for each kind of expression, as {@code dev.abreast.cypher.ast.Expr} says. */
+public final class Scalars {
+  private static final int CHARS_PER_UNIT = 64;
+
+  private Scalars() {}
+
+  public static Scalar property(Scalar subject, String text) {
+    if (text.equals(Entities.ID)) {
+      return frame -> Entities.property(subject.eval(frame), text, frame);
+    }
+    Name name = Name.of(text);
+    return frame -> {
+      Object value = subject.eval(frame);
+      return value instanceof Entity entity
+          ? frame.property(entity, name)
+          : Entities.property(value, text, frame);
+    };
+  }
+
+  public static Scalar binary(BinaryOperator operator, Scalar left, Scalar right) {
+    return frame -> operator.apply(paidFor(left, frame), paidFor(right, frame));
+  }
+
+  public static Scalar call(ScalarFunction function, Scalar[] arguments) {
+    return frame -> paidFor(function.apply(all(arguments, frame), frame), frame);
+  }
+
+  /** AND if {@code decisive} is false, OR if it is true. */
+  public static Scalar junction(boolean decisive, Scalar[] operands) {
+    return frame -> {
+      QueryError first = null;
+      Boolean result = !decisive;
+      for (Scalar operand : operands) {
+        try {
+          Boolean truth = Logic.truth(operand.eval(frame));
+          if (truth == null) {
+            result = null;
+          } else if (truth == decisive) {
+            return truth;
+          }
+        } catch (QueryError error) {
+          first = first == null ? error : first;
+        }
+      }
+      if (first != null) {
+        throw first;
+      }
+      return result;
+    };
+  }
+
+  public static Scalar coalesce(Scalar[] operands) {
+    return frame -> {
+      for (Scalar operand : operands) {
+        Object value = operand.eval(frame);
+        if (value != null) {
+          return value;
+        }
+      }
+      return null;
+    };
+  }
+
+  /**
+   * CASE.
+   *
+   * @param parts the subject if there is one, each test followed by its result, then the default
+   */
+  public static Scalar choice(boolean hasSubject, Scalar[] parts) {
+    return frame -> {
+      Object subject = hasSubject ? parts[0].eval(frame) : null;
+      for (int i = hasSubject ? 1 : 0; i + 1 < parts.length; i += 2) {
+        Object test = parts[i].eval(frame);
+        if (Logic.accepts(hasSubject ? Equality.equal(subject, test) : test)) {
+          return parts[i + 1].eval(frame);
+        }
+      }
+      return parts[parts.length - 1].eval(frame);
+    };
+  }
+
+  public static Scalar list(Scalar[] elements) {
+    return frame -> Bounds.checked(Arrays.asList(all(elements, frame)));
+  }
+
+  public static Scalar map(List<String> keys, Scalar[] values) {
+    return frame -> {
+      Map<String, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(values.length);
+      for (int i = 0; i < values.length; i++) {
+        map.put(keys.get(i), paidFor(values[i], frame));
+      }
+      return Bounds.checked(map);
+    };
+  }
+
+  public static Scalar comprehension(int element, Scalar list, Scalar filter, Scalar result) {
+    return frame -> {
+      List<?> values = Lists.orNull(paidFor(list, frame));
+      if (values == null) {
+        return null;
+      }
+      List<@Nullable Object> results = new ArrayList<>();
+      long bytes = 0;
+      long checkedBytes = Bounds.CHARS;
+      for (Object value : values) {
+        frame.set(element, value);
+        if (Logic.accepts(filter.eval(frame))) {
+          results.add(paidFor(result, frame));
+          bytes += Sizes.of(results.getLast());
+        }
+        // Fails long before a list of large values could fill the heap.
+        if (bytes > checkedBytes) {
+          Bounds.checked(results);
+          checkedBytes *= 2;
+        }
+      }
+      return Bounds.checked(results);
+    };
+  }
+
+  public static Scalar quantified(Quantifier quantifier, int element, Scalar list, Scalar test) {
+    return frame -> {
+      List<?> values = Lists.orNull(paidFor(list, frame));
+      if (values == null) {
+        return null;
+      }
+      int trues = 0;
+      int falses = 0;
+      int tested = 0;
+      for (; tested < values.size() && !quantifier.isDecided(trues, falses); tested++) {
+        frame.set(element, values.get(tested));
+        Boolean truth = Logic.truth(test.eval(frame));
+        trues += truth != null && truth ? 1 : 0;
+        falses += truth != null && !truth ? 1 : 0;
+      }
+      return quantifier.result(trues, falses, tested - trues - falses);
+    };
+  }
+
+  public static Scalar reduce(
+      int accumulator, Scalar initial, int element, Scalar list, Scalar step) {
+    return frame -> {
+      Object result = initial.eval(frame);
+      List<?> values = Lists.orNull(paidFor(list, frame));
+      if (values == null) {
+        return null;
+      }
+      for (Object value : values) {
+        frame.set(accumulator, result);
+        frame.set(element, value);
+        result = step.eval(frame);
+      }
+      return result;
+    };
+  }
+
+  /** The value of a subquery, which an earlier step left in a slot, or its error. */
+  public static Scalar outcome(int slot) {
+    return frame -> {
+      if (frame.get(slot) instanceof QueryError error) {
+        throw error;
+      }
+      return frame.get(slot);
+    };
+  }
+
+  private static @Nullable Object[] all(Scalar[] scalars, Frame frame) {
+    @Nullable Object[] values = new Object[scalars.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = paidFor(scalars[i], frame);
+    }
+    return values;
+  }
+
+  private static @Nullable Object paidFor(Scalar scalar, Frame frame) {
+    return paidFor(scalar.eval(frame), frame);
+  }
+
+  /** Counts a long value as work, so that no loop over long values escapes the limit. */
+  private static @Nullable Object paidFor(@Nullable Object value, Frame frame) {
+    if (value instanceof String text) {
+      frame.charge(text.length() / CHARS_PER_UNIT);
+    } else if (!(value instanceof Number) && value instanceof List<?> list) {
+      frame.charge(list.size());
+    }
+    return value;
+  }
+}

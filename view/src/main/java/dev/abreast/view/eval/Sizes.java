@@ -1,0 +1,53 @@
+package dev.abreast.view.eval;
+
+import dev.abreast.cypher.value.PathValue;
+import dev.abreast.model.Edge;
+import dev.abreast.model.Path;
+import dev.abreast.model.Vertex;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the heap that values take. Equal values get equal estimates. */
+public final class Sizes {
+  private static final int HEADER = 16;
+  private static final int REFERENCE = 4;
+  private static final int ID = 56;
+  private static final int MAP_ENTRY = 48;
+
+  private Sizes() {}
+
+  public static long ofRow(@Nullable Object[] values) {
+    long bytes = HEADER;
+    for (Object value : values) {
+      bytes += REFERENCE + of(value);
+    }
+    return bytes;
+  }
+
+  public static long of(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case Number _ -> HEADER;
+      case String text -> 3 * HEADER + text.length();
+      case VertexRef _ -> ID;
+      case EdgeRef _ -> 3 * ID;
+      case List<?> list -> ofAll(list, REFERENCE);
+      case Map<?, ?> map -> ofAll(map.values(), MAP_ENTRY);
+      case PathValue path -> of(path.vertices()) + of(path.edges());
+      case Vertex vertex -> ID + of(vertex.properties());
+      case Edge edge -> 3 * ID + of(edge.properties());
+      case Path path -> of(path.vertices()) + of(path.edges());
+      default -> 0;
+    };
+  }
+
+  private static long ofAll(Collection<?> values, int overhead) {
+    long bytes = 3 * HEADER;
+    for (Object value : values) {
+      bytes += overhead + of(value);
+    }
+    return bytes;
+  }
+}
