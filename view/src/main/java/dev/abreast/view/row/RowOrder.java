@@ -14,12 +14,24 @@ public final class RowOrder implements Comparator<Row> {
     this.orders = orders;
   }
 
+  public int keys() {
+    return positions.length;
+  }
+
+  /** Where in a row one key of the order is. */
+  public int position(int key) {
+    return positions[key];
+  }
+
+  /** Compares a value with a row's, as one key of the order does. */
+  public int compareKey(int key, @Nullable Object value, Row row) {
+    return orders[key].compare(value, row.values()[positions[key]]);
+  }
+
   @Override
   public int compare(Row left, Row right) {
-    @Nullable Object[] a = left.values();
-    @Nullable Object[] b = right.values();
-    for (int i = 0; i < positions.length; i++) {
-      int order = orders[i].compare(a[positions[i]], b[positions[i]]);
+    for (int key = 0; key < positions.length; key++) {
+      int order = compareKey(key, left.values()[positions[key]], right);
       if (order != 0) {
         return order;
       }

@@ -27,20 +27,29 @@ public final class RowTree {
 
   final int height;
   private final long size;
+  private final int entries;
 
   private RowTree(Object[] items, int height) {
     this.items = items;
     this.height = height;
     long total = 0;
+    int count = 0;
     for (Object item : items) {
       total = Math.addExact(total, sizeOf(item));
+      count += item instanceof RowTree child ? child.entries : 1;
     }
     this.size = total;
+    this.entries = count;
   }
 
   /** The sum of the weights. */
   public long size() {
     return size;
+  }
+
+  /** How many rows differ. */
+  public int entries() {
+    return entries;
   }
 
   public boolean isEmpty() {

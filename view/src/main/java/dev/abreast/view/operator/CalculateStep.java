@@ -1,0 +1,48 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.eval.Calculation;
+import java.util.BitSet;
+
+/** Tests or extends each row by its own values, and so needs no state. */
+public final class CalculateStep extends Step {
+  private final int errorScope;
+  private Calculation calculation;
+
+  private CalculateStep(Calculation calculation, int errorScope) {
+    this.calculation = calculation;
+    this.errorScope = errorScope;
+  }
+
+  /** A step for any calculation: one with state if it reads the graph or the clock. */
+  public static Step of(Calculation calculation, int errorScope) {
+    return calculation.tracked()
+        ? new TrackStep(calculation, errorScope)
+        : new CalculateStep(calculation, errorScope);
+  }
+
+  static BitSet inputOf(Calculation calculation, BitSet later, int errorScope) {
+    BitSet input = without(later, calculation.writes());
+    input.or(calculation.reads());
+    return withScope(input, errorScope);
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    calculation = calculation.narrowedTo(later);
+    return inputOf(calculation, later, errorScope);
+  }
+
+  @Override
+  void accept(Run run, long weight) {
+    try {
+      if (!calculation.apply(run)) {
+        return;
+      }
+    } catch (QueryError error) {
+      run.fail(errorScope, error, weight);
+      return;
+    }
+    emit(run, weight);
+  }
+}

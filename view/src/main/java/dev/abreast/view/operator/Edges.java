@@ -1,0 +1,97 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.Watches;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a vertex's edges a hop follows: one segment for each of its types and directions. */
+public final class Edges {
+  private final List<Name> types;
+  private final List<Direction> directions;
+
+  /** With no types, it follows edges of any. */
+  public Edges(List<Name> types, List<Direction> directions) {
+    this.types = types;
+    this.directions = directions;
+  }
+
+  int segments() {
+    return Math.max(1, types.size()) * directions.size();
+  }
+
+  @Nullable Name type(int segment) {
+    return types.isEmpty() ? null : types.get(segment / directions.size());
+  }
+
+  Direction direction(int segment) {
+    return directions.get(segment % directions.size());
+  }
+
+  boolean has(Direction direction) {
+    return directions.contains(direction);
+  }
+
+  boolean hasTypeOf(long edge, Snapshot graph) {
+    return types.isEmpty() || types.contains(graph.type(edge));
+  }
+
+  /** A self-loop is in both directions' segments, and counts only in the first. */
+  boolean repeats(int segment, int near, int far) {
+    return near == far && segment % directions.size() == 1;
+  }
+
+  /** Moves to the next edge of {@code near}: any, or only those to {@code far} if that is given. */
+  boolean advance(Walk walk, int near, int far, Snapshot graph) {
+    while (true) {
+      while (walk.segments > 0 && walk.cursor.next()) {
+        walk.vertex = far == Snapshot.NONE ? walk.cursor.vertex() : far;
+        if (!repeats(walk.segments - 1, near, walk.vertex)) {
+          walk.edge = walk.cursor.edge();
+          return true;
+        }
+      }
+      if (walk.segments == segments()) {
+        return false;
+      }
+      int segment = walk.segments++;
+      if (far == Snapshot.NONE) {
+        graph.edges(near, type(segment), direction(segment), walk.cursor);
+      } else if (direction(segment) == Direction.OUT) {
+        graph.edgesBetween(near, type(segment), far, walk.cursor);
+      } else {
+        graph.edgesBetween(far, type(segment), near, walk.cursor);
+      }
+    }
+  }
+
+  /** The same edges, as their far ends see them. */
+  Edges reversed() {
+    return new Edges(types, directions.stream().map(Direction::reverse).toList());
+  }
+
+  long estimateDegree(int vertex, Snapshot graph) {
+    long degree = 0;
+    for (int segment = 0; segment < segments(); segment++) {
+      degree += graph.estimateDegree(vertex, type(segment), direction(segment));
+    }
+    return degree;
+  }
+
+  void watch(int vertex, long mask, boolean on, Watches watches) {
+    for (int segment = 0; segment < segments(); segment++) {
+      Lookup.setWatch(Keys.edges(vertex, type(segment), direction(segment)), mask, on, watches);
+    }
+  }
+
+  /** Such as "outgoing OWNS edges". */
+  @Override
+  public String toString() {
+    String way = directions.size() > 1 ? "" : has(Direction.OUT) ? "outgoing " : "incoming ";
+    return way + types.stream().map(type -> type + " ").collect(Collectors.joining("or ")) + "edges";
+  }
+}

@@ -1,0 +1,137 @@
+package dev.abreast.view.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.Watches;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the properties of the vertices that a lookup has found. It begins with a watch for each.
+ * Once they are a large share of their label, or very many, it trades them for one watch on the
+ * label and keeps nothing, at the price of being touched for vertices that it hasn't found.
+ */
+final class FoundVertices {
+  /** From {@link #soleSource}: no source leads to the vertex. */
+  static final int NONE = -1;
+
+  /** From {@link #soleSource}: any number of sources may. */
+  static final int UNKNOWN = -2;
+
+  private static final int FEW = 256;
+  private static final int VERY_MANY = 100_000;
+  private static final int LABEL_SHARE = 4;
+  private static final int VERTEX_BYTES = 64;
+
+  /** An entry's bits: how often it is found, whether it is watched, and the XOR of its sources. */
+  private static final int COUNT_SHIFT = 33;
+
+  private static final long WATCHED = 1L << 32;
+
+  private final @Nullable Name label;
+  private final long limit;
+  private long mask;
+
+  /** Null once the whole label is watched. */
+  private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
+
+  /** Vertices whose watch may have to begin or end when the advance does. */
+  private @Nullable IntArrayList unsettled;
+
+  FoundVertices(@Nullable Name label, long mask, Snapshot statistics) {
+    this.label = label;
+    this.mask = mask;
+    this.limit = Math.clamp(statistics.estimateVertices(label) / LABEL_SHARE, FEW, VERY_MANY);
+  }
+
+  /** One more or one fewer way leads from a source to a vertex. */
+  void count(Run run, int vertex, int source, int change) {
+    if (entries == null) {
+      return;
+    }
+    long old = entries.get(vertex);
+    long entry = (old ^ source) + ((long) change << COUNT_SHIFT);
+    int size = entries.size();
+    entries.put(vertex, entry);
+    if (old >> COUNT_SHIFT == 0 || entry >> COUNT_SHIFT == 0) {
+      unsettled = unsettled == null ? new IntArrayList() : unsettled;
+      unsettled.add(vertex);
+    }
+    run.hold((long) VERTEX_BYTES * (entries.size() - size));
+    if (entries.size() > limit) {
+      Watches watches = requireNonNull(run.watches);
+      watches.watch(Keys.label(label), mask);
+      run.hold((long) -VERTEX_BYTES * entries.size());
+      release(watches);
+      entries = null;
+      unsettled = null;
+    }
+  }
+
+  /** The source of the only way to a vertex, else {@link #NONE} or {@link #UNKNOWN}. */
+  int soleSource(int vertex) {
+    if (entries == null) {
+      return UNKNOWN;
+    }
+    long entry = entries.get(vertex);
+    long count = entry >> COUNT_SHIFT;
+    return count == 1 ? (int) entry : count == 0 ? NONE : UNKNOWN;
+  }
+
+  /** Begins and ends watches for the net change of the advance. */
+  void settle(Run run) {
+    if (entries == null || unsettled == null) {
+      return;
+    }
+    Watches watches = requireNonNull(run.watches);
+    int size = entries.size();
+    for (int i = 0; i < unsettled.size(); i++) {
+      int vertex = unsettled.getInt(i);
+      long entry = entries.get(vertex);
+      boolean watched = (entry & WATCHED) != 0;
+      if (entry >> COUNT_SHIFT == 0) {
+        entries.remove(vertex);
+        if (watched) {
+          watches.unwatch(Keys.vertex(vertex), mask);
+        }
+      } else if (!watched) {
+        entries.put(vertex, entry | WATCHED);
+        watches.watch(Keys.vertex(vertex), mask);
+      }
+    }
+    unsettled = null;
+    run.hold((long) VERTEX_BYTES * (entries.size() - size));
+  }
+
+  void setMask(long newMask, Watches watches) {
+    if (newMask != mask) {
+      forEachKey(key -> watches.watch(key, newMask));
+      release(watches);
+      mask = newMask;
+    }
+  }
+
+  void release(Watches watches) {
+    forEachKey(key -> watches.unwatch(key, mask));
+  }
+
+  private void forEachKey(LongConsumer visitor) {
+    if (entries == null) {
+      visitor.accept(Keys.label(label));
+      return;
+    }
+    entries
+        .int2LongEntrySet()
+        .fastForEach(
+            entry -> {
+              if ((entry.getLongValue() & WATCHED) != 0) {
+                visitor.accept(Keys.vertex(entry.getIntKey()));
+              }
+            });
+  }
+}

@@ -1,0 +1,144 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.Watches;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The lookup of a {@link HopStep}. One watch on a vertex's edges covers their properties too. */
+final class Hop extends Lookup {
+  /** About how many edges can be walked for the cost of finding those between two vertices. */
+  private static final int EDGES_PER_PROBE = 8;
+
+  /** The source of a hop whose ends are both given. */
+  record Ends(int near, int far) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Ends ends && near == ends.near && far == ends.far;
+    }
+
+    @Override
+    public int hashCode() {
+      return HashCommon.mix(near) + far;
+    }
+  }
+
+  private record EdgesWatch(int vertex, long mask) {}
+
+  private final HopStep step;
+
+  /** How many {@link Ends} share each watch. */
+  private final @Nullable Object2IntOpenHashMap<EdgesWatch> sharers;
+
+  Hop(HopStep step, Run run) {
+    super(step);
+    this.step = step;
+    this.sharers = step.closes ? new Object2IntOpenHashMap<>(0) : null;
+    updateMasks(run);
+  }
+
+  @Override
+  long sourceMask(Snapshot graph) {
+    return Keys.EXISTENCE | step.mask(Load.Kind.EDGE_PROPERTY, graph);
+  }
+
+  @Override
+  void watch(Object source, long mask, boolean on, Watches watches) {
+    if (sharers == null) {
+      step.edges.watch((Integer) source, mask, on, watches);
+      return;
+    }
+    EdgesWatch watch = new EdgesWatch(((Ends) source).near, mask);
+    if (sharers.addTo(watch, on ? 1 : -1) == (on ? 0 : 1)) {
+      step.edges.watch(watch.vertex, mask, on, watches);
+      sharers.remove(watch, 0);
+    }
+  }
+
+  @Override
+  boolean watchesFound(Object source) {
+    return true;
+  }
+
+  @Override
+  boolean advance(Walk walk, Object source, Snapshot graph) {
+    return source instanceof Ends(int near, int far)
+        ? step.edges.advance(walk, near, far, graph)
+        : step.edges.advance(walk, (Integer) source, Snapshot.NONE, graph);
+  }
+
+  @Override
+  boolean admits(Object source, int vertex, Snapshot graph) {
+    return step.admits(graph, vertex);
+  }
+
+  @Override
+  boolean exists(Candidate candidate, Snapshot graph) {
+    return graph.hasEdge(candidate.edge());
+  }
+
+  @Override
+  void follow(Run run, long key, long mask, long detail) {
+    if (Keys.concernsEdges(key)) {
+      if ((mask & sourceMask) != 0) {
+        followEdge(run, detail);
+      }
+    } else if ((mask & vertexMask) != 0 && found != null) {
+      followVertex(run, (int) detail, found.soleSource((int) detail));
+    }
+  }
+
+  private void followEdge(Run run, long edge) {
+    Snapshot graph = run.graph();
+    if (step.edges.hasTypeOf(edge, graph)) {
+      int from = graph.from(edge);
+      int to = graph.to(edge);
+      if (step.edges.has(Direction.OUT)) {
+        suspectEdge(run, from, to, edge);
+      }
+      if (step.edges.has(Direction.IN)) {
+        suspectEdge(run, to, from, edge);
+      }
+    }
+  }
+
+  private void suspectEdge(Run run, int near, int far, long edge) {
+    Object source = step.closes ? new Ends(near, far) : Integer.valueOf(near);
+    if (sources().contains(source) && step.admits(run.graph(), far)) {
+      suspect(run, source, far, edge);
+    }
+  }
+
+  /**
+   * Finds the edges from the sources to a vertex whose properties changed, from whichever side has
+   * fewer to look at. Edges that came or went meanwhile have touches of their own.
+   */
+  private void followVertex(Run run, int vertex, int soleSource) {
+    Snapshot graph = run.graph();
+    if (soleSource == FoundVertices.NONE || !step.admits(graph, vertex) || !isNew(vertex)) {
+      return;
+    }
+    Walk walk = new Walk();
+    if (soleSource != FoundVertices.UNKNOWN) {
+      suspectEdgesBetween(run, walk, soleSource, vertex);
+    } else if (step.backwards.estimateDegree(vertex, graph)
+        > (long) EDGES_PER_PROBE * sources().size()) {
+      sources().forEach(source -> suspectEdgesBetween(run, walk, (Integer) source, vertex));
+    } else {
+      while (step.backwards.advance(walk, vertex, Snapshot.NONE, graph)) {
+        suspect(run, walk.vertex, vertex, walk.edge);
+      }
+    }
+  }
+
+  private void suspectEdgesBetween(Run run, Walk walk, int source, int vertex) {
+    run.charge(1);
+    walk.reset();
+    while (step.edges.advance(walk, source, vertex, run.graph())) {
+      suspect(run, source, vertex, walk.edge);
+    }
+  }
+}

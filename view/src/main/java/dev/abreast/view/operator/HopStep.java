@@ -1,0 +1,55 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.graph.Name;
+import dev.abreast.view.eval.Code;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Follows edges from a vertex of the row: to wherever they lead, or to another of its vertices. */
+public final class HopStep extends LookupStep {
+  final Edges edges;
+  final Edges backwards;
+
+  /** Whether both ends are in the row. A source is then a {@link Hop.Ends}, else an Integer. */
+  final boolean closes;
+
+  private HopStep(Code source, Edges edges, @Nullable Name label, boolean closes) {
+    super(source, label);
+    this.edges = edges;
+    this.backwards = edges.reversed();
+    this.closes = closes;
+  }
+
+  /** Finds edges, and vertices with a label. {@code near} gives a vertex's handle, or null. */
+  public static HopStep from(Code near, Edges edges, @Nullable Name label) {
+    return new HopStep(near, edges, label, false);
+  }
+
+  /** Finds the edges between two vertices. */
+  public static HopStep between(Code near, Edges edges, Code far) {
+    Code ends =
+        Code.over(
+            frame ->
+                near.scalar().eval(frame) instanceof Integer first
+                        && far.scalar().eval(frame) instanceof Integer second
+                    ? new Hop.Ends(first, second)
+                    : null,
+            near,
+            far);
+    return new HopStep(ends, edges, null, true);
+  }
+
+  @Override
+  public List<String> watches() {
+    List<String> watches = new ArrayList<>(List.of(edges.toString()));
+    watches.addAll(describeLoads(Load.Kind.EDGE_PROPERTY, "those edges"));
+    watches.addAll(describeVertexLoads());
+    return watches;
+  }
+
+  @Override
+  Operator start(Run run) {
+    return new Hop(this, run);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.view.row.RowOrder;
+import dev.abreast.view.row.RowTree;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How rows become a list, for collect() and for a pattern comprehension.
+ *
+ * @param slots the layout of a sorted row
+ * @param position where in that row the list's element is
+ */
+public record Listing(List<Integer> slots, RowOrder order, int position) {
+  /** The elements of a tree's rows. It fails if the list is too large. */
+  static List<?> of(RowTree rows, int position, boolean distinct) {
+    List<@Nullable Object> list = new ArrayList<>();
+    Set<@Nullable Object> seen = distinct ? new HashSet<>() : null;
+    rows.forEach(
+        row -> {
+          Object value = row.values()[position];
+          if (seen == null || seen.add(Equality.groupKey(value))) {
+            long room = Bounds.ELEMENTS + 1L - list.size();
+            list.addAll(Collections.nCopies((int) Math.min(distinct ? 1 : row.weight(), room), value));
+          }
+        });
+    return Bounds.checked(list);
+  }
+
+  @Nullable Object[] capture(Run run) {
+    @Nullable Object[] values = new Object[slots.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = run.get(slots.get(i));
+    }
+    return values;
+  }
+
+  List<?> list(Run run, SortedRows rows, boolean distinct) {
+    RowTree tree = rows.merged(run, order);
+    run.charge(tree.entries());
+    return of(tree, position, distinct);
+  }
+}

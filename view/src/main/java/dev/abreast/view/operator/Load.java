@@ -1,0 +1,45 @@
+package dev.abreast.view.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.EdgeRef;
+import dev.abreast.view.eval.VertexRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that a lookup reads from the vertex or edge that it finds.
+ *
+ * @param name the property, or the label or type to test for; else null
+ */
+public record Load(Kind kind, @Nullable Name name) {
+  /** What is read. */
+  public enum Kind {
+    /** The graph's own number, as an {@code Integer}. */
+    VERTEX_HANDLE,
+    VERTEX,
+    VERTEX_ID,
+    VERTEX_HAS_LABEL,
+    VERTEX_PROPERTY,
+    /** The graph's own number, as a {@code Long}. */
+    EDGE_HANDLE,
+    EDGE,
+    EDGE_HAS_TYPE,
+    EDGE_PROPERTY
+  }
+
+  @Nullable Object read(Snapshot graph, int vertex, long edge) {
+    return switch (kind) {
+      case VERTEX_HANDLE -> Integer.valueOf(vertex);
+      case VERTEX -> VertexRef.of(graph, vertex);
+      case VERTEX_ID -> graph.id(vertex);
+      case VERTEX_HAS_LABEL -> graph.label(vertex).equals(name);
+      case VERTEX_PROPERTY -> graph.vertexProperty(vertex, requireNonNull(name));
+      case EDGE_HANDLE -> Long.valueOf(edge);
+      case EDGE -> EdgeRef.of(graph, edge);
+      case EDGE_HAS_TYPE -> graph.type(edge).equals(name);
+      case EDGE_PROPERTY -> graph.edgeProperty(edge, requireNonNull(name));
+    };
+  }
+}

@@ -1,0 +1,181 @@
+package dev.abreast.view.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.view.ViewLimits;
+import dev.abreast.view.Watches;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operators of one view, and the order in which they work. For one thread at a time. */
+public final class Pipeline {
+  private static final Operator[] NO_OPERATORS = {};
+  private static final int OPERATOR_BYTES = 160;
+
+  /** How many rows a ranking keeps beyond those that it shows, at first. */
+  private static final long FIRST_SPARE_ROWS = 48;
+
+  /** About the work of following up one touch, in the units of a first evaluation. */
+  private static final long TOUCH_WORK = 4;
+
+  /** Below this many touches, starting over never pays for itself. */
+  private static final int FEW_TOUCHES = 64;
+
+  final Plan plan;
+  final @Nullable Object[] arguments;
+  final ViewLimits limits;
+  final @Nullable Watches watches;
+  Operator[] operators = NO_OPERATORS;
+  Errors errors = new Errors();
+  long spareRows = FIRST_SPARE_ROWS;
+
+  /** The advance in progress. If one is left unfinished, the state is of no revision. */
+  private @Nullable Run run;
+
+  private long work;
+  private long fullWork;
+  private long memoryBytes;
+
+  /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
+  public Pipeline(
+      Plan plan, @Nullable Object[] arguments, ViewLimits limits, @Nullable Watches watches) {
+    this.plan = plan;
+    this.arguments = arguments;
+    this.limits = limits;
+    this.watches = watches;
+  }
+
+  /** As {@link dev.abreast.view.View#begin}. */
+  public void begin(
+      @Nullable Snapshot from, Snapshot to, long clockMillis, Touches touches, List<Output> parts) {
+    boolean exact = from != null && watches != null && run == null && operators.length > 0;
+    work = work();
+    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
+    run = next;
+    next.mustStartOver =
+        !exact || (touches.size() > FEW_TOUCHES && touches.size() * TOUCH_WORK > fullWork);
+    if (!next.mustStartOver) {
+      for (Operator operator : operators) {
+        operator.begin(next);
+      }
+    }
+  }
+
+  /** As {@link dev.abreast.view.View#proceed}. */
+  public boolean proceed(long budget) {
+    Run current = run;
+    if (current == null) {
+      return true;
+    }
+    long startWork = current.work();
+    try {
+      while (workOneSlice(current)) {
+        current.charge(1);
+        if (current.work() - startWork >= budget) {
+          return false;
+        }
+      }
+    } catch (ArithmeticException _) {
+      throw new AbreastException(
+          ErrorCode.TOO_EXPENSIVE, "the query has more matches than can be counted");
+    }
+    end(current);
+    return true;
+  }
+
+  /** As of the advance that has just ended. */
+  public Output output() {
+    return ((Sort) operators[operators.length - 1]).output(errors.least());
+  }
+
+  public long nextThresholdMillis() {
+    long millis = Long.MAX_VALUE;
+    for (Operator operator : operators) {
+      millis = Math.min(millis, operator.nextThresholdMillis());
+    }
+    return millis;
+  }
+
+  public long work() {
+    return work + (run == null ? 0 : run.work());
+  }
+
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Drops the state, and ends its watches. */
+  public void clear() {
+    if (watches != null) {
+      for (Operator operator : operators) {
+        operator.release(watches);
+      }
+    }
+    operators = NO_OPERATORS;
+    errors = new Errors();
+    memoryBytes = 0;
+  }
+
+  void hold(long bytes) {
+    memoryBytes += bytes;
+    if (memoryBytes > limits.memoryBytes()) {
+      throw new AbreastException(
+          ErrorCode.TOO_EXPENSIVE,
+          "the query needs more than "
+              + (limits.memoryBytes() >> 20)
+              + " MiB; filter its rows earlier, or add a LIMIT");
+    }
+  }
+
+  /** Returns false if there was nothing left to do. */
+  private boolean workOneSlice(Run current) {
+    if (current.mustStartOver) {
+      startOver(current);
+      return true;
+    }
+    Operator firstUnflushed = null;
+    for (int i = operators.length - 1; i >= 0; i--) {
+      Operator operator = operators[i];
+      if (operator.busy) {
+        operator.work(current);
+        return true;
+      }
+      firstUnflushed = operator.unflushed ? operator : firstUnflushed;
+    }
+    if (firstUnflushed == null) {
+      return false;
+    }
+    firstUnflushed.flush(current);
+    return true;
+  }
+
+  private void startOver(Run current) {
+    clear();
+    current.mustStartOver = false;
+    current.fromScratch = true;
+    Operator[] fresh = new Operator[plan.stateful.length];
+    for (int i = 0; i < fresh.length; i++) {
+      fresh[i] = plan.stateful[i].start(current);
+    }
+    operators = fresh;
+    hold((long) OPERATOR_BYTES * fresh.length);
+    plan.start.accept(current, 1);
+  }
+
+  private void end(Run current) {
+    // A handle that was deleted after the old revision may be reused once that has left history.
+    if (!current.fromScratch && !current.before.isReadable()) {
+      throw new AbreastException(
+          ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
+    }
+    for (Operator operator : operators) {
+      operator.end(current);
+    }
+    fullWork = current.fromScratch ? current.work() : fullWork;
+    work += current.work();
+    run = null;
+  }
+}

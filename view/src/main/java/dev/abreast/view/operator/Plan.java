@@ -1,0 +1,39 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.view.WantedIndex;
+import java.util.List;
+import java.util.Objects;
+
+/** The steps of a query, ready to run. It is immutable, and any number of views share it. */
+public final class Plan {
+  final Step start;
+  final StatefulStep[] stateful;
+  final SortStep last;
+
+  /** How many slots a frame has. */
+  final int width;
+
+  private final List<WantedIndex> indexes;
+
+  /**
+   * Finishes planning.
+   *
+   * @param steps each before those that it feeds. The first is given one empty row, and the last is
+   *     a {@link SortStep} that holds the result
+   */
+  public Plan(List<Step> steps, int width) {
+    steps.reversed().forEach(Step::prepare);
+    this.start = steps.getFirst();
+    this.last = (SortStep) steps.getLast();
+    this.width = width;
+    this.stateful = steps.stream().filter(StatefulStep.class::isInstance).toArray(StatefulStep[]::new);
+    for (int i = 0; i < stateful.length; i++) {
+      stateful[i].stateIndex = i;
+    }
+    this.indexes = steps.stream().map(Step::index).filter(Objects::nonNull).distinct().toList();
+  }
+
+  public List<WantedIndex> indexes() {
+    return indexes;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.abreast.view.operator;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Gives one row for each group of rows: aggregates, or DISTINCT. */
+public final class ReduceStep extends StatefulStep {
+  final int stage;
+  final int errorScope;
+  final Aggregator[] aggregators;
+
+  /** How many of {@link #group} are keys. */
+  final int keyCount;
+
+  /** What tells groups apart: the keys, and then the scope and imports of a subquery. */
+  int[] group;
+
+  final int[] results;
+
+  public ReduceStep(int stage, int[] keys, List<Aggregator> aggregators, int errorScope) {
+    this.stage = stage;
+    this.errorScope = errorScope;
+    this.aggregators = aggregators.toArray(Aggregator[]::new);
+    this.keyCount = keys.length;
+    this.group = keys;
+    this.results = aggregators.stream().mapToInt(Aggregator::result).toArray();
+  }
+
+  /**
+   * A step that makes the one group of a reduction with no keys exist even with no rows. It is fed
+   * the row that its block starts from, and comes before this step in the plan.
+   */
+  public Step seed() {
+    return new Step() {
+      @Override
+      BitSet require(BitSet later) {
+        return slotSet(group);
+      }
+
+      @Override
+      void accept(Run run, long weight) {
+        ((Reduce) run.operator(ReduceStep.this)).count(run, weight);
+      }
+    };
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    BitSet carried = without(withScope(later, errorScope), slotSet(results));
+    group = IntStream.concat(IntStream.of(group), without(carried, slotSet(group)).stream()).toArray();
+    BitSet input = slotSet(group);
+    for (Aggregator aggregator : aggregators) {
+      if (aggregator.argument() != Aggregator.EVERY_ROW) {
+        input.set(aggregator.argument());
+      }
+      Listing listing = aggregator.listing();
+      if (listing != null) {
+        listing.slots().forEach(input::set);
+      }
+    }
+    return input;
+  }
+
+  @Override
+  Operator start(Run run) {
+    return new Reduce(this);
+  }
+}

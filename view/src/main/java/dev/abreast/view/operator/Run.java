@@ -1,0 +1,67 @@
+package dev.abreast.view.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.Watches;
+import dev.abreast.view.eval.Frame;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One advance of one view: all that is needed only while it lasts. */
+final class Run extends Frame {
+  final Pipeline pipeline;
+
+  /** The revision that the operators' state is true of when the advance begins. */
+  final Snapshot before;
+
+  final Touches touches;
+  final List<Output> parts;
+
+  /** Null for a one-off read, which keeps no state for later. */
+  final @Nullable Watches watches;
+
+  /** Whether the state began empty, so that no row goes and every row that comes is true. */
+  boolean fromScratch;
+
+  /** Set by an operator whose state can't take it to the new revision. */
+  boolean mustStartOver;
+
+  Run(
+      Pipeline pipeline,
+      Snapshot before,
+      Snapshot after,
+      long clockMillis,
+      Touches touches,
+      List<Output> parts) {
+    super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.limits.work());
+    this.pipeline = pipeline;
+    this.before = before;
+    this.touches = touches;
+    this.parts = parts;
+    this.watches = pipeline.watches;
+  }
+
+  Operator operator(Step step) {
+    return pipeline.operators[step.stateIndex];
+  }
+
+  /** Counts state that an operator takes on or, if negative, gives up. */
+  void hold(long bytes) {
+    pipeline.hold(bytes);
+  }
+
+  /** Counts an error against the subquery whose scope is in this slot, or against the query. */
+  void fail(int errorScope, QueryError error, long weight) {
+    if (errorScope == Step.NO_SCOPE) {
+      pipeline.errors.add(error, weight);
+    } else {
+      scope(errorScope).fail(error, weight);
+    }
+  }
+
+  Scope scope(int slot) {
+    return (Scope) requireNonNull(get(slot));
+  }
+}

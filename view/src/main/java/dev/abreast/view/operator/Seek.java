@@ -1,0 +1,143 @@
+package dev.abreast.view.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.Watches;
+import dev.abreast.view.operator.SeekStep.Mode;
+import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lookup of a {@link SeekStep}. A source that has to scan holds one watch on the label, and
+ * nothing for each vertex.
+ */
+final class Seek extends Lookup {
+  private final SeekStep step;
+
+  /** Whether it seeks by a property that had no index when the view began. */
+  private final boolean lacksIndex;
+
+  /** How many sources scan, by the mask that they watch the label with. */
+  private @Nullable Long2IntArrayMap scanners;
+
+  Seek(SeekStep step, Run run) {
+    super(step);
+    this.step = step;
+    this.lacksIndex = step.mode == Mode.PROPERTY && !run.graph().hasIndex(label(), property());
+    updateMasks(run);
+  }
+
+  @Override
+  void begin(Run run) {
+    run.mustStartOver |= lacksIndex && run.graph().hasIndex(label(), property());
+    super.begin(run);
+  }
+
+  @Override
+  long sourceMask(Snapshot graph) {
+    return Keys.EXISTENCE | vertexMask | (step.mode == Mode.PROPERTY ? graph.mask(property()) : 0);
+  }
+
+  @Override
+  void watch(Object source, long mask, boolean on, Watches watches) {
+    if (scans(source)) {
+      scanners = scanners == null ? new Long2IntArrayMap(1) : scanners;
+      if (scanners.mergeInt(mask, on ? 1 : -1, Integer::sum) == (on ? 1 : 0)) {
+        setWatch(Keys.label(step.label), mask, on, watches);
+      }
+    } else if (step.mode == Mode.ID) {
+      setWatch(Keys.vertexId(label(), source), Keys.EXISTENCE, on, watches);
+    } else if (step.mode == Mode.PROPERTY) {
+      setWatch(Keys.indexValue(label(), property(), source), Keys.EXISTENCE, on, watches);
+    }
+  }
+
+  @Override
+  boolean watchesFound(Object source) {
+    return !scans(source);
+  }
+
+  @Override
+  boolean advance(Walk walk, Object source, Snapshot graph) {
+    boolean first = walk.segments == 0;
+    walk.segments = 1;
+    if (!scans(source) && step.mode != Mode.PROPERTY) {
+      if (first) {
+        walk.vertex = step.mode == Mode.ID ? graph.findVertex(label(), source) : (Integer) source;
+      }
+      return first && walk.vertex != Snapshot.NONE;
+    }
+    if (first && scans(source)) {
+      graph.vertices(step.label, walk.cursor);
+    } else if (first) {
+      graph.verticesWith(label(), property(), source, walk.cursor);
+    }
+    if (!walk.cursor.next()) {
+      return false;
+    }
+    walk.vertex = walk.cursor.vertex();
+    return true;
+  }
+
+  @Override
+  boolean admits(Object source, int vertex, Snapshot graph) {
+    return step.mode == Mode.VISIT
+        ? step.admits(graph, vertex)
+        : !lacksIndex || leadsTo(source, vertex, graph);
+  }
+
+  @Override
+  boolean exists(Candidate candidate, Snapshot graph) {
+    return step.mode == Mode.VISIT
+        || (graph.hasVertex(candidate.vertex())
+            && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph)));
+  }
+
+  @Override
+  void follow(Run run, long key, long mask, long detail) {
+    int vertex = (int) detail;
+    if (Keys.concernsEdges(key) || (mask & sourceMask) == 0 || !step.admits(run.graph(), vertex)) {
+      return;
+    }
+    suspect(run, SeekStep.EVERY, vertex, NO_EDGE);
+    switch (step.mode) {
+      case SCAN -> {}
+      case VISIT -> suspect(run, vertex, vertex, NO_EDGE);
+      case ID -> suspect(run, run.graph().id(vertex), vertex, NO_EDGE);
+      case PROPERTY -> {
+        suspectByValue(run, vertex, run.before);
+        suspectByValue(run, vertex, run.graph());
+      }
+    }
+  }
+
+  private void suspectByValue(Run run, int vertex, Snapshot graph) {
+    Object source = sourceOf(vertex, graph);
+    if (source != null) {
+      suspect(run, source, vertex, NO_EDGE);
+    }
+  }
+
+  private boolean leadsTo(Object source, int vertex, Snapshot graph) {
+    return source.equals(SeekStep.EVERY) || source.equals(sourceOf(vertex, graph));
+  }
+
+  private @Nullable Object sourceOf(int vertex, Snapshot graph) {
+    return SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
+  }
+
+  private boolean scans(Object source) {
+    return lacksIndex || source.equals(SeekStep.EVERY);
+  }
+
+  private Name label() {
+    return requireNonNull(step.label);
+  }
+
+  private Name property() {
+    return requireNonNull(step.property);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Name;
+import dev.abreast.view.WantedIndex;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Scalar;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds vertices without following an edge: by label, by id or by the value of a property. */
+public final class SeekStep extends LookupStep {
+  /** What a source is. In any mode but the last, it may also be {@link #EVERY}. */
+  enum Mode {
+    SCAN,
+    ID,
+    PROPERTY,
+    /** The handle of a vertex that an earlier step has reached. */
+    VISIT
+  }
+
+  private record Every() {}
+
+  /**
+   * The source that leads to every vertex of the label. It also stands in for a value whose
+   * expression fails, as that error counts for whichever vertices the other conditions accept.
+   */
+  static final Object EVERY = new Every();
+
+  final Mode mode;
+  final @Nullable Name property;
+
+  private SeekStep(Code source, Mode mode, @Nullable Name label, @Nullable Name property) {
+    super(source, label);
+    this.mode = mode;
+    this.property = property;
+  }
+
+  public static SeekStep scan(@Nullable Name label) {
+    return new SeekStep(Code.pure(_ -> EVERY), Mode.SCAN, label, null);
+  }
+
+  public static SeekStep visit(Code handle, @Nullable Name label) {
+    return new SeekStep(handle, Mode.VISIT, label, null);
+  }
+
+  /** Finds the vertices whose id or property equals a value, which is not tracked. */
+  public static SeekStep equalTo(Name label, String property, Code value) {
+    boolean byId = property.equals(Entities.ID);
+    Scalar source =
+        frame -> {
+          try {
+            Object key = sourceFor(value.scalar().eval(frame));
+            return !byId || key instanceof Long || key instanceof String || key instanceof Every
+                ? key
+                : null;
+          } catch (QueryError _) {
+            return EVERY;
+          }
+        };
+    return new SeekStep(
+        Code.over(source, value), byId ? Mode.ID : Mode.PROPERTY, label, Name.of(property));
+  }
+
+  /** The list of values to seek, one at a time, for {@code property IN list}. */
+  public static Code eachOf(Code list) {
+    return Code.over(
+        frame -> {
+          try {
+            return switch (list.scalar().eval(frame)) {
+              case null -> null;
+              case List<?> values ->
+                  values.stream().map(SeekStep::sourceFor).filter(Objects::nonNull).distinct().toList();
+              default -> EVERY;
+            };
+          } catch (QueryError _) {
+            return EVERY;
+          }
+        },
+        list);
+  }
+
+  /** One form for all values that are equal, or null if no property can equal this one. */
+  static @Nullable Object sourceFor(@Nullable Object value) {
+    return value instanceof Every || canBeStored(value) ? Equality.groupKey(value) : null;
+  }
+
+  private static boolean canBeStored(@Nullable Object value) {
+    return switch (value) {
+      case Double real -> !real.isNaN();
+      case Long _, String _, Boolean _ -> true;
+      case List<?> list -> list.stream().allMatch(SeekStep::canBeStored);
+      case null, default -> false;
+    };
+  }
+
+  @Override
+  public List<String> watches() {
+    List<String> watches = new ArrayList<>();
+    switch (mode) {
+      case SCAN -> watches.add(label == null ? "all vertices" : "all " + label + " vertices");
+      case ID -> watches.add("the " + label + " with that id");
+      case PROPERTY -> watches.add("that value in the index of " + label + "." + property);
+      case VISIT -> {}
+    }
+    watches.addAll(describeVertexLoads());
+    return watches;
+  }
+
+  @Override
+  @Nullable WantedIndex index() {
+    return mode == Mode.PROPERTY && label != null && property != null
+        ? new WantedIndex(label.text(), property.text())
+        : null;
+  }
+
+  @Override
+  Operator start(Run run) {
+    return new Seek(this, run);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.Order;
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.row.RowOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts rows, apart for each scope, and passes on a range of them. As the last step of a plan, it
+ * holds the result instead.
+ */
+public final class SortStep extends StatefulStep {
+  /** Which rows are kept, by position. {@code Long.MAX_VALUE} is no limit. */
+  public record Range(ToLongFunction<Frame> skip, ToLongFunction<Frame> limit) {
+    public static final Range ALL = new Range(_ -> 0, _ -> Long.MAX_VALUE);
+  }
+
+  final int scope;
+  final Range range;
+  final RowOrder order;
+
+  /** The slots of a sorted row: the keys, and then whatever else is needed later. */
+  int[] layout = NO_SLOTS;
+
+  /** For the last step: the position of each column in a row. */
+  final List<Integer> columns;
+
+  /**
+   * Takes an order that leaves no tie between rows that differ.
+   *
+   * @param slots how a sorted row begins. The order and the columns refer to positions in this
+   * @param columns empty except for the last step
+   */
+  public SortStep(int[] slots, RowOrder order, List<Integer> columns, Range range, int scope) {
+    this.scope = scope;
+    this.range = range;
+    this.layout = slots;
+    this.columns = columns;
+    this.order = order;
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    BitSet own = slotSet(layout);
+    layout = IntStream.concat(IntStream.of(layout), without(later, own).stream()).toArray();
+    later.or(own);
+    return withScope(later, scope);
+  }
+
+  @Override
+  Operator start(Run run) {
+    return new Sort(this, run);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.view.WantedIndex;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a plan. It doesn't change once the {@link Plan} is made. */
+public abstract class Step {
+  /** In place of the slot of a subquery's scope: the whole query. */
+  public static final int NO_SCOPE = -1;
+
+  static final int[] NO_SLOTS = {};
+
+  private Step[] next = {};
+
+  /** Where a view keeps this step's operator. */
+  int stateIndex = -1;
+
+  /** The slots that hold the row as it arrives. */
+  int[] input = NO_SLOTS;
+
+  /** Sends this step's rows to one more step, which comes later in the plan. */
+  public final void feed(Step step) {
+    next = Arrays.copyOf(next, next.length + 1);
+    next[next.length - 1] = step;
+  }
+
+  /** What the step waits on, for people to read. */
+  public List<String> watches() {
+    return List.of();
+  }
+
+  @Nullable WantedIndex index() {
+    return null;
+  }
+
+  /** Settles what to compute and keep, given the slots that later steps read. */
+  final void prepare() {
+    BitSet later = new BitSet();
+    for (Step step : next) {
+      later.or(slotSet(step.input));
+    }
+    input = require(later).stream().toArray();
+  }
+
+  /** Does the work of {@link #prepare}, and returns the slots that this step must be given. */
+  abstract BitSet require(BitSet later);
+
+  /** Takes the row in the frame. */
+  abstract void accept(Run run, long weight);
+
+  /** Hands the row in the frame to the next steps. */
+  final void emit(Run run, long weight) {
+    for (Step step : next) {
+      step.accept(run, weight);
+    }
+  }
+
+  static BitSet without(BitSet slots, BitSet removed) {
+    BitSet rest = (BitSet) slots.clone();
+    rest.andNot(removed);
+    return rest;
+  }
+
+  static BitSet withScope(BitSet slots, int scope) {
+    if (scope != NO_SCOPE) {
+      slots.set(scope);
+    }
+    return slots;
+  }
+
+  static BitSet slotSet(int... slots) {
+    BitSet set = new BitSet();
+    Arrays.stream(slots).forEach(set::set);
+    return set;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.Watches;
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.eval.Reads;
+import dev.abreast.view.eval.Scalar;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subquery that imports the variable of a comprehension, and so has no outer row to be kept for.
+ * It is run whole each time, and what it would have watched becomes the reads of the expression.
+ *
+ * @param plan takes the imports as further arguments, after the query's own
+ */
+public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implements Scalar {
+  @Override
+  public Object eval(Frame frame) {
+    int own = frame.arguments().length;
+    @Nullable Object[] arguments = Arrays.copyOf(frame.arguments(), own + imports.size());
+    for (int i = 0; i < imports.size(); i++) {
+      arguments[own + i] = imports.get(i).eval(frame);
+    }
+    Reads reads = frame.reads();
+    Pipeline pipeline =
+        new Pipeline(
+            plan, arguments, ((Run) frame).pipeline.limits, reads == null ? null : new Recorder(reads));
+    pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), List.of());
+    pipeline.proceed(Long.MAX_VALUE);
+    frame.charge(pipeline.work());
+    frame.expireAt(pipeline.nextThresholdMillis());
+    Output output = pipeline.output();
+    QueryError error = output.error();
+    if (error != null) {
+      throw error;
+    }
+    if (yields instanceof Yields.Counted(boolean onlyExistence)) {
+      return onlyExistence ? (Object) !output.rows().isEmpty() : (Object) output.rows().size();
+    }
+    return Listing.of(output.rows(), output.columns().getFirst(), false);
+  }
+
+  private record Recorder(Reads reads) implements Watches {
+    @Override
+    public void watch(long key, long mask) {
+      reads.add(key, mask, Reads.ANY_DETAIL);
+    }
+
+    /** A read too many only costs a needless evaluation. */
+    @Override
+    public void unwatch(long key, long mask) {}
+  }
+}

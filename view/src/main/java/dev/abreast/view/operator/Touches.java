@@ -1,0 +1,40 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.view.eval.Reads;
+import java.util.Arrays;
+
+/** The changes that a view has been told of: each a key, a mask and a detail. */
+public final class Touches {
+  private long[] triples = new long[2 * Reads.STRIDE];
+  private int size;
+
+  public void add(long key, long mask, long detail) {
+    if (size > 0 && key(size - 1) == key && detail(size - 1) == detail) {
+      triples[(size - 1) * Reads.STRIDE + 1] |= mask;
+      return;
+    }
+    int at = size++ * Reads.STRIDE;
+    if (at == triples.length) {
+      triples = Arrays.copyOf(triples, 2 * at);
+    }
+    triples[at] = key;
+    triples[at + 1] = mask;
+    triples[at + 2] = detail;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long key(int index) {
+    return triples[index * Reads.STRIDE];
+  }
+
+  long mask(int index) {
+    return triples[index * Reads.STRIDE + 1];
+  }
+
+  long detail(int index) {
+    return triples[index * Reads.STRIDE + 2];
+  }
+}

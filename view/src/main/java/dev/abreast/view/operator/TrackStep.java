@@ -1,0 +1,36 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.view.eval.Calculation;
+import java.util.BitSet;
+import java.util.List;
+
+/** A calculation that reads the graph or the clock in ways that the plan can't foresee. */
+final class TrackStep extends StatefulStep {
+  final int errorScope;
+  Calculation calculation;
+
+  /** The slots that it writes and later steps read. */
+  int[] output = NO_SLOTS;
+
+  TrackStep(Calculation calculation, int errorScope) {
+    this.calculation = calculation;
+    this.errorScope = errorScope;
+  }
+
+  @Override
+  public List<String> watches() {
+    return List.of("the properties and times that each row reads");
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    calculation = calculation.narrowedTo(later);
+    output = calculation.writes().stream().filter(later::get).toArray();
+    return CalculateStep.inputOf(calculation, later, errorScope);
+  }
+
+  @Override
+  Operator start(Run run) {
+    return new Track(this);
+  }
+}

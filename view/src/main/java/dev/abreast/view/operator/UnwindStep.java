@@ -1,0 +1,63 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.row.Row;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a row for each element of a list. Its only state is the list that it is in the middle of. */
+public final class UnwindStep extends StatefulStep {
+  private final Code list;
+  private final int element;
+
+  /** The list's code neither fails nor is tracked. */
+  public UnwindStep(Code list, int element) {
+    this.list = list;
+    this.element = element;
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    later.clear(element);
+    later.or(list.reads());
+    return later;
+  }
+
+  @Override
+  Operator start(Run run) {
+    return new Unwind();
+  }
+
+  private final class Unwind extends Operator {
+    private final ArrayDeque<Row> queue = new ArrayDeque<>(0);
+    private @Nullable List<?> elements;
+    private int next;
+
+    @Override
+    void accept(Run run, long weight) {
+      queue.add(new Row(run.capture(input), weight));
+      busy = true;
+    }
+
+    @Override
+    void work(Run run) {
+      Row row = queue.getFirst();
+      run.restore(input, row.values());
+      List<?> values = elements != null ? elements : Lists.unwind(list.scalar().eval(run));
+      for (int end = Math.min(values.size(), next + SLICE); next < end; next++) {
+        run.charge(1);
+        run.set(element, values.get(next));
+        emit(run, row.weight());
+      }
+      elements = next < values.size() ? values : null;
+      if (elements == null) {
+        next = 0;
+        queue.removeFirst();
+        busy = !queue.isEmpty();
+      }
+    }
+  }
+}
