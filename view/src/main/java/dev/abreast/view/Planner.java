@@ -1,14 +1,24 @@
 package dev.abreast.view;
 
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
+import dev.abreast.view.operator.Pipeline;
+import dev.abreast.view.operator.Plan;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Makes views of queries, with one plan for each shape. Any thread may call it. */
-@SuppressWarnings("DoNotCallSuggester") // The bodies come with the operators.
 public final class Planner {
+  /** Past this many shapes all are forgotten. Views keep theirs, so that costs only planning. */
+  private static final int MAX_SHAPES = 1024;
+
   private final ViewLimits limits;
+  private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
 
   public Planner(ViewLimits limits) {
     this.limits = limits;
@@ -20,25 +30,46 @@ public final class Planner {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public ViewKey key(Member member) {
-    throw unbuilt();
+    Query query = Cypher.parse(member.query());
+    if (shapes.size() > MAX_SHAPES) {
+      shapes.clear();
+    }
+    Shape shape = shapes.computeIfAbsent(query.shape(), tree -> new Shape(tree, false));
+    return new ShapeKey(shape, query.columns(), query.arguments(member.params()).toArray());
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
   public View watch(ViewKey key, Snapshot statistics, Watches watches) {
-    throw unbuilt();
+    return view((ShapeKey) key, plans(key, statistics).sharing().plan(), watches);
   }
 
   /** A view to be advanced once. It watches nothing, keeps no state, and needs no parts. */
   public View read(ViewKey key, Snapshot statistics) {
-    throw unbuilt();
+    return view((ShapeKey) key, plans(key, statistics).alone().plan(), null);
   }
 
   /** The plan for people to read: its steps, what each watches, and what is shared. */
   public String explain(ViewKey key, Snapshot statistics) {
-    throw unbuilt();
+    StringBuilder text = new StringBuilder();
+    for (ViewKey part : key.parts()) {
+      text.append("shared by every view that begins this way:\n");
+      text.append(plans(part, statistics).alone().explanation().indent(2));
+    }
+    text.append(plans(key, statistics).sharing().explanation());
+    @Nullable Object[] arguments = ((ShapeKey) key).arguments;
+    for (int i = 0; i < arguments.length; i++) {
+      Object shown = arguments[i] instanceof String string ? "\"" + string + "\"" : arguments[i];
+      text.append('$').append(i).append(" = ").append(shown).append('\n');
+    }
+    return text.toString();
   }
 
-  private AbreastException unbuilt() {
-    return new AbreastException(ErrorCode.UNSUPPORTED, "no operators yet for " + limits);
+  private Shape.Planning plans(ViewKey key, Snapshot statistics) {
+    return ((ShapeKey) key).shape.plans(statistics, limits.rows());
+  }
+
+  private View view(ShapeKey key, Plan plan, @Nullable Watches watches) {
+    Pipeline pipeline = new Pipeline(plan, key.arguments, limits, watches);
+    return new PlannedView(key, pipeline, plan.indexes(), key.isPart() ? Integer.MAX_VALUE : limits.rows());
   }
 }

@@ -41,6 +41,15 @@ public final class Scalars {
     return frame -> operator.apply(paidFor(left, frame), paidFor(right, frame));
   }
 
+  /** {@code =} (if {@code wanted}) or {@code <>} on the vertices or edges with these handles. */
+  public static Scalar sameHandle(int firstSlot, int secondSlot, boolean wanted) {
+    return frame -> {
+      Object first = frame.get(firstSlot);
+      Object second = frame.get(secondSlot);
+      return first == null || second == null ? null : first.equals(second) == wanted;
+    };
+  }
+
   public static Scalar call(ScalarFunction function, Scalar[] arguments) {
     return frame -> paidFor(function.apply(all(arguments, frame), frame), frame);
   }

@@ -86,6 +86,11 @@ abstract class Lookup extends Operator {
   /** Whether the source leads to it at this revision. */
   abstract boolean exists(Candidate candidate, Snapshot graph);
 
+  /** Whether a write can change what a row joins with. If not, rows aren't kept. */
+  boolean canChange() {
+    return true;
+  }
+
   static void setWatch(long key, long mask, boolean on, Watches watches) {
     if (on) {
       watches.watch(key, mask);
@@ -240,7 +245,7 @@ abstract class Lookup extends Operator {
     Walk walk = work.walk;
     if (!work.walking) {
       work.walking = true;
-      work.sourceChange = run.watches == null ? 0 : keep(run, input, run.watches);
+      work.sourceChange = run.watches == null || !canChange() ? 0 : keep(run, input, run.watches);
       walk.reset();
     }
     Snapshot graph = run.graph();

@@ -56,6 +56,11 @@ final class Seek extends Lookup {
   }
 
   @Override
+  boolean canChange() {
+    return step.mode != Mode.VISIT || vertexMask != 0;
+  }
+
+  @Override
   boolean watchesFound(Object source) {
     return !scans(source);
   }
@@ -86,7 +91,7 @@ final class Seek extends Lookup {
   boolean admits(Object source, int vertex, Snapshot graph) {
     return step.mode == Mode.VISIT
         ? step.admits(graph, vertex)
-        : !lacksIndex || leadsTo(source, vertex, graph);
+        : !cannotProbe() || leadsTo(source, vertex, graph);
   }
 
   @Override
@@ -126,11 +131,15 @@ final class Seek extends Lookup {
   }
 
   private @Nullable Object sourceOf(int vertex, Snapshot graph) {
-    return SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
+    return step.mode == Mode.ID ? graph.id(vertex) : SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
   }
 
   private boolean scans(Object source) {
-    return lacksIndex || source.equals(SeekStep.EVERY);
+    return cannotProbe() || source.equals(SeekStep.EVERY);
+  }
+
+  private boolean cannotProbe() {
+    return lacksIndex || (step.mode == Mode.ID && step.label == null);
   }
 
   private Name label() {

@@ -2,12 +2,14 @@ package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Name;
 import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,7 @@ public final class SeekStep extends LookupStep {
   }
 
   /** Finds the vertices whose id or property equals a value, which is not tracked. */
-  public static SeekStep equalTo(Name label, String property, Code value) {
+  public static SeekStep equalTo(@Nullable Name label, String property, Code value) {
     boolean byId = property.equals(Entities.ID);
     Scalar source =
         frame -> {
@@ -66,22 +68,21 @@ public final class SeekStep extends LookupStep {
         Code.over(source, value), byId ? Mode.ID : Mode.PROPERTY, label, Name.of(property));
   }
 
-  /** The list of values to seek, one at a time, for {@code property IN list}. */
-  public static Code eachOf(Code list) {
-    return Code.over(
+  /** The list of distinct values to seek for {@code = value}, or for {@code IN value}. */
+  public static Code valuesToSeek(Code value, boolean anyOf) {
+    Scalar values =
         frame -> {
           try {
-            return switch (list.scalar().eval(frame)) {
-              case null -> null;
-              case List<?> values ->
-                  values.stream().map(SeekStep::sourceFor).filter(Objects::nonNull).distinct().toList();
-              default -> EVERY;
-            };
+            Object given = value.scalar().eval(frame);
+            List<?> list = anyOf ? Lists.orNull(given) : Collections.singletonList(given);
+            return list == null
+                ? null
+                : list.stream().map(SeekStep::sourceFor).filter(Objects::nonNull).distinct().toList();
           } catch (QueryError _) {
             return EVERY;
           }
-        },
-        list);
+        };
+    return Code.over(values, value);
   }
 
   /** One form for all values that are equal, or null if no property can equal this one. */
@@ -103,7 +104,7 @@ public final class SeekStep extends LookupStep {
     List<String> watches = new ArrayList<>();
     switch (mode) {
       case SCAN -> watches.add(label == null ? "all vertices" : "all " + label + " vertices");
-      case ID -> watches.add("the " + label + " with that id");
+      case ID -> watches.add(label == null ? "all vertices" : "the " + label + " with that id");
       case PROPERTY -> watches.add("that value in the index of " + label + "." + property);
       case VISIT -> {}
     }

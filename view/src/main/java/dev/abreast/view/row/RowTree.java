@@ -102,6 +102,16 @@ public final class RowTree {
     return cut(from, to).shortened();
   }
 
+  /** The entry that holds this position. */
+  public Row rowAt(long position) {
+    long rest = position;
+    int index = 0;
+    while (rest >= sizeOf(items[index])) {
+      rest -= sizeOf(items[index++]);
+    }
+    return items[index] instanceof RowTree child ? child.rowAt(rest) : (Row) items[index];
+  }
+
   /** The position just after the last copy of the row at {@code position}. */
   public long endOfCopies(long position) {
     long start = 0;

@@ -19,6 +19,16 @@ public final class TreeDiff {
 
   private TreeDiff() {}
 
+  /** Whether the trees differ at all. */
+  @SuppressWarnings("ReferenceEquality") // The same tree needs no walk.
+  public static boolean any(RowTree old, RowTree now, Comparator<Row> order) {
+    boolean[] found = {old.size() != now.size()};
+    if (old != now && !found[0]) {
+      between(old, now, order, (_, _, _) -> found[0] = true);
+    }
+    return found[0];
+  }
+
   @SuppressWarnings("ReferenceEquality") // Only a node that both trees share is skipped.
   public static void between(RowTree old, RowTree now, Comparator<Row> order, Visitor visitor) {
     Cursor before = new Cursor(old, -1, visitor);

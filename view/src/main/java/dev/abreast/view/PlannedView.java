@@ -1,0 +1,96 @@
+package dev.abreast.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.AbreastException;
+import dev.abreast.view.operator.Output;
+import dev.abreast.view.operator.Pipeline;
+import dev.abreast.view.operator.Touches;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
+final class PlannedView implements View {
+  private static final Touches NO_TOUCHES = new Touches();
+
+  private final ShapeKey key;
+  private final Pipeline pipeline;
+  private final List<WantedIndex> indexes;
+  private final int rowLimit;
+  private @Nullable Touches touches;
+  private @Nullable SortedResult result;
+
+  PlannedView(ShapeKey key, Pipeline pipeline, List<WantedIndex> indexes, int rowLimit) {
+    this.key = key;
+    this.pipeline = pipeline;
+    this.indexes = indexes;
+    this.rowLimit = rowLimit;
+  }
+
+  @Override
+  public ViewKey key() {
+    return key;
+  }
+
+  @Override
+  public List<WantedIndex> indexes() {
+    return indexes;
+  }
+
+  @Override
+  public void touch(long touchedKey, long mask, long detail) {
+    touches = touches == null ? new Touches() : touches;
+    touches.add(touchedKey, mask, detail);
+  }
+
+  @Override
+  public void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts) {
+    List<Output> outputs =
+        parts.isEmpty() ? List.of() : List.of(((SortedResult) parts.getFirst()).output);
+    pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs);
+    touches = null;
+  }
+
+  @Override
+  public boolean proceed(long budget) {
+    try {
+      if (!pipeline.proceed(budget)) {
+        return false;
+      }
+    } catch (AbreastException failure) {
+      pipeline.clear();
+      throw failure;
+    }
+    SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
+    if (result == null || !next.isSameAs(result)) {
+      result = next;
+    }
+    return true;
+  }
+
+  @Override
+  public Result result() {
+    return requireNonNull(result, "no advance has ended");
+  }
+
+  @Override
+  public long nextThresholdMillis() {
+    return key.readsClock() ? pipeline.nextThresholdMillis() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long work() {
+    return pipeline.work();
+  }
+
+  @Override
+  public long memoryBytes() {
+    return pipeline.memoryBytes();
+  }
+
+  @Override
+  public void close() {
+    pipeline.clear();
+  }
+}

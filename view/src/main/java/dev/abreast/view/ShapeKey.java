@@ -1,0 +1,61 @@
+package dev.abreast.view;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The one kind of {@link ViewKey}. */
+final class ShapeKey implements ViewKey {
+  final Shape shape;
+  final @Nullable Object[] arguments;
+
+  private final List<String> columns;
+  private final int hash;
+
+  ShapeKey(Shape shape, List<String> columns, @Nullable Object[] arguments) {
+    this.shape = shape;
+    this.columns = columns;
+    this.arguments = arguments;
+    this.hash = 31 * (31 * shape.hashCode() + columns.hashCode()) + Arrays.hashCode(arguments);
+  }
+
+  /** A part has no columns that a client could see. */
+  boolean isPart() {
+    return columns.isEmpty();
+  }
+
+  @Override
+  public List<String> columns() {
+    return columns;
+  }
+
+  @Override
+  public boolean readsClock() {
+    return shape.readsClock();
+  }
+
+  @Override
+  public List<ViewKey> parts() {
+    if (shape.part == null) {
+      return List.of();
+    }
+    List<Integer> used = shape.partParameters;
+    @Nullable Object[] shared = new Object[used.isEmpty() ? 0 : used.getLast() + 1];
+    used.forEach(index -> shared[index] = arguments[index]);
+    return List.of(new ShapeKey(shape.part, List.of(), shared));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ShapeKey key
+        && hash == key.hash
+        && shape.equals(key.shape)
+        && columns.equals(key.columns)
+        && Arrays.equals(arguments, key.arguments);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

@@ -1,0 +1,165 @@
+package dev.abreast.view;
+
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Failure;
+import dev.abreast.view.operator.Output;
+import dev.abreast.view.row.Row;
+import dev.abreast.view.row.RowTree;
+import dev.abreast.view.row.TreeDiff;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
+final class SortedResult implements Result {
+  private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
+
+  /** For values whose vertices and edges have been given their properties already. */
+  private static final GraphReader NO_GRAPH =
+      new GraphReader() {
+        @Override
+        public @Nullable Object property(Entity entity, String name) {
+          return properties(entity).get(name);
+        }
+
+        @Override
+        public Map<String, Object> properties(Entity entity) {
+          throw new BrokenInvariant("a result holds a vertex or an edge without its properties");
+        }
+      };
+
+  final Output output;
+
+  private final List<String> columns;
+  private final @Nullable Failure failure;
+
+  SortedResult(List<String> columns, Output output, int rowLimit) {
+    this.columns = columns;
+    this.output = output;
+    QueryError error = output.error();
+    if (error != null) {
+      this.failure = error.failure();
+    } else {
+      this.failure = output.rows().size() > rowLimit ? QueryError.tooManyRows(rowLimit) : null;
+    }
+  }
+
+  @Override
+  public List<String> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Failure failure() {
+    return failure;
+  }
+
+  @Override
+  public int rowCount() {
+    return failure == null ? (int) output.rows().size() : 0;
+  }
+
+  @Override
+  public List<List<@Nullable Object>> rows() {
+    return failure == null ? rowsOf(output.rows()) : List.of();
+  }
+
+  @Override
+  public Diff diffFrom(Result older) {
+    RowTree old = ((SortedResult) older).output.rows();
+    IntList removed = new IntArrayList();
+    IntList addedAt = new IntArrayList();
+    List<List<@Nullable Object>> added = new ArrayList<>();
+    TreeDiff.between(
+        old,
+        output.rows(),
+        output.order(),
+        (row, position, weight) -> {
+          for (int i = 0; i < Math.abs(weight); i++) {
+            (weight < 0 ? removed : addedAt).add((int) position + i);
+          }
+          addCopies(row, weight, added);
+        });
+    return looksTheSame(old, removed, addedAt) ? NO_CHANGE : new Diff(removed, addedAt, added);
+  }
+
+  /** Whether nobody who reads this result could tell it from the other. */
+  boolean isSameAs(SortedResult other) {
+    if (columns.isEmpty()) {
+      // A shared part is read with its error's stage, and with its rows even while it fails.
+      return Objects.equals(output.error(), other.output.error()) && !differsFrom(other);
+    }
+    if (failure != null || other.failure != null) {
+      return Objects.equals(failure, other.failure);
+    }
+    if (output.rows().size() != other.output.rows().size()) {
+      return false;
+    }
+    return !differsFrom(other) || (hasHiddenKeys() && diffFrom(other).isEmpty());
+  }
+
+  private boolean differsFrom(SortedResult other) {
+    return TreeDiff.any(other.output.rows(), output.rows(), output.order());
+  }
+
+  /** Whether rows are sorted by something that isn't a column. */
+  private boolean hasHiddenKeys() {
+    for (int key = 0; key < output.order().keys(); key++) {
+      if (!output.columns().contains(output.order().position(key))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A hidden sort key can change, and even move its row, while the list of rows stays the same. */
+  private boolean looksTheSame(RowTree old, IntList removed, IntList addedAt) {
+    if (removed.size() != addedAt.size() || removed.isEmpty() || !hasHiddenKeys()) {
+      return removed.isEmpty() && addedAt.isEmpty();
+    }
+    // Outside these spans, as many rows have gone as have come, so the rest are where they were.
+    int at = 0;
+    for (int i = 0; i < removed.size(); i++) {
+      at = Math.max(at, Math.min(removed.getInt(i), addedAt.getInt(i)));
+      for (; at <= Math.max(removed.getInt(i), addedAt.getInt(i)); at++) {
+        if (!visible(old.rowAt(at)).equals(visible(output.rows().rowAt(at)))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<List<@Nullable Object>> rowsOf(RowTree tree) {
+    List<List<@Nullable Object>> rows = new ArrayList<>((int) tree.size());
+    tree.forEach(row -> addCopies(row, row.weight(), rows));
+    return rows;
+  }
+
+  private void addCopies(Row row, long copies, List<List<@Nullable Object>> rows) {
+    if (copies > 0) {
+      List<@Nullable Object> visible = visible(row);
+      for (int i = 0; i < copies; i++) {
+        rows.add(visible);
+      }
+    }
+  }
+
+  private List<@Nullable Object> visible(Row row) {
+    List<Integer> positions = output.columns();
+    @Nullable Object[] values = new Object[positions.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Entities.export(row.values()[positions.get(i)], NO_GRAPH);
+    }
+    return Arrays.asList(values);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.graph.Name;
+import dev.abreast.view.operator.Load;
+import dev.abreast.view.operator.LookupStep;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Where a variable's value comes from. */
+sealed interface Binding {
+  Kind kind();
+
+  /** A slot of the row, and those of any of its properties that came with it. */
+  record Stored(int slot, Kind kind, Map<String, Integer> properties) implements Binding {
+    Stored(int slot, Kind kind) {
+      this(slot, kind, Map.of());
+    }
+  }
+
+  /** A vertex or an edge that a lookup finds, and can still be asked to read. */
+  record Found(LookupStep step, Kind kind, Flow flow) implements Binding {
+    int value() {
+      return offer(Load.Kind.VERTEX, Load.Kind.EDGE, null);
+    }
+
+    /** The graph's number for it: cheaper than the value, and enough to tell two apart. */
+    int handle() {
+      return offer(Load.Kind.VERTEX_HANDLE, Load.Kind.EDGE_HANDLE, null);
+    }
+
+    int hasLabel(String label) {
+      return offer(Load.Kind.VERTEX_HAS_LABEL, Load.Kind.EDGE_HAS_TYPE, Name.of(label));
+    }
+
+    int id() {
+      return step.offer(new Load(Load.Kind.VERTEX_ID, null), flow::newSlot);
+    }
+
+    int property(String name) {
+      return offer(Load.Kind.VERTEX_PROPERTY, Load.Kind.EDGE_PROPERTY, Name.of(name));
+    }
+
+    private int offer(Load.Kind ofVertex, Load.Kind ofEdge, @Nullable Name name) {
+      return step.offer(new Load(kind == Kind.VERTEX ? ofVertex : ofEdge, name), flow::newSlot);
+    }
+  }
+
+  /** The variable of a comprehension, a quantifier or reduce(). Its slot is no part of the row. */
+  record Local(int slot, Kind kind) implements Binding {}
+
+  /**
+   * An expression that moves with the clock, and stands in wherever the variable is used. In a slot
+   * it would change every row at every revision; in a comparison it has a threshold.
+   */
+  record Moving(Expr value) implements Binding {
+    @Override
+    public Kind kind() {
+      return Kind.ANY;
+    }
+  }
+}

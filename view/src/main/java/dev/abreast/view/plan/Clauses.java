@@ -1,0 +1,200 @@
+package dev.abreast.view.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.view.eval.Assignments.Assignment;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.operator.Aggregator;
+import dev.abreast.view.operator.Listing;
+import dev.abreast.view.operator.ReduceStep;
+import dev.abreast.view.operator.SortStep;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.UnwindStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the steps of each kind of clause to a flow. */
+final class Clauses {
+  private final Flow flow;
+  private final Expressions expressions;
+
+  Clauses(Flow flow) {
+    this.flow = flow;
+    this.expressions = new Expressions(flow);
+  }
+
+  void plan(List<Clause> clauses) {
+    for (Clause clause : clauses) {
+      switch (clause) {
+        case Clause.Match match -> Patterns.plan(match, flow);
+        case Clause.Filter filter -> filter(filter);
+        case Clause.Let let -> let(let);
+        case Clause.Unwind unwind -> unwind(unwind);
+        case Clause.Aggregate aggregate -> aggregate(aggregate);
+        case Clause.Slice slice -> slice(slice.order(), range(slice, Long.MAX_VALUE), describe(slice));
+        case Clause.Apply apply -> Subqueries.apply(apply, flow);
+        case Clause.Union union -> union(union);
+      }
+    }
+  }
+
+  void slice(List<SortKey> order, SortStep.Range range, String text) {
+    flow.append(new Layout(order, List.of(), flow).sort(range, flow.scope, List.of()), text);
+    flow.seal();
+  }
+
+  /** The rows that a slice keeps, and at most {@code cap} of them. */
+  static SortStep.Range range(Clause.Slice slice, long cap) {
+    ToLongFunction<Frame> limit = argument(slice.limit(), cap);
+    return new SortStep.Range(
+        argument(slice.skip(), 0), frame -> Math.min(cap, limit.applyAsLong(frame)));
+  }
+
+  static String describe(Clause.Slice slice) {
+    return "sort by "
+        + Text.ofOrder(slice.order())
+        + (slice.skip() == null ? "" : " skip " + Text.of(slice.skip()))
+        + (slice.limit() == null ? "" : " limit " + Text.of(slice.limit()));
+  }
+
+  private static ToLongFunction<Frame> argument(Expr.@Nullable Parameter parameter, long absent) {
+    return frame ->
+        parameter == null ? absent : (Long) requireNonNull(frame.arguments()[parameter.index()]);
+  }
+
+  private void filter(Clause.Filter filter) {
+    Filters filters = new Filters(filter.stage(), filter.conditions(), Set.of(), flow);
+    filters.append(null, "", List.of());
+    filters.raise();
+  }
+
+  private void let(Clause.Let let) {
+    List<Assignment> assignments = new ArrayList<>();
+    List<String> shown = new ArrayList<>();
+    for (Clause.Binding binding : let.bindings()) {
+      Variable variable = binding.variable();
+      Expr value = binding.value();
+      if (value instanceof Variable other) {
+        flow.bind(variable, flow.binding(other));
+      } else if (Clock.moves(value, flow)) {
+        // Comparing with null leaves only the expression's error, which counts even if it is unused.
+        Expr check = new Expr.Binary(BinaryOperator.LESS, value, new Expr.Literal(null));
+        if (!(value instanceof Expr.Timestamp)) {
+          assignments.add(new Assignment(flow.newSlot(), expressions.compile(check).code()));
+        }
+        flow.bind(variable, new Binding.Moving(value));
+      } else {
+        Typed typed = expressions.compile(value);
+        int slot = typed.slot();
+        if (slot == Typed.COMPUTED) {
+          slot = flow.newSlot();
+          assignments.add(new Assignment(slot, typed.code()));
+          shown.add(Text.of(variable) + " = " + Text.of(value));
+        }
+        flow.bind(variable, new Binding.Stored(slot, typed.kind()));
+      }
+    }
+    if (!assignments.isEmpty()) {
+      flow.assign(let.stage(), assignments, shown.isEmpty() ? "" : "let " + String.join(", ", shown));
+    }
+  }
+
+  private void unwind(Clause.Unwind unwind) {
+    Typed list = expressions.compile(unwind.list());
+    int element = flow.newSlot();
+    flow.append(
+        new UnwindStep(Code.ofSlot(flow.store(unwind.stage(), list.code())), element),
+        "unwind " + Text.of(unwind.list()) + " as " + Text.of(unwind.element()));
+    flow.bind(unwind.element(), new Binding.Stored(element, list.kind().derived()));
+  }
+
+  private void aggregate(Clause.Aggregate aggregate) {
+    int[] keys = aggregate.keys().stream().mapToInt(expressions::slot).toArray();
+    List<Aggregator> aggregators =
+        aggregate.aggregations().stream().map(each -> aggregator(each, aggregate)).toList();
+    ReduceStep step = new ReduceStep(aggregate.stage(), keys, aggregators, flow.errorScope);
+    if (keys.length == 0) {
+      List<Step> rows = flow.tails;
+      flow.tails = flow.heads;
+      flow.append(step.seed(), "");
+      flow.tails = rows;
+    }
+    flow.append(step, describe(aggregate));
+    flow.seal();
+  }
+
+  private Aggregator aggregator(Aggregation aggregation, Clause.Aggregate clause) {
+    Variable argument = aggregation.argument();
+    Aggregation.Kind kind = aggregation.kind();
+    int slot = Aggregator.EVERY_ROW;
+    Listing listing = null;
+    Kind resultKind = Kind.PLAIN;
+    if (argument != null) {
+      slot =
+          kind == Aggregation.Kind.COUNT && flow.binding(argument) instanceof Binding.Found found
+              ? found.handle()
+              : expressions.slot(argument);
+      Kind argumentKind = flow.binding(argument).kind();
+      switch (kind) {
+        case COUNT, SUM, AVG -> {}
+        case MIN, MAX -> resultKind = argumentKind;
+        case COLLECT -> {
+          resultKind = argumentKind.derived();
+          listing = new Layout(clause.collectOrder(), List.of(argument), flow).listing(argument);
+        }
+      }
+    }
+    int result = flow.newSlot();
+    flow.bind(aggregation.result(), new Binding.Stored(result, resultKind));
+    return new Aggregator(kind, slot, aggregation.distinct(), listing, result);
+  }
+
+  private static String describe(Clause.Aggregate aggregate) {
+    String keys = Text.of(aggregate.keys(), ", ");
+    if (aggregate.aggregations().isEmpty()) {
+      return "distinct " + keys;
+    }
+    return aggregate.aggregations().stream()
+        .map(
+            each ->
+                Text.lower(each.kind())
+                    + (each.distinct() ? "(DISTINCT " : "(")
+                    + (each.argument() == null ? "*" : Text.of(each.argument()))
+                    + ")")
+        .collect(Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys));
+  }
+
+  private void union(Clause.Union union) {
+    List<Integer> slots = union.columns().stream().map(_ -> flow.newSlot()).toList();
+    Kind[] kinds = new Kind[slots.size()];
+    List<Step> ends = new ArrayList<>();
+    for (Block block : union.branches()) {
+      Flow branch = flow.branch();
+      new Clauses(branch).plan(block.clauses());
+      List<Assignment> columns = new ArrayList<>();
+      for (int i = 0; i < kinds.length; i++) {
+        Typed column = new Expressions(branch).compile(block.columns().get(i));
+        columns.add(new Assignment(slots.get(i), column.code()));
+        kinds[i] = kinds[i] == null || kinds[i] == column.kind() ? column.kind() : Kind.ANY;
+      }
+      branch.assign(union.stage(), columns, "add to the union");
+      ends.addAll(branch.tails);
+    }
+    flow.tails = ends;
+    for (int i = 0; i < kinds.length; i++) {
+      flow.bind(union.columns().get(i), new Binding.Stored(slots.get(i), kinds[i]));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Conditions;
+import dev.abreast.view.eval.Scalars;
+import dev.abreast.view.operator.LookupStep;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The conditions of one clause. Each is tested as soon as its variables are bound. */
+final class Filters {
+  private final int stage;
+  private final Flow flow;
+  private final List<Expr> waiting;
+  private final Set<Variable> unbound;
+
+  /** The slot that holds a row's least error so far. */
+  private int mark = Conditions.NO_MARK;
+
+  Filters(int stage, List<Expr> conditions, Set<Variable> unbound, Flow flow) {
+    this.stage = stage;
+    this.flow = flow;
+    this.waiting = new ArrayList<>(conditions);
+    this.unbound = new HashSet<>(unbound);
+  }
+
+  void bind(Variable variable, Binding binding) {
+    flow.bind(variable, binding);
+    unbound.remove(variable);
+  }
+
+  /** Drops a condition that a lookup ensures by itself. */
+  void drop(Expr condition) {
+    waiting.remove(condition);
+  }
+
+  /**
+   * Appends a lookup, if there is one, with every condition that can be tested now: the cheap ones
+   * in the lookup itself, then those that are tracked, then those with subqueries.
+   *
+   * @param own tests that the pattern itself implies
+   */
+  void append(@Nullable LookupStep lookup, String text, List<Code> own) {
+    List<Expr> ready =
+        waiting.stream().filter(each -> Syntax.within(each).noneMatch(unbound::contains)).toList();
+    waiting.removeAll(ready);
+    Tests cheap = new Tests(new ArrayList<>(own));
+    Tests tracked = new Tests(new ArrayList<>());
+    List<Expr> withSubquery = new ArrayList<>();
+    for (Expr condition : ready) {
+      if (Syntax.within(condition).anyMatch(Expr.Subquery.class::isInstance)) {
+        withSubquery.add(condition);
+      } else {
+        Code code = compile(condition);
+        (code.tracked() ? tracked : cheap).add(condition, code);
+      }
+    }
+    if (lookup == null) {
+      appendStep(cheap);
+    } else {
+      lookup.test(conditions(cheap));
+      flow.append(lookup, text + (cheap.shown.isEmpty() ? "" : " where " + cheap));
+    }
+    appendStep(tracked);
+    for (Expr condition : withSubquery) {
+      Tests one = new Tests(new ArrayList<>());
+      one.add(condition, compile(condition));
+      appendStep(one);
+    }
+  }
+
+  /** Ends the clause: a row that is marked, and that no condition rejected, fails. */
+  void raise() {
+    if (mark != Conditions.NO_MARK) {
+      flow.store(stage, Code.pure(Scalars.outcome(mark), mark).failingIf(true));
+    }
+  }
+
+  private void appendStep(Tests tests) {
+    if (!tests.codes.isEmpty()) {
+      flow.calculate(conditions(tests), tests.shown.isEmpty() ? "" : "filter " + tests);
+    }
+  }
+
+  private Conditions conditions(Tests tests) {
+    if (tests.codes.stream().noneMatch(Code::canFail)) {
+      return new Conditions(stage, tests.codes, Conditions.NO_MARK, Conditions.NO_MARK);
+    }
+    int earlier = mark;
+    mark = flow.newSlot();
+    return new Conditions(stage, tests.codes, earlier, mark);
+  }
+
+  /** A condition also fails, with a {@link QueryError}, if its value is no boolean. */
+  private Code compile(Expr condition) {
+    boolean isBoolean =
+        condition instanceof Expr.Binary
+            || condition instanceof Expr.Unary
+            || condition instanceof Expr.HasLabel;
+    return new Expressions(flow).compile(condition).code().failingIf(!isBoolean);
+  }
+
+  private static final class Tests {
+    final List<Code> codes;
+    final List<Expr> shown = new ArrayList<>();
+
+    Tests(List<Code> codes) {
+      this.codes = codes;
+    }
+
+    void add(Expr condition, Code code) {
+      shown.add(condition);
+      codes.add(code);
+    }
+
+    @Override
+    public String toString() {
+      return Text.of(shown, " AND ");
+    }
+  }
+}

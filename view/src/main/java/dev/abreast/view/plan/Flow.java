@@ -1,0 +1,134 @@
+package dev.abreast.view.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.view.eval.Assignments;
+import dev.abreast.view.eval.Assignments.Assignment;
+import dev.abreast.view.eval.Calculation;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.CalculateStep;
+import dev.abreast.view.operator.Step;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** How far the planning of one block has come: the steps to go on from, and the variables. */
+final class Flow {
+  final Draft draft;
+
+  /** The slots that this block writes, in its subqueries too. */
+  final BitSet slots = new BitSet();
+
+  /** The slot of this block's scope, and of the scope that takes its errors. */
+  final int scope;
+
+  final int errorScope;
+
+  /** The steps that give the row which the block starts from. */
+  List<Step> heads = List.of();
+
+  /** The steps whose rows the next step takes. */
+  List<Step> tails = List.of();
+
+  private final @Nullable Flow outer;
+  private final int depth;
+  private final Map<Variable, Binding> bindings;
+  private final Set<Variable> inherited;
+
+  /** The flow of a whole query, which begins with one empty row. */
+  Flow(Draft draft) {
+    this.draft = draft;
+    this.outer = null;
+    this.depth = 0;
+    this.scope = Step.NO_SCOPE;
+    this.errorScope = Step.NO_SCOPE;
+    this.bindings = new LinkedHashMap<>();
+    this.inherited = Set.of();
+    assign(0, List.of(), "");
+    heads = tails;
+  }
+
+  private Flow(Flow outer, int scope, int errorScope) {
+    this.draft = outer.draft;
+    this.outer = outer;
+    this.depth = outer.depth + 1;
+    this.scope = scope;
+    this.errorScope = errorScope;
+    this.bindings = new LinkedHashMap<>(outer.bindings);
+    this.inherited = new HashMap<>(outer.bindings).keySet();
+    this.heads = outer.heads;
+    this.tails = outer.tails;
+  }
+
+  /** The flow of a subquery, in a new scope, which takes its own errors if it is an expression. */
+  Flow subquery(boolean isExpression) {
+    int slot = newSlot();
+    return new Flow(this, slot, isExpression ? slot : errorScope);
+  }
+
+  /** The flow of one branch of a UNION. */
+  Flow branch() {
+    return new Flow(this, scope, errorScope);
+  }
+
+  int newSlot() {
+    int slot = draft.newSlot();
+    for (Flow flow = this; flow != null; flow = flow.outer) {
+      flow.slots.set(slot);
+    }
+    return slot;
+  }
+
+  void append(Step step, String text) {
+    tails.forEach(tail -> tail.feed(step));
+    draft.add(step, depth, text);
+    tails = List.of(step);
+  }
+
+  void calculate(Calculation calculation, String text) {
+    append(CalculateStep.of(calculation, errorScope), text);
+  }
+
+  void assign(int stage, List<Assignment> assignments, String text) {
+    calculate(new Assignments(stage, assignments), text);
+  }
+
+  /** Computes a value into a new slot, and returns that. */
+  int store(int stage, Code value) {
+    int slot = newSlot();
+    assign(stage, List.of(new Assignment(slot, value)), "");
+    return slot;
+  }
+
+  Binding binding(Variable variable) {
+    return requireNonNull(bindings.get(variable), variable.name());
+  }
+
+  /** The expression that stands in for a variable, if it moves with the clock. */
+  @Nullable Expr moving(Variable variable) {
+    return bindings.get(variable) instanceof Binding.Moving(Expr value) ? value : null;
+  }
+
+  void bind(Variable variable, Binding binding) {
+    bindings.put(variable, binding);
+  }
+
+  /** Makes the block's own variables plain values, at an aggregation or a limit. */
+  void seal() {
+    bindings.replaceAll(
+        (variable, binding) ->
+            inherited.contains(variable)
+                ? binding
+                : switch (binding) {
+                  case Binding.Found found -> new Binding.Stored(found.value(), found.kind());
+                  case Binding.Stored stored -> new Binding.Stored(stored.slot(), stored.kind());
+                  case Binding.Local _, Binding.Moving _ -> binding;
+                });
+  }
+}

@@ -1,0 +1,44 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.Order;
+import dev.abreast.view.operator.Listing;
+import dev.abreast.view.operator.SortStep;
+import dev.abreast.view.row.RowOrder;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where each variable is in a sorted row. That follows from the query alone, so that the results of
+ * different plans can be compared.
+ */
+final class Layout {
+  private final List<Variable> variables;
+  private final List<Integer> slots;
+  private final RowOrder order;
+
+  Layout(List<SortKey> keys, List<Variable> others, Flow flow) {
+    this.variables =
+        Stream.concat(keys.stream().map(SortKey::variable), others.stream()).distinct().toList();
+    this.slots = variables.stream().map(new Expressions(flow)::slot).toList();
+    this.order =
+        new RowOrder(
+            keys.stream().mapToInt(key -> variables.indexOf(key.variable())).toArray(),
+            keys.stream().map(SortKey::order).toArray(Order[]::new));
+  }
+
+  Listing listing(Variable element) {
+    return new Listing(slots, order, variables.indexOf(element));
+  }
+
+  /** With columns, the step holds the plan's result. */
+  SortStep sort(SortStep.Range range, int scope, List<Variable> columns) {
+    return new SortStep(
+        slots.stream().mapToInt(Integer::intValue).toArray(),
+        order,
+        columns.stream().map(variables::indexOf).toList(),
+        range,
+        scope);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+
+/** One way to bind more of a pattern. */
+sealed interface Move {
+  /** Every vertex with the node's label. */
+  record Scan(Node node) implements Move {}
+
+  /** The vertices that satisfy {@code node.property = value}, or {@code IN value}. */
+  record Seek(Node node, Expr condition, String property, Expr value, boolean anyOf)
+      implements Move {}
+
+  /** The ends of an edge that an earlier clause has bound. */
+  record EndOf(Node node, Hop hop) implements Move {}
+
+  /** A hop from a bound node, to one that is bound too or becomes so. */
+  record Follow(Node near, Hop hop, boolean fromLeft, Node far, boolean closes) implements Move {}
+}

@@ -1,0 +1,189 @@
+package dev.abreast.view.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses the order in which a pattern is bound. It tries each of the cheapest first moves, goes on
+ * from each by the move that visits the least, and keeps the order with the least visits in all.
+ */
+final class MoveOrder {
+  private static final int FIRST_MOVES_TRIED = 8;
+
+  /** Guesses: the length of a list after IN, and the rows that a hop between two vertices keeps. */
+  private static final double LIST_LENGTH = 4;
+
+  private static final double CLOSING_SHARE = 0.5;
+
+  private final Clause.Match match;
+  private final Statistics statistics;
+  private final Map<Variable, Node> nodes = new HashMap<>();
+  private final List<Anchor> anchors = new ArrayList<>();
+
+  /** A seek, and the pattern's variables that its value needs. */
+  private record Anchor(Move.Seek seek, Set<Variable> needs) {}
+
+  /** A move, and how many vertices or edges it visits for each row. */
+  private record Option(Move move, double visits) {}
+
+  private MoveOrder(Clause.Match match, Statistics statistics) {
+    this.match = match;
+    this.statistics = statistics;
+    match.nodes().forEach(node -> nodes.put(node.variable(), node));
+    for (Expr condition : match.conditions()) {
+      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
+        if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
+          addAnchor(condition, left, right, operator == BinaryOperator.IN);
+        }
+        if (operator == BinaryOperator.EQUAL) {
+          addAnchor(condition, right, left, false);
+        }
+      }
+    }
+  }
+
+  static List<Move> of(Clause.Match match, Statistics statistics) {
+    MoveOrder order = new MoveOrder(match, statistics);
+    return order.new Attempt()
+        .options().stream()
+            .limit(FIRST_MOVES_TRIED)
+            .map(first -> order.new Attempt().complete(first))
+            .min(Comparator.comparingDouble(attempt -> attempt.cost))
+            .map(attempt -> attempt.moves)
+            .orElse(List.of());
+  }
+
+  /** The variables that the clause binds. */
+  static Set<Variable> newVariables(Clause.Match match) {
+    Set<Variable> variables = new HashSet<>();
+    match.nodes().stream().filter(node -> !node.bound()).forEach(n -> variables.add(n.variable()));
+    match.hops().stream().filter(hop -> !hop.bound()).forEach(hop -> variables.add(hop.edge()));
+    return variables;
+  }
+
+  private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
+    if (side instanceof Expr.Property(Variable owner, String property)
+        && nodes.get(owner) instanceof Node node
+        && (node.label() != null || property.equals(Entities.ID))
+        && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
+      Set<Variable> needs =
+          Syntax.within(value)
+              .filter(Variable.class::isInstance)
+              .map(Variable.class::cast)
+              .collect(Collectors.toSet());
+      anchors.add(new Anchor(new Move.Seek(node, condition, property, value, anyOf), needs));
+    }
+  }
+
+  private Node node(Variable variable) {
+    return requireNonNull(nodes.get(variable));
+  }
+
+  private double visits(Move.Seek seek) {
+    double each =
+        seek.property().equals(Entities.ID)
+            ? 1
+            : statistics.verticesPerValue(requireNonNull(seek.node().label()));
+    return seek.anyOf() ? each * LIST_LENGTH : each;
+  }
+
+  private final class Attempt {
+    final List<Move> moves = new ArrayList<>();
+    final Set<Variable> unbound = newVariables(match);
+    final List<Hop> hops = new ArrayList<>(match.hops());
+    double rows = 1;
+    double cost;
+
+    Attempt complete(Option first) {
+      take(first);
+      for (List<Option> next = options(); !next.isEmpty(); next = options()) {
+        take(next.getFirst());
+      }
+      return this;
+    }
+
+    /** The possible moves, cheapest first. */
+    List<Option> options() {
+      List<Option> options = new ArrayList<>();
+      for (Hop hop : hops) {
+        addFollow(hop, true, options);
+        addFollow(hop, false, options);
+        if (hop.bound() && unbound.contains(hop.left()) && unbound.contains(hop.right())) {
+          options.add(new Option(new Move.EndOf(node(hop.left()), hop), 2));
+        }
+      }
+      for (Anchor anchor : anchors) {
+        if (unbound.contains(anchor.seek.node().variable())
+            && anchor.needs.stream().noneMatch(unbound::contains)) {
+          options.add(new Option(anchor.seek, visits(anchor.seek)));
+        }
+      }
+      for (Node node : match.nodes()) {
+        if (unbound.contains(node.variable())) {
+          options.add(new Option(new Move.Scan(node), statistics.vertices(node.label())));
+        }
+      }
+      options.sort(Comparator.comparingDouble(Option::visits));
+      return options;
+    }
+
+    private void addFollow(Hop hop, boolean fromLeft, List<Option> options) {
+      Node near = node(fromLeft ? hop.left() : hop.right());
+      Node far = node(fromLeft ? hop.right() : hop.left());
+      if (unbound.contains(near.variable())) {
+        return;
+      }
+      boolean closes = !unbound.contains(far.variable());
+      double degree = statistics.degree(near.label(), hop.types());
+      degree *= hop.direction() == Hop.Direction.EITHER ? 2 : 1;
+      Hop.Length length = hop.length();
+      // A closing hop watches the edges of its near end, so that should be the quieter one.
+      double visits =
+          length != null
+              ? Math.pow(degree, length.max())
+              : closes ? 1 - CLOSING_SHARE / degree : degree;
+      options.add(new Option(new Move.Follow(near, hop, fromLeft, far, closes), visits));
+    }
+
+    private void take(Option option) {
+      moves.add(option.move);
+      rows *= option.visits;
+      cost += rows;
+      switch (option.move) {
+        case Move.Scan(Node node) -> unbound.remove(node.variable());
+        case Move.Seek seek -> unbound.remove(seek.node().variable());
+        case Move.EndOf end -> unbound.remove(end.node().variable());
+        case Move.Follow follow -> {
+          hops.remove(follow.hop());
+          unbound.remove(follow.hop().edge());
+          unbound.remove(follow.far().variable());
+          rows *= follow.closes() ? CLOSING_SHARE : shareKept(follow.far());
+        }
+      }
+    }
+
+    /** The share of the vertices that a hop reaches which the conditions on them accept. */
+    private double shareKept(Node node) {
+      return anchors.stream()
+          .filter(anchor -> anchor.seek.node().equals(node))
+          .mapToDouble(anchor -> visits(anchor.seek) / statistics.vertices(node.label()))
+          .min()
+          .orElse(1);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.abreast.view.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
+import dev.abreast.view.eval.Assignments.Assignment;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.Edges;
+import dev.abreast.view.operator.HopStep;
+import dev.abreast.view.operator.SeekStep;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.UnwindStep;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one MATCH: a lookup for each of its moves. */
+final class Patterns {
+  private final Clause.Match match;
+  private final Flow flow;
+  private final Expressions expressions;
+  private final Filters filters;
+  private final List<Used> used = new ArrayList<>();
+
+  /** The handle of an edge that the match has taken, or a list of them. */
+  private record Used(List<String> types, Code handles) {}
+
+  private Patterns(Clause.Match match, Flow flow) {
+    this.match = match;
+    this.flow = flow;
+    this.expressions = new Expressions(flow);
+    this.filters =
+        new Filters(match.stage(), match.conditions(), MoveOrder.newVariables(match), flow);
+  }
+
+  static void plan(Clause.Match match, Flow flow) {
+    new Patterns(match, flow).plan();
+  }
+
+  private void plan() {
+    filters.append(null, "", testsOfBoundNodes());
+    for (Move move : MoveOrder.of(match, flow.draft.statistics)) {
+      switch (move) {
+        case Move.Scan(Node node) -> find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
+        case Move.Seek seek -> seek(seek);
+        case Move.EndOf(Node node, Hop hop) -> endOf(node, hop);
+        case Move.Follow follow when follow.hop().length() == null -> follow(follow);
+        case Move.Follow follow -> walk(follow, requireNonNull(follow.hop().length()));
+      }
+    }
+    filters.raise();
+  }
+
+  private List<Code> testsOfBoundNodes() {
+    List<Code> tests = new ArrayList<>();
+    for (Node node : match.nodes().stream().filter(Node::bound).toList()) {
+      boolean isInHop =
+          match.hops().stream()
+              .anyMatch(hop -> List.of(hop.left(), hop.right()).contains(node.variable()));
+      if (node.label() != null || !isInHop) {
+        tests.add(Handles.isPresent(handle(node)));
+      }
+      if (node.label() != null) {
+        // It comes after the test that this is a vertex, so it can't fail.
+        Code test = expressions.compile(new Expr.HasLabel(node.variable(), node.label())).code();
+        tests.add(new Code(test.scalar(), test.reads(), false, false));
+      }
+    }
+    return tests;
+  }
+
+  private void find(Node node, SeekStep step, String text) {
+    filters.bind(node.variable(), new Binding.Found(step, Kind.VERTEX, flow));
+    filters.append(step, text, List.of());
+  }
+
+  private void seek(Move.Seek seek) {
+    Code value = expressions.compile(seek.value()).code();
+    if (seek.anyOf() || value.tracked()) {
+      value = unwind(SeekStep.valuesToSeek(value, seek.anyOf()));
+    } else if (!value.canFail()) {
+      filters.drop(seek.condition());
+    }
+    String text =
+        "seek " + Text.of(seek.node()) + " by " + seek.property() + (seek.anyOf() ? " IN " : " = ");
+    SeekStep step = SeekStep.equalTo(label(seek.node()), seek.property(), value);
+    find(seek.node(), step, text + Text.of(seek.value()));
+  }
+
+  private void endOf(Node node, Hop hop) {
+    Code end = unwind(Handles.endsOf(Code.ofSlot(expressions.slot(hop.edge()))));
+    String text = "visit " + Text.of(node) + " at each end of " + Text.of(hop.edge());
+    find(node, SeekStep.visit(end, label(node)), text);
+  }
+
+  private Code unwind(Code list) {
+    int element = flow.newSlot();
+    flow.append(new UnwindStep(Code.ofSlot(flow.store(match.stage(), list)), element), "");
+    return Code.ofSlot(element);
+  }
+
+  private void follow(Move.Follow move) {
+    Hop hop = move.hop();
+    HopStep step =
+        move.closes()
+            ? HopStep.between(handle(move.near()), edges(move), handle(move.far()))
+            : HopStep.from(handle(move.near()), edges(move), label(move.far()));
+    Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
+    Code edgeHandle = Code.ofSlot(edge.handle());
+    List<Code> tests = testsOfReuse(hop, edgeHandle);
+    used.add(new Used(hop.types(), edgeHandle));
+    if (hop.bound()) {
+      tests.add(Handles.areSame(edgeHandle, expressions.handle(hop.edge(), Kind.EDGE)));
+    } else {
+      filters.bind(hop.edge(), edge);
+    }
+    if (!move.closes()) {
+      filters.bind(move.far().variable(), new Binding.Found(step, Kind.VERTEX, flow));
+    }
+    filters.append(step, (move.closes() ? "close " : "expand ") + describe(move), tests);
+  }
+
+  /** A hop of variable length: a chain of hops, with a way out after each that is far enough. */
+  private void walk(Move.Follow move, Hop.Length length) {
+    Hop hop = move.hop();
+    int end = flow.newSlot();
+    int trail = flow.newSlot();
+    int path = flow.newSlot();
+    Code vertex = handle(move.near());
+    Code handles = Code.pure(_ -> List.of());
+    Code edges = handles;
+    List<Step> exits = new ArrayList<>();
+    for (int taken = 0; taken <= length.max(); taken++) {
+      if (taken > 0) {
+        HopStep step = HopStep.from(vertex, edges(move), null);
+        Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
+        List<Code> tests = testsOfReuse(hop, Code.ofSlot(edge.handle()));
+        tests.add(Handles.isNotAmong(Code.ofSlot(edge.handle()), handles));
+        filters.append(step, "expand " + describe(move) + ", edge " + taken, tests);
+        vertex = Code.ofSlot(new Binding.Found(step, Kind.VERTEX, flow).handle());
+        handles = stored(Handles.extended(handles, edge.handle(), true));
+        edges = stored(Handles.extended(edges, edge.value(), move.fromLeft()));
+      }
+      if (taken >= length.min()) {
+        List<Step> onward = flow.tails;
+        flow.assign(
+            match.stage(),
+            List.of(
+                new Assignment(end, vertex),
+                new Assignment(trail, handles),
+                new Assignment(path, edges)),
+            "");
+        exits.addAll(flow.tails);
+        flow.tails = onward;
+      }
+    }
+    flow.tails = exits;
+    used.add(new Used(hop.types(), Code.ofSlot(trail)));
+    filters.bind(hop.edge(), new Binding.Stored(path, Kind.ANY));
+    if (move.closes()) {
+      filters.append(null, "", List.of(Handles.areSame(Code.ofSlot(end), handle(move.far()))));
+    } else {
+      SeekStep visit = SeekStep.visit(Code.ofSlot(end), label(move.far()));
+      find(move.far(), visit, "visit " + Text.of(move.far()));
+    }
+  }
+
+  /** No edge is used twice in a match. Hops with no type in common need no test. */
+  private List<Code> testsOfReuse(Hop hop, Code handle) {
+    List<Code> tests = new ArrayList<>();
+    for (Used earlier : used) {
+      if (hop.types().isEmpty()
+          || earlier.types.isEmpty()
+          || !Collections.disjoint(hop.types(), earlier.types)) {
+        tests.add(Handles.isNotAmong(handle, earlier.handles));
+      }
+    }
+    return tests;
+  }
+
+  private Code stored(Code value) {
+    return Code.ofSlot(flow.store(match.stage(), value));
+  }
+
+  private Code handle(Node node) {
+    return expressions.handle(node.variable(), Kind.VERTEX);
+  }
+
+  private static Edges edges(Move.Follow move) {
+    Direction forwards = move.fromLeft() ? Direction.OUT : Direction.IN;
+    return new Edges(
+        move.hop().types().stream().map(Name::of).toList(),
+        switch (move.hop().direction()) {
+          case LEFT_TO_RIGHT -> List.of(forwards);
+          case RIGHT_TO_LEFT -> List.of(forwards.reverse());
+          case EITHER -> List.of(Direction.OUT, Direction.IN);
+        });
+  }
+
+  private static @Nullable Name label(Node node) {
+    return node.label() == null ? null : Name.of(node.label());
+  }
+
+  private static String describe(Move.Follow move) {
+    return "(" + Text.of(move.near().variable()) + ")" + Text.arrow(move.hop(), move.fromLeft()) + Text.of(move.far());
+  }
+}

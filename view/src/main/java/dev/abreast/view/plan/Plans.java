@@ -1,0 +1,118 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Assignments.Assignment;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.PartStep;
+import dev.abreast.view.operator.Plan;
+import dev.abreast.view.operator.SortStep;
+import dev.abreast.view.operator.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Plans whole queries. */
+public final class Plans {
+  /** A plan, and its steps as text for people. */
+  public record Planned(Plan plan, String explanation) {}
+
+  private final Flow flow;
+
+  private Plans(Snapshot statistics) {
+    this.flow = new Flow(new Draft(new Statistics(statistics)));
+  }
+
+  /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
+  public static Planned ofQuery(Block query, int rowLimit, Snapshot statistics) {
+    return new Plans(statistics).finish(query, rowLimit);
+  }
+
+  /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
+  public static Planned ofPart(Block part, Snapshot statistics) {
+    Plans plans = new Plans(statistics);
+    new Clauses(plans.flow).plan(part.clauses());
+    return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
+  }
+
+  /** As {@link #ofQuery}, but starting from the rows of the shared part. */
+  public static Planned ofRest(Split split, int rowLimit, Snapshot statistics) {
+    Plans plans = new Plans(statistics);
+    plans.takePart(split, statistics);
+    return plans.finish(split.rest(), rowLimit);
+  }
+
+  public static boolean readsClock(Block query) {
+    return Syntax.within(query).anyMatch(Expr.Timestamp.class::isInstance);
+  }
+
+  private void takePart(Split split, Snapshot statistics) {
+    Flow part = new Plans(statistics).flow;
+    new Clauses(part).plan(split.part().clauses());
+    List<Variable> columns = split.part().columns();
+    int[] slots = columns.stream().mapToInt(_ -> flow.newSlot()).toArray();
+    for (int i = 0; i < slots.length; i++) {
+      Variable column = columns.get(i);
+      Map<String, Integer> properties = new HashMap<>();
+      split
+          .properties()
+          .forEach(
+              (variable, property) -> {
+                if (property.subject().equals(column)) {
+                  properties.put(property.name(), slots[columns.indexOf(variable)]);
+                }
+              });
+      flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
+    }
+    flow.append(new PartStep(slots), "take " + Text.of(columns, ", ") + " from the shared part");
+  }
+
+  /** The query's last slice and the row limit are one step, which mostly holds the result too. */
+  private Planned finish(Block query, int rowLimit) {
+    List<Clause> clauses = query.clauses();
+    Clause.Slice slice = new Clause.Slice(0, query.order(), null, null);
+    if (!clauses.isEmpty()
+        && clauses.getLast() instanceof Clause.Slice last
+        && last.order().equals(query.order())) {
+      slice = last;
+      clauses = clauses.subList(0, clauses.size() - 1);
+    }
+    new Clauses(flow).plan(clauses);
+    SortStep.Range range = Clauses.range(slice, rowLimit + 1L);
+    query.columns().forEach(new Expressions(flow)::slot);
+    if (query.columns().stream().allMatch(column -> flow.binding(column).kind() == Kind.PLAIN)) {
+      return result(query, query.columns(), range, Clauses.describe(slice));
+    }
+    new Clauses(flow).slice(query.order(), range, Clauses.describe(slice));
+    return result(query, export(query.columns()), SortStep.Range.ALL, "");
+  }
+
+  /** Gives vertices and edges their properties, and returns the columns that then hold them. */
+  private List<Variable> export(List<Variable> columns) {
+    List<Variable> exported = new ArrayList<>(columns);
+    List<Assignment> assignments = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
+      Typed value = new Expressions(flow).compile(columns.get(i));
+      if (value.kind() != Kind.PLAIN) {
+        Code code = Code.over(frame -> Entities.export(value.scalar().eval(frame), frame), value.code());
+        int slot = flow.newSlot();
+        assignments.add(new Assignment(slot, code.trackedIf(true)));
+        exported.set(i, new Variable(Integer.MIN_VALUE + i, columns.get(i).name()));
+        flow.bind(exported.get(i), new Binding.Stored(slot, Kind.PLAIN));
+      }
+    }
+    flow.assign(0, assignments, "read the properties of the vertices and edges returned");
+    return exported;
+  }
+
+  private Planned result(Block query, List<Variable> columns, SortStep.Range range, String text) {
+    flow.append(new Layout(query.order(), columns, flow).sort(range, Step.NO_SCOPE, columns), text);
+    Plan plan = flow.draft.finish();
+    return new Planned(plan, flow.draft.explain());
+  }
+}

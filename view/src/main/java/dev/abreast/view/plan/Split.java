@@ -1,0 +1,132 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Order;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query cut in two after its first aggregation, so that views which differ only in what follows
+ * share one view of the first half. That half also reads the properties which the second needs of
+ * its rows, so the second keeps nothing for a row that it rejects.
+ *
+ * @param part the shared half, as a query of its own
+ * @param rest the other half, which starts from the part's rows
+ * @param properties the part's columns that are properties of its other columns
+ */
+public record Split(Block part, Block rest, Map<Variable, Expr.Property> properties) {
+  /** The split, or null where sharing is unlikely to pay. */
+  public static @Nullable Split of(Block query) {
+    List<Clause> clauses = query.clauses();
+    int cut = 0;
+    while (cut < clauses.size() && !(clauses.get(cut) instanceof Clause.Aggregate)) {
+      cut++;
+    }
+    if (cut++ == clauses.size() || !isLikelyCommon(clauses.subList(0, cut))) {
+      return null;
+    }
+    Set<Expr> shared = parameters(clauses.subList(0, cut));
+    while (cut < clauses.size() && addsNothingOfItsOwn(clauses.get(cut), shared)) {
+      cut++;
+    }
+    List<Clause> rest = clauses.subList(cut, clauses.size());
+    List<Clause> unsliced = rest.stream().filter(each -> !(each instanceof Clause.Slice)).toList();
+    if (shared.containsAll(parameters(unsliced))) {
+      return null;
+    }
+    return at(clauses.subList(0, cut), new Block(List.of(), rest, query.columns(), query.order()));
+  }
+
+  /** The indexes of the arguments that the part reads, ascending. */
+  public List<Integer> partParameters() {
+    return Syntax.within(part)
+        .flatMap(each -> each instanceof Expr.Parameter(int index) ? Stream.of(index) : Stream.of())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static Split at(List<Clause> prefix, Block rest) {
+    Set<Expr> known = Syntax.within(prefix).collect(Collectors.toSet());
+    List<Variable> columns =
+        Syntax.within(rest)
+            .flatMap(each -> each instanceof Variable variable ? Stream.of(variable) : Stream.of())
+            .filter(known::contains)
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Map<Variable, Variable> entities = new HashMap<>();
+    prefix.forEach(clause -> noteEntities(clause, entities));
+    entities.keySet().retainAll(columns);
+    entities.replaceAll((column, _) -> column);
+    rest.clauses().stream().filter(Clause.Let.class::isInstance).forEach(let -> noteEntities(let, entities));
+
+    Map<Variable, Expr.Property> properties = new LinkedHashMap<>();
+    for (Expr expr : Syntax.within(rest).toList()) {
+      if (expr instanceof Expr.Property(Variable subject, String name)
+          && entities.get(subject) instanceof Variable column
+          && !properties.containsValue(new Expr.Property(column, name))) {
+        Variable variable = new Variable(-1 - properties.size(), column.name() + "." + name);
+        properties.put(variable, new Expr.Property(column, name));
+      }
+    }
+    List<Clause.Binding> bindings = new ArrayList<>();
+    properties.forEach((variable, value) -> bindings.add(new Clause.Binding(variable, value)));
+    columns.addAll(properties.keySet());
+    List<Clause> clauses = new ArrayList<>(prefix);
+    clauses.add(new Clause.Let(prefix.getLast().stage(), bindings));
+    List<SortKey> order = columns.stream().map(each -> new SortKey(each, Order.TOTAL)).toList();
+    return new Split(new Block(List.of(), clauses, columns, order), rest, properties);
+  }
+
+  /** Maps each variable that surely holds a vertex or an edge to the one that it is a copy of. */
+  private static void noteEntities(Clause clause, Map<Variable, Variable> entities) {
+    if (clause instanceof Clause.Match match) {
+      match.nodes().forEach(node -> entities.put(node.variable(), node.variable()));
+      match.hops().stream()
+          .filter(hop -> hop.length() == null)
+          .forEach(hop -> entities.put(hop.edge(), hop.edge()));
+    } else if (clause instanceof Clause.Let let) {
+      for (Clause.Binding binding : let.bindings()) {
+        if (binding.value() instanceof Variable other && entities.get(other) instanceof Variable origin) {
+          entities.put(binding.variable(), origin);
+        }
+      }
+    }
+  }
+
+  /** A half that starts from one vertex's id is, as a rule, one console's own. */
+  private static boolean isLikelyCommon(List<Clause> clauses) {
+    return Syntax.within(clauses)
+        .noneMatch(
+            each ->
+                each instanceof Expr.Timestamp
+                    || (each instanceof Expr.Binary(_, var left, var right)
+                        && (comparesId(left, right) || comparesId(right, left))));
+  }
+
+  private static boolean comparesId(Expr side, Expr other) {
+    return side instanceof Expr.Property(_, String name)
+        && name.equals(Entities.ID)
+        && other instanceof Expr.Parameter;
+  }
+
+  private static boolean addsNothingOfItsOwn(Clause clause, Set<Expr> shared) {
+    return shared.containsAll(parameters(List.of(clause))) && isLikelyCommon(List.of(clause));
+  }
+
+  private static Set<Expr> parameters(List<Clause> clauses) {
+    return Syntax.within(clauses).filter(Expr.Parameter.class::isInstance).collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Scalars;
+import dev.abreast.view.operator.ForkStep;
+import dev.abreast.view.operator.JoinStep;
+import dev.abreast.view.operator.SortStep;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.Subquery;
+import dev.abreast.view.operator.Yields;
+import java.util.List;
+
+/** Plans a subquery: a fork, the steps of its block, and a join. */
+final class Subqueries {
+  private Subqueries() {}
+
+  /** CALL or OPTIONAL MATCH. */
+  static void apply(Clause.Apply apply, Flow flow) {
+    Flow inner = flow.subquery(false);
+    JoinStep join = open(apply.body(), apply.optional() ? "optionally" : "call", flow, inner);
+    for (Variable column : apply.body().columns()) {
+      flow.bind(column, exported(column, apply, inner));
+    }
+    join.setYields(new Yields.Rows(apply.optional()));
+    close(join, flow, inner);
+  }
+
+  /** EXISTS, COUNT or COLLECT. */
+  static Typed value(Expr.Subquery subquery, Flow flow) {
+    Block body = subquery.body();
+    if (body.imports().stream().anyMatch(each -> flow.binding(each) instanceof Binding.Local)) {
+      return inLoop(subquery, flow);
+    }
+    Flow inner = flow.subquery(true);
+    JoinStep join = open(body, Text.of(subquery), flow, inner);
+    join.setYields(yields(subquery, inner));
+    int slot = inner.newSlot();
+    close(join, flow, inner);
+    return new Typed(Code.pure(Scalars.outcome(slot), slot).failingIf(true), kind(subquery, inner));
+  }
+
+  private static JoinStep open(Block body, String text, Flow flow, Flow inner) {
+    JoinStep join = new JoinStep(inner.scope, inner.slots);
+    String imports = Text.of(body.imports(), ", ");
+    flow.append(new ForkStep(join), text + (imports.isEmpty() ? "" : " for each " + imports) + ":");
+    inner.heads = flow.tails;
+    inner.tails = flow.tails;
+    new Clauses(inner).plan(body.clauses());
+    return join;
+  }
+
+  private static void close(JoinStep join, Flow flow, Flow inner) {
+    flow.tails = inner.tails;
+    flow.append(join, "");
+  }
+
+  /** A column must be in a slot of the subquery's own, which is null where it yields nothing. */
+  private static Binding exported(Variable column, Clause.Apply apply, Flow inner) {
+    Binding binding = inner.binding(column);
+    boolean isOwn =
+        switch (binding) {
+          case Binding.Stored stored -> inner.slots.get(stored.slot());
+          case Binding.Found found -> inner.slots.get(found.handle());
+          case Binding.Local _, Binding.Moving _ -> false;
+        };
+    if (isOwn) {
+      return binding;
+    }
+    Typed value = new Expressions(inner).compile(column);
+    return new Binding.Stored(inner.store(apply.stage(), value.code()), value.kind());
+  }
+
+  /** A subquery that depends on the variable of a comprehension gets a plan of its own. */
+  private static Typed inLoop(Expr.Subquery subquery, Flow flow) {
+    Block body = subquery.body();
+    List<Typed> imports = body.imports().stream().map(new Expressions(flow)::compile).toList();
+    Flow inner = new Flow(new Draft(flow.draft.statistics));
+    for (int i = 0; i < imports.size(); i++) {
+      int fromEnd = imports.size() - i;
+      Code argument = Code.pure(frame -> frame.arguments()[frame.arguments().length - fromEnd]);
+      inner.bind(
+          body.imports().get(i), new Binding.Stored(inner.store(0, argument), imports.get(i).kind()));
+    }
+    inner.heads = inner.tails;
+    new Clauses(inner).plan(body.clauses());
+    Yields yields = yields(subquery, inner);
+    List<Variable> columns = subquery instanceof Expr.Collect ? body.columns() : List.of();
+    inner.append(
+        new Layout(body.order(), columns, inner).sort(SortStep.Range.ALL, Step.NO_SCOPE, columns), "");
+    Subquery scalar =
+        new Subquery(inner.draft.finish(), imports.stream().map(Typed::scalar).toList(), yields);
+    Code code = Code.over(scalar, imports.stream().map(Typed::code).toArray(Code[]::new));
+    return new Typed(code.failingIf(true).trackedIf(true), kind(subquery, inner));
+  }
+
+  private static Yields yields(Expr.Subquery subquery, Flow inner) {
+    Block body = subquery.body();
+    return subquery instanceof Expr.Collect
+        ? new Yields.Collected(
+            new Layout(body.order(), body.columns(), inner).listing(body.columns().getFirst()))
+        : new Yields.Counted(subquery instanceof Expr.Exists);
+  }
+
+  private static Kind kind(Expr.Subquery subquery, Flow inner) {
+    return subquery instanceof Expr.Collect
+        ? inner.binding(subquery.body().columns().getFirst()).kind().derived()
+        : Kind.PLAIN;
+  }
+}
