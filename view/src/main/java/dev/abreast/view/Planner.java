@@ -8,6 +8,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Plan;
+import dev.abreast.view.operator.Tuning;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,16 @@ public final class Planner {
   private static final int MAX_SHAPES = 1024;
 
   private final ViewLimits limits;
+  private final Tuning tuning;
   private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
 
   public Planner(ViewLimits limits) {
+    this(limits, Tuning.DEFAULT);
+  }
+
+  Planner(ViewLimits limits, Tuning tuning) {
     this.limits = limits;
+    this.tuning = tuning;
   }
 
   /**
@@ -69,7 +76,8 @@ public final class Planner {
   }
 
   private View view(ShapeKey key, Plan plan, @Nullable Watches watches) {
-    Pipeline pipeline = new Pipeline(plan, key.arguments, limits, watches);
-    return new PlannedView(key, pipeline, plan.indexes(), key.isPart() ? Integer.MAX_VALUE : limits.rows());
+    Pipeline pipeline = new Pipeline(plan, key.arguments, limits, tuning, watches);
+    return new PlannedView(
+        key, pipeline, plan.indexes(), key.isPart() ? Integer.MAX_VALUE : limits.rows());
   }
 }

@@ -57,7 +57,8 @@ final class Shape {
       Planned alone =
           isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
       known =
-          new Planning(size, alone, split == null ? alone : Plans.ofRest(split, rowLimit, statistics));
+          new Planning(
+              size, alone, split == null ? alone : Plans.ofRest(split, rowLimit, statistics));
       planning = known;
     }
     return known;

@@ -6,13 +6,15 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.EdgeId;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /** An edge as a value. One that a query only walks along stays a bare {@code Long}. */
 public record EdgeRef(long edge, int fromVertex, Name typeName, int toVertex, EdgeId id)
     implements EdgeHandle {
   public static EdgeRef of(Snapshot graph, long edge) {
-    return new EdgeRef(edge, graph.from(edge), graph.type(edge), graph.to(edge), graph.edgeId(edge));
+    return new EdgeRef(
+        edge, graph.from(edge), graph.type(edge), graph.to(edge), graph.edgeId(edge));
   }
 
   @Override
@@ -37,6 +39,6 @@ public record EdgeRef(long edge, int fromVertex, Name typeName, int toVertex, Ed
 
   @Override
   public int hashCode() {
-    return Long.hashCode(edge);
+    return (int) HashCommon.mix(edge);
   }
 }

@@ -46,7 +46,7 @@ public final class Scalars {
     return frame -> {
       Object first = frame.get(firstSlot);
       Object second = frame.get(secondSlot);
-      return first == null || second == null ? null : first.equals(second) == wanted;
+      return (first == null || second == null) ? null : (first.equals(second) == wanted);
     };
   }
 

@@ -79,7 +79,8 @@ sealed interface Accumulator {
       }
       Object key = Equality.groupKey(value);
       int size = distinct.size();
-      Variants variants = distinct.computeIfAbsent(key, _ -> new Variants(new @Nullable Object[] {key}));
+      Variants variants =
+          distinct.computeIfAbsent(key, _ -> new Variants(new @Nullable Object[] {key}));
       if (!variants.isEmpty()) {
         sum.add(variants.least()[0], -1);
       }
@@ -100,7 +101,8 @@ sealed interface Accumulator {
 
   /** min() and max(). A live view keeps every value, since the extreme one may go. */
   final class Extreme implements Accumulator {
-    private static final RowOrder ASCENDING = new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
+    private static final RowOrder ASCENDING =
+        new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
 
     private final boolean greatest;
     private final SortedRows values = new SortedRows();

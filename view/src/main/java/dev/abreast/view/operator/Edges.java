@@ -92,6 +92,8 @@ public final class Edges {
   @Override
   public String toString() {
     String way = directions.size() > 1 ? "" : has(Direction.OUT) ? "outgoing " : "incoming ";
-    return way + types.stream().map(type -> type + " ").collect(Collectors.joining("or ")) + "edges";
+    return way
+        + types.stream().map(type -> type + " ").collect(Collectors.joining("or "))
+        + "edges";
   }
 }

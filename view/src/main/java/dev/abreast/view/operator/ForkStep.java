@@ -2,10 +2,9 @@ package dev.abreast.view.operator;
 
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.row.RowBag;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import dev.abreast.view.row.RowMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,7 @@ public final class ForkStep extends StatefulStep {
   }
 
   private final class Fork extends Operator {
-    private final Map<@Nullable Object[], Scope> scopes =
-        new Object2ObjectOpenCustomHashMap<>(1, RowBag.BY_VALUES);
+    private final RowMap<Scope> scopes = new RowMap<>();
     private @Nullable ArrayDeque<Scope> changed;
 
     @Override
@@ -65,7 +63,7 @@ public final class ForkStep extends StatefulStep {
 
     @Override
     void flush(Run run) {
-      for (int n = 0; n < SLICE && changed != null; n++) {
+      for (int n = 0; n < run.slice && changed != null; n++) {
         Scope scope = changed.removeFirst();
         changed = changed.isEmpty() ? null : changed;
         boolean needed = scope.outerWeight > 0;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,7 +22,6 @@ final class FoundVertices {
   /** From {@link #soleSource}: any number of sources may. */
   static final int UNKNOWN = -2;
 
-  private static final int FEW = 256;
   private static final int VERY_MANY = 100_000;
   private static final int LABEL_SHARE = 4;
   private static final int VERTEX_BYTES = 64;
@@ -43,10 +41,14 @@ final class FoundVertices {
   /** Vertices whose watch may have to begin or end when the advance does. */
   private @Nullable IntArrayList unsettled;
 
-  FoundVertices(@Nullable Name label, long mask, Snapshot statistics) {
+  FoundVertices(@Nullable Name label, long mask, Run run) {
     this.label = label;
     this.mask = mask;
-    this.limit = Math.clamp(statistics.estimateVertices(label) / LABEL_SHARE, FEW, VERY_MANY);
+    this.limit =
+        Math.clamp(
+            run.graph().estimateVertices(label) / LABEL_SHARE,
+            run.pipeline.tuning.fewVertices(),
+            VERY_MANY);
   }
 
   /** One more or one fewer way leads from a source to a vertex. */
@@ -127,11 +129,10 @@ final class FoundVertices {
     }
     entries
         .int2LongEntrySet()
-        .fastForEach(
-            entry -> {
-              if ((entry.getLongValue() & WATCHED) != 0) {
-                visitor.accept(Keys.vertex(entry.getIntKey()));
-              }
-            });
+        .fastForEach(entry -> {
+          if ((entry.getLongValue() & WATCHED) != 0) {
+            visitor.accept(Keys.vertex(entry.getIntKey()));
+          }
+        });
   }
 }

@@ -22,14 +22,13 @@ public record Listing(List<Integer> slots, RowOrder order, int position) {
   static List<?> of(RowTree rows, int position, boolean distinct) {
     List<@Nullable Object> list = new ArrayList<>();
     Set<@Nullable Object> seen = distinct ? new HashSet<>() : null;
-    rows.forEach(
-        row -> {
-          Object value = row.values()[position];
-          if (seen == null || seen.add(Equality.groupKey(value))) {
-            long room = Bounds.ELEMENTS + 1L - list.size();
-            list.addAll(Collections.nCopies((int) Math.min(distinct ? 1 : row.weight(), room), value));
-          }
-        });
+    rows.forEach(row -> {
+      Object value = row.values()[position];
+      if (seen == null || seen.add(Equality.groupKey(value))) {
+        long room = Bounds.ELEMENTS + 1L - list.size();
+        list.addAll(Collections.nCopies((int) Math.min(distinct ? 1 : row.weight(), room), value));
+      }
+    });
     return Bounds.checked(list);
   }
 

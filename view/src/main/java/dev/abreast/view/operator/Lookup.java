@@ -29,7 +29,7 @@ abstract class Lookup extends Operator {
   /** A vertex, or an edge and its far end, that a source may lead to. */
   record Candidate(Object source, int vertex, long edge) {}
 
-  private record Input(Object source, @Nullable Object[] values, long weight) {}
+  private record Input(Object source, Row row) {}
 
   private final LookupStep step;
   private final Object2ObjectOpenHashMap<Object, RowBag> inputs = new Object2ObjectOpenHashMap<>(1);
@@ -154,7 +154,7 @@ abstract class Lookup extends Operator {
   final void accept(Run run, long weight) {
     Object source = step.source.scalar().eval(run);
     if (source != null) {
-      agenda().queue.add(new Input(source, run.capture(step.input), weight));
+      agenda().queue.add(new Input(source, new Row(run.capture(step.input), weight)));
       busy = true;
     }
   }
@@ -213,7 +213,7 @@ abstract class Lookup extends Operator {
         countFound(run, candidate.source, candidate.vertex, exists ? 1 : -1);
       }
     }
-    for (int end = Math.min(work.rows.size(), work.nextRow + SLICE); work.nextRow < end; ) {
+    for (int end = Math.min(work.rows.size(), work.nextRow + run.slice); work.nextRow < end; ) {
       Row row = work.rows.get(work.nextRow++);
       run.charge(2);
       run.restore(step.input, row.values());
@@ -249,20 +249,20 @@ abstract class Lookup extends Operator {
       walk.reset();
     }
     Snapshot graph = run.graph();
-    run.restore(step.input, input.values);
+    run.restore(step.input, input.row.values());
     int visited = 0;
-    for (; visited < SLICE && advance(walk, input.source, graph); visited++) {
+    for (; visited < run.slice && advance(walk, input.source, graph); visited++) {
       if (admits(input.source, walk.vertex, graph)) {
         if (work.sourceChange != 0) {
           countFound(run, input.source, walk.vertex, work.sourceChange);
         }
         if (step.bind(run, graph, walk.vertex, walk.edge)) {
-          step.emit(run, input.weight);
+          step.emit(run, input.row.weight());
         }
       }
     }
     run.charge(visited);
-    if (visited < SLICE) {
+    if (visited < run.slice) {
       work.walking = false;
       work.queue.removeFirst();
     }
@@ -277,7 +277,7 @@ abstract class Lookup extends Operator {
       inputs.put(input.source, rows);
       sourceChange = 1;
     }
-    int rowChange = rows.add(input.values, input.weight);
+    int rowChange = rows.add(input.row.values(), input.row.weight());
     if (rows.isEmpty()) {
       inputs.remove(input.source);
       sourceChange = -1;
@@ -285,14 +285,16 @@ abstract class Lookup extends Operator {
     if (sourceChange != 0) {
       watch(input.source, sourceMask, sourceChange > 0, watches);
     }
-    run.hold(rowChange * (ROW_BYTES + Sizes.ofRow(input.values)) + (long) sourceChange * SOURCE_BYTES);
+    run.hold(
+        rowChange * (ROW_BYTES + Sizes.ofRow(input.row.values()))
+            + (long) sourceChange * SOURCE_BYTES);
     return sourceChange;
   }
 
   private void countFound(Run run, Object source, int vertex, int change) {
     if (vertexMask != 0 && watchesFound(source)) {
       if (found == null) {
-        found = new FoundVertices(step.label, vertexMask, run.graph());
+        found = new FoundVertices(step.label, vertexMask, run);
       }
       found.count(run, vertex, source instanceof Integer origin ? origin : 0, change);
     }

@@ -56,15 +56,14 @@ public abstract class LookupStep extends StatefulStep {
     BitSet tested = conditions.reads();
     BitSet written = conditions.writes();
     List<Load> needed = new ArrayList<>();
-    offered.forEach(
-        (load, slot) -> {
-          written.set(slot);
-          if (tested.get(slot)) {
-            needed.add(loadsBeforeTest++, load);
-          } else if (later.get(slot)) {
-            needed.add(load);
-          }
-        });
+    offered.forEach((load, slot) -> {
+      written.set(slot);
+      if (tested.get(slot)) {
+        needed.add(loadsBeforeTest++, load);
+      } else if (later.get(slot)) {
+        needed.add(load);
+      }
+    });
     loads = needed.toArray(Load[]::new);
     slots = needed.stream().mapToInt(load -> offered.getOrDefault(load, -1)).toArray();
     output = written.stream().filter(later::get).toArray();

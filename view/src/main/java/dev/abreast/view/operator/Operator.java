@@ -4,9 +4,6 @@ import dev.abreast.view.Watches;
 
 /** The state of one step in one view. An advance calls these methods in about this order. */
 abstract class Operator {
-  /** About how many rows one slice of work handles. */
-  static final int SLICE = 128;
-
   /** Whether there are rows to emit before those from upstream. The pipeline reads it. */
   boolean busy;
 

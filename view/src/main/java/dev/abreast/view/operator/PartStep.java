@@ -68,7 +68,7 @@ public final class PartStep extends StatefulStep {
     void work(Run run) {
       ArrayDeque<Row> pending = requireNonNull(changes);
       List<Integer> positions = run.parts.getFirst().columns();
-      for (int n = 0; n < SLICE && !pending.isEmpty(); n++) {
+      for (int n = 0; n < run.slice && !pending.isEmpty(); n++) {
         Row row = pending.removeFirst();
         for (int i = 0; i < columns.length; i++) {
           run.set(columns[i], row.values()[positions.get(i)]);

@@ -15,22 +15,17 @@ public final class Pipeline {
   private static final Operator[] NO_OPERATORS = {};
   private static final int OPERATOR_BYTES = 160;
 
-  /** How many rows a ranking keeps beyond those that it shows, at first. */
-  private static final long FIRST_SPARE_ROWS = 48;
-
   /** About the work of following up one touch, in the units of a first evaluation. */
   private static final long TOUCH_WORK = 4;
-
-  /** Below this many touches, starting over never pays for itself. */
-  private static final int FEW_TOUCHES = 64;
 
   final Plan plan;
   final @Nullable Object[] arguments;
   final ViewLimits limits;
+  final Tuning tuning;
   final @Nullable Watches watches;
   Operator[] operators = NO_OPERATORS;
   Errors errors = new Errors();
-  long spareRows = FIRST_SPARE_ROWS;
+  long spareRows;
 
   /** The advance in progress. If one is left unfinished, the state is of no revision. */
   private @Nullable Run run;
@@ -41,10 +36,16 @@ public final class Pipeline {
 
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
-      Plan plan, @Nullable Object[] arguments, ViewLimits limits, @Nullable Watches watches) {
+      Plan plan,
+      @Nullable Object[] arguments,
+      ViewLimits limits,
+      Tuning tuning,
+      @Nullable Watches watches) {
     this.plan = plan;
     this.arguments = arguments;
     this.limits = limits;
+    this.tuning = tuning;
+    this.spareRows = tuning.spareRows();
     this.watches = watches;
   }
 
@@ -56,7 +57,7 @@ public final class Pipeline {
     Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
     run = next;
     next.mustStartOver =
-        !exact || (touches.size() > FEW_TOUCHES && touches.size() * TOUCH_WORK > fullWork);
+        !exact || (touches.size() > tuning.fewTouches() && touches.size() * TOUCH_WORK > fullWork);
     if (!next.mustStartOver) {
       for (Operator operator : operators) {
         operator.begin(next);

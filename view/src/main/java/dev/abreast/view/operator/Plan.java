@@ -26,7 +26,8 @@ public final class Plan {
     this.start = steps.getFirst();
     this.last = (SortStep) steps.getLast();
     this.width = width;
-    this.stateful = steps.stream().filter(StatefulStep.class::isInstance).toArray(StatefulStep[]::new);
+    this.stateful =
+        steps.stream().filter(StatefulStep.class::isInstance).toArray(StatefulStep[]::new);
     for (int i = 0; i < stateful.length; i++) {
       stateful[i].stateIndex = i;
     }

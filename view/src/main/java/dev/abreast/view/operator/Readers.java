@@ -4,7 +4,7 @@ import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Reads;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Reference2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class Readers<T> {
   private static final class Bag<T> {
     @Nullable T first;
     int firstCount;
-    @Nullable Reference2IntLinkedOpenHashMap<T> others;
+    @Nullable Object2IntLinkedOpenHashMap<T> others;
 
     /** Returns whether any reader is left. */
     @SuppressWarnings("ReferenceEquality") // Readers have no equality but identity.
@@ -34,7 +34,7 @@ final class Readers<T> {
         firstCount += count;
         first = firstCount == 0 ? null : reader;
       } else {
-        others = others == null ? new Reference2IntLinkedOpenHashMap<>(2) : others;
+        others = others == null ? new Object2IntLinkedOpenHashMap<>(2) : others;
         if (others.addTo(reader, count) + count == 0) {
           others.removeInt(reader);
           others = others.isEmpty() ? null : others;
@@ -58,7 +58,9 @@ final class Readers<T> {
   }
 
   void release(Watches watches) {
-    watched.long2ObjectEntrySet().fastForEach(e -> watches.unwatch(e.getLongKey(), e.getValue().mask));
+    watched
+        .long2ObjectEntrySet()
+        .fastForEach(e -> watches.unwatch(e.getLongKey(), e.getValue().mask));
   }
 
   private void count(T reader, long[] triples, int change, Watches watches) {

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.row.RowBag;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import dev.abreast.view.row.RowMap;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +16,7 @@ final class Reduce extends Operator {
   private static final int ACCUMULATOR_BYTES = 64;
 
   private final ReduceStep step;
-  private final Map<@Nullable Object[], Group> groups =
-      new Object2ObjectOpenCustomHashMap<>(1, RowBag.BY_VALUES);
+  private final RowMap<Group> groups = new RowMap<>();
 
   /** The key being looked for. */
   private final @Nullable Object[] probe;
@@ -27,7 +24,7 @@ final class Reduce extends Operator {
   /** The head of a list of the groups that changed. */
   private @Nullable Group changed;
 
-  private static final class Group extends Variants {
+  static final class Group extends Variants {
     final Accumulator[] accumulators;
     boolean isChanged;
     @Nullable Group nextChanged;
@@ -93,7 +90,7 @@ final class Reduce extends Operator {
 
   @Override
   void flush(Run run) {
-    for (int n = 0; n < SLICE && changed != null; n++) {
+    for (int n = 0; n < run.slice && changed != null; n++) {
       Group group = changed;
       changed = group.nextChanged;
       group.nextChanged = null;
@@ -140,7 +137,10 @@ final class Reduce extends Operator {
   }
 
   private void emit(
-      Run run, @Nullable Object @Nullable [] key, @Nullable Object @Nullable [] results, long weight) {
+      Run run,
+      @Nullable Object @Nullable [] key,
+      @Nullable Object @Nullable [] results,
+      long weight) {
     if (key != null) {
       run.restore(step.group, key);
       run.restore(step.results, requireNonNull(results));

@@ -48,7 +48,8 @@ public final class ReduceStep extends StatefulStep {
   @Override
   BitSet require(BitSet later) {
     BitSet carried = without(withScope(later, errorScope), slotSet(results));
-    group = IntStream.concat(IntStream.of(group), without(carried, slotSet(group)).stream()).toArray();
+    group =
+        IntStream.concat(IntStream.of(group), without(carried, slotSet(group)).stream()).toArray();
     BitSet input = slotSet(group);
     for (Aggregator aggregator : aggregators) {
       if (aggregator.argument() != Aggregator.EVERY_ROW) {

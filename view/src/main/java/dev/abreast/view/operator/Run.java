@@ -16,6 +16,9 @@ final class Run extends Frame {
   /** The revision that the operators' state is true of when the advance begins. */
   final Snapshot before;
 
+  /** About how many rows one slice of work handles. */
+  final int slice;
+
   final Touches touches;
   final List<Output> parts;
 
@@ -38,6 +41,7 @@ final class Run extends Frame {
     super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.limits.work());
     this.pipeline = pipeline;
     this.before = before;
+    this.slice = pipeline.tuning.slice();
     this.touches = touches;
     this.parts = parts;
     this.watches = pipeline.watches;

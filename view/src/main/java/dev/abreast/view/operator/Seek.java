@@ -8,6 +8,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
 import dev.abreast.view.operator.SeekStep.Mode;
 import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,13 +68,14 @@ final class Seek extends Lookup {
 
   @Override
   boolean advance(Walk walk, Object source, Snapshot graph) {
+    if (step.mode == Mode.ID && !source.equals(SeekStep.EVERY)) {
+      return findById(walk, source, graph);
+    }
     boolean first = walk.segments == 0;
     walk.segments = 1;
-    if (!scans(source) && step.mode != Mode.PROPERTY) {
-      if (first) {
-        walk.vertex = step.mode == Mode.ID ? graph.findVertex(label(), source) : (Integer) source;
-      }
-      return first && walk.vertex != Snapshot.NONE;
+    if (step.mode == Mode.VISIT) {
+      walk.vertex = (Integer) source;
+      return first;
     }
     if (first && scans(source)) {
       graph.vertices(step.label, walk.cursor);
@@ -91,14 +93,15 @@ final class Seek extends Lookup {
   boolean admits(Object source, int vertex, Snapshot graph) {
     return step.mode == Mode.VISIT
         ? step.admits(graph, vertex)
-        : !cannotProbe() || leadsTo(source, vertex, graph);
+        : !lacksIndex || leadsTo(source, vertex, graph);
   }
 
   @Override
   boolean exists(Candidate candidate, Snapshot graph) {
     return step.mode == Mode.VISIT
         || (graph.hasVertex(candidate.vertex())
-            && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph)));
+            && (step.mode != Mode.PROPERTY
+                || leadsTo(candidate.source(), candidate.vertex(), graph)));
   }
 
   @Override
@@ -119,6 +122,16 @@ final class Seek extends Lookup {
     }
   }
 
+  /** With no label, each label of the graph is a segment. A label made meanwhile comes last. */
+  private boolean findById(Walk walk, Object id, Snapshot graph) {
+    List<Name> labels = step.label == null ? graph.labels() : List.of(step.label);
+    walk.vertex = Snapshot.NONE;
+    while (walk.vertex == Snapshot.NONE && walk.segments < labels.size()) {
+      walk.vertex = graph.findVertex(labels.get(walk.segments++), id);
+    }
+    return walk.vertex != Snapshot.NONE;
+  }
+
   private void suspectByValue(Run run, int vertex, Snapshot graph) {
     Object source = sourceOf(vertex, graph);
     if (source != null) {
@@ -131,15 +144,13 @@ final class Seek extends Lookup {
   }
 
   private @Nullable Object sourceOf(int vertex, Snapshot graph) {
-    return step.mode == Mode.ID ? graph.id(vertex) : SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
+    return SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
   }
 
   private boolean scans(Object source) {
-    return cannotProbe() || source.equals(SeekStep.EVERY);
-  }
-
-  private boolean cannotProbe() {
-    return lacksIndex || (step.mode == Mode.ID && step.label == null);
+    return lacksIndex
+        || (step.mode == Mode.ID && step.label == null)
+        || source.equals(SeekStep.EVERY);
   }
 
   private Name label() {

@@ -77,7 +77,11 @@ public final class SeekStep extends LookupStep {
             List<?> list = anyOf ? Lists.orNull(given) : Collections.singletonList(given);
             return list == null
                 ? null
-                : list.stream().map(SeekStep::sourceFor).filter(Objects::nonNull).distinct().toList();
+                : list.stream()
+                    .map(SeekStep::sourceFor)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
           } catch (QueryError _) {
             return EVERY;
           }

@@ -1,17 +1,12 @@
 package dev.abreast.view.operator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,11 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.cypher.value.Order;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowOrder;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Sorts rows, apart for each scope, and passes on a range of them. As the last step of a plan, it

@@ -23,10 +23,15 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
     for (int i = 0; i < imports.size(); i++) {
       arguments[own + i] = imports.get(i).eval(frame);
     }
+    Pipeline outer = ((Run) frame).pipeline;
     Reads reads = frame.reads();
     Pipeline pipeline =
         new Pipeline(
-            plan, arguments, ((Run) frame).pipeline.limits, reads == null ? null : new Recorder(reads));
+            plan,
+            arguments,
+            outer.limits,
+            outer.tuning,
+            reads == null ? null : new Recorder(reads));
     pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), List.of());
     pipeline.proceed(Long.MAX_VALUE);
     frame.charge(pipeline.work());

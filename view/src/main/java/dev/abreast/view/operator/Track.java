@@ -6,12 +6,10 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.row.RowBag;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
-import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import dev.abreast.view.row.RowMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +26,10 @@ final class Track extends Operator {
           .thenComparingLong(entry -> entry.number);
 
   private final TrackStep step;
-  private final Map<@Nullable Object[], Entry> entries =
-      new Object2ObjectOpenCustomHashMap<>(0, RowBag.BY_VALUES);
+  private final RowMap<Entry> entries = new RowMap<>();
   private final Readers<Entry> readers = new Readers<>();
   private final TreeSet<Entry> expiring = new TreeSet<>(BY_EXPIRY);
-  private @Nullable ReferenceLinkedOpenHashSet<Entry> stale;
+  private @Nullable ObjectLinkedOpenHashSet<Entry> stale;
   private long nextNumber;
 
   private static final class Entry {
@@ -98,7 +95,7 @@ final class Track extends Operator {
 
   @Override
   void work(Run run) {
-    ReferenceLinkedOpenHashSet<Entry> pending = requireNonNull(stale);
+    ObjectLinkedOpenHashSet<Entry> pending = requireNonNull(stale);
     Entry entry = pending.removeFirst();
     busy = !pending.isEmpty();
     stale = busy ? pending : null;
@@ -123,7 +120,7 @@ final class Track extends Operator {
 
   private void markStale(Entry entry) {
     if (stale == null) {
-      stale = new ReferenceLinkedOpenHashSet<>(2);
+      stale = new ObjectLinkedOpenHashSet<>(2);
     }
     stale.add(entry);
     busy = true;

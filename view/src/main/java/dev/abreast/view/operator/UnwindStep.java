@@ -8,7 +8,9 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a row for each element of a list. Its only state is the list that it is in the middle of. */
+/**
+ * Gives a row for each element of a list. Its only state is the list that it is in the middle of.
+ */
 public final class UnwindStep extends StatefulStep {
   private final Code list;
   private final int element;
@@ -47,7 +49,7 @@ public final class UnwindStep extends StatefulStep {
       Row row = queue.getFirst();
       run.restore(input, row.values());
       List<?> values = elements != null ? elements : Lists.unwind(list.scalar().eval(run));
-      for (int end = Math.min(values.size(), next + SLICE); next < end; next++) {
+      for (int end = Math.min(values.size(), next + run.slice); next < end; next++) {
         run.charge(1);
         run.set(element, values.get(next));
         emit(run, row.weight());

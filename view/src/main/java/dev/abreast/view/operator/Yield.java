@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** What one scope of a subquery yields, as rows of the slots in {@link JoinStep#yielded}. */
 sealed interface Yield {
   static Yield start(Yields yields) {
-    return yields instanceof Yields.Rows(boolean optional) ? new Table(optional) : new Value(yields);
+    return yields instanceof Yields.Rows(boolean optional)
+        ? new Table(optional)
+        : new Value(yields);
   }
 
   /** Takes the subquery's row in the frame. */

@@ -43,7 +43,8 @@ final class Clauses {
         case Clause.Let let -> let(let);
         case Clause.Unwind unwind -> unwind(unwind);
         case Clause.Aggregate aggregate -> aggregate(aggregate);
-        case Clause.Slice slice -> slice(slice.order(), range(slice, Long.MAX_VALUE), describe(slice));
+        case Clause.Slice slice ->
+            slice(slice.order(), range(slice, Long.MAX_VALUE), describe(slice));
         case Clause.Apply apply -> Subqueries.apply(apply, flow);
         case Clause.Union union -> union(union);
       }
@@ -89,7 +90,8 @@ final class Clauses {
       if (value instanceof Variable other) {
         flow.bind(variable, flow.binding(other));
       } else if (Clock.moves(value, flow)) {
-        // Comparing with null leaves only the expression's error, which counts even if it is unused.
+        // Comparing with null leaves only the expression's error, which counts even if it is
+        // unused.
         Expr check = new Expr.Binary(BinaryOperator.LESS, value, new Expr.Literal(null));
         if (!(value instanceof Expr.Timestamp)) {
           assignments.add(new Assignment(flow.newSlot(), expressions.compile(check).code()));
@@ -107,7 +109,8 @@ final class Clauses {
       }
     }
     if (!assignments.isEmpty()) {
-      flow.assign(let.stage(), assignments, shown.isEmpty() ? "" : "let " + String.join(", ", shown));
+      flow.assign(
+          let.stage(), assignments, shown.isEmpty() ? "" : "let " + String.join(", ", shown));
     }
   }
 
@@ -167,12 +170,11 @@ final class Clauses {
       return "distinct " + keys;
     }
     return aggregate.aggregations().stream()
-        .map(
-            each ->
-                Text.lower(each.kind())
-                    + (each.distinct() ? "(DISTINCT " : "(")
-                    + (each.argument() == null ? "*" : Text.of(each.argument()))
-                    + ")")
+        .map(each ->
+            Text.lower(each.kind())
+                + (each.distinct() ? "(DISTINCT " : "(")
+                + (each.argument() == null ? "*" : Text.of(each.argument()))
+                + ")")
         .collect(Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys));
   }
 

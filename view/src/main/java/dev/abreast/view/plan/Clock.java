@@ -39,8 +39,10 @@ final class Clock {
     }
     return switch (expr) {
       case Expr.Timestamp _ -> true;
-      case Expr.Variable variable ->
-          flow.moving(variable) instanceof Expr value && moves(value, flow, depth - 1);
+      case Expr.Variable variable -> {
+        Expr value = flow.moving(variable);
+        yield value != null && moves(value, flow, depth - 1);
+      }
       case Expr.Unary(var operator, var operand) ->
           operator == UnaryOperator.NEGATE && moves(operand, flow, depth - 1);
       case Expr.Call(var function, var arguments) ->
@@ -60,10 +62,9 @@ final class Clock {
   /** Whether it has neither the clock nor a subquery in it. */
   private static boolean isFixed(Expr expr, Flow flow) {
     return Syntax.within(expr)
-        .noneMatch(
-            part ->
-                part instanceof Expr.Timestamp
-                    || part instanceof Expr.Subquery
-                    || (part instanceof Expr.Variable variable && flow.moving(variable) != null));
+        .noneMatch(part ->
+            part instanceof Expr.Timestamp
+                || part instanceof Expr.Subquery
+                || (part instanceof Expr.Variable variable && flow.moving(variable) != null));
   }
 }

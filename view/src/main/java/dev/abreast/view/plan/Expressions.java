@@ -93,7 +93,8 @@ final class Expressions {
     return switch (flow.binding(variable)) {
       case Binding.Stored stored -> Typed.inSlot(stored.slot(), stored.kind());
       case Binding.Found found -> Typed.inSlot(found.value(), found.kind());
-      case Binding.Local(int slot, Kind kind) -> new Typed(Code.pure(frame -> frame.get(slot)), kind);
+      case Binding.Local(int slot, Kind kind) ->
+          new Typed(Code.pure(frame -> frame.get(slot)), kind);
       case Binding.Moving(Expr value) -> compile(value);
     };
   }
@@ -104,7 +105,8 @@ final class Expressions {
           frame.expireAt(frame.clockMillis() + 1);
           return frame.clockMillis();
         };
-    return new Typed(Code.pure(underThreshold ? Frame::clockMillis : told).trackedIf(true), Kind.PLAIN);
+    return new Typed(
+        Code.pure(underThreshold ? Frame::clockMillis : told).trackedIf(true), Kind.PLAIN);
   }
 
   private Typed property(Expr.Property property) {
@@ -132,7 +134,8 @@ final class Expressions {
     if (bindingOf(test.subject()) instanceof Binding.Found found) {
       return Typed.inSlot(found.hasLabel(test.label()), Kind.PLAIN);
     }
-    return plain(over(test, parts -> frame -> Entities.hasLabel(parts[0].eval(frame), test.label())));
+    return plain(
+        over(test, parts -> frame -> Entities.hasLabel(parts[0].eval(frame), test.label())));
   }
 
   private Typed unary(Expr.Unary unary) {
@@ -169,7 +172,8 @@ final class Expressions {
     Typed left = compile(binary.left());
     Typed right = compile(binary.right());
     Code code =
-        Code.over(Scalars.binary(operator, left.scalar(), right.scalar()), left.code(), right.code());
+        Code.over(
+            Scalars.binary(operator, left.scalar(), right.scalar()), left.code(), right.code());
     boolean joins = operator == BinaryOperator.ADD || operator == BinaryOperator.CONCATENATE;
     return new Typed(
         code.failingIf(operator.canFail()), joins ? kindOf(List.of(left, right)) : Kind.PLAIN);
@@ -199,7 +203,8 @@ final class Expressions {
     Typed list = compile(quantified.list());
     int element = declare(quantified.element(), list.kind().derived());
     Typed test = compile(quantified.test());
-    Scalar scalar = Scalars.quantified(quantified.quantifier(), element, list.scalar(), test.scalar());
+    Scalar scalar =
+        Scalars.quantified(quantified.quantifier(), element, list.scalar(), test.scalar());
     return new Typed(combine(scalar, List.of(list, test)), Kind.PLAIN);
   }
 

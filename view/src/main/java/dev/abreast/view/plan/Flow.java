@@ -121,14 +121,13 @@ final class Flow {
 
   /** Makes the block's own variables plain values, at an aggregation or a limit. */
   void seal() {
-    bindings.replaceAll(
-        (variable, binding) ->
-            inherited.contains(variable)
-                ? binding
-                : switch (binding) {
-                  case Binding.Found found -> new Binding.Stored(found.value(), found.kind());
-                  case Binding.Stored stored -> new Binding.Stored(stored.slot(), stored.kind());
-                  case Binding.Local _, Binding.Moving _ -> binding;
-                });
+    bindings.replaceAll((variable, binding) ->
+        inherited.contains(variable)
+            ? binding
+            : switch (binding) {
+              case Binding.Found found -> new Binding.Stored(found.value(), found.kind());
+              case Binding.Stored stored -> new Binding.Stored(stored.slot(), stored.kind());
+              case Binding.Local _, Binding.Moving _ -> binding;
+            });
   }
 }

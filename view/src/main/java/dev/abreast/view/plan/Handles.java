@@ -20,7 +20,7 @@ final class Handles {
   static Code areSame(Code first, Code second) {
     return Code.over(
         frame ->
-            first.scalar().eval(frame) instanceof Object handle
+            first.scalar().eval(frame) instanceof Number handle
                 && handle.equals(second.scalar().eval(frame)),
         first,
         second);

@@ -78,15 +78,15 @@ final class MoveOrder {
 
   private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
     if (side instanceof Expr.Property(Variable owner, String property)
-        && nodes.get(owner) instanceof Node node
-        && (node.label() != null || property.equals(Entities.ID))
+        && nodes.containsKey(owner)
+        && (node(owner).label() != null || property.equals(Entities.ID))
         && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
       Set<Variable> needs =
           Syntax.within(value)
               .filter(Variable.class::isInstance)
               .map(Variable.class::cast)
               .collect(Collectors.toSet());
-      anchors.add(new Anchor(new Move.Seek(node, condition, property, value, anyOf), needs));
+      anchors.add(new Anchor(new Move.Seek(node(owner), condition, property, value, anyOf), needs));
     }
   }
 

@@ -47,7 +47,8 @@ final class Patterns {
     filters.append(null, "", testsOfBoundNodes());
     for (Move move : MoveOrder.of(match, flow.draft.statistics)) {
       switch (move) {
-        case Move.Scan(Node node) -> find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
+        case Move.Scan(Node node) ->
+            find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
         case Move.Seek seek -> seek(seek);
         case Move.EndOf(Node node, Hop hop) -> endOf(node, hop);
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
@@ -208,6 +209,10 @@ final class Patterns {
   }
 
   private static String describe(Move.Follow move) {
-    return "(" + Text.of(move.near().variable()) + ")" + Text.arrow(move.hop(), move.fromLeft()) + Text.of(move.far());
+    return "("
+        + Text.of(move.near().variable())
+        + ")"
+        + Text.arrow(move.hop(), move.fromLeft())
+        + Text.of(move.far());
   }
 }

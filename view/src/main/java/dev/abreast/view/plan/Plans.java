@@ -61,12 +61,11 @@ public final class Plans {
       Map<String, Integer> properties = new HashMap<>();
       split
           .properties()
-          .forEach(
-              (variable, property) -> {
-                if (property.subject().equals(column)) {
-                  properties.put(property.name(), slots[columns.indexOf(variable)]);
-                }
-              });
+          .forEach((variable, property) -> {
+            if (property.subject().equals(column)) {
+              properties.put(property.name(), slots[columns.indexOf(variable)]);
+            }
+          });
       flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
     flow.append(new PartStep(slots), "take " + Text.of(columns, ", ") + " from the shared part");
@@ -99,7 +98,8 @@ public final class Plans {
     for (int i = 0; i < columns.size(); i++) {
       Typed value = new Expressions(flow).compile(columns.get(i));
       if (value.kind() != Kind.PLAIN) {
-        Code code = Code.over(frame -> Entities.export(value.scalar().eval(frame), frame), value.code());
+        Code code =
+            Code.over(frame -> Entities.export(value.scalar().eval(frame), frame), value.code());
         int slot = flow.newSlot();
         assignments.add(new Assignment(slot, code.trackedIf(true)));
         exported.set(i, new Variable(Integer.MIN_VALUE + i, columns.get(i).name()));

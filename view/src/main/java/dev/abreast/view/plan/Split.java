@@ -70,15 +70,18 @@ public record Split(Block part, Block rest, Map<Variable, Expr.Property> propert
     prefix.forEach(clause -> noteEntities(clause, entities));
     entities.keySet().retainAll(columns);
     entities.replaceAll((column, _) -> column);
-    rest.clauses().stream().filter(Clause.Let.class::isInstance).forEach(let -> noteEntities(let, entities));
+    rest.clauses().stream()
+        .filter(Clause.Let.class::isInstance)
+        .forEach(let -> noteEntities(let, entities));
 
     Map<Variable, Expr.Property> properties = new LinkedHashMap<>();
     for (Expr expr : Syntax.within(rest).toList()) {
       if (expr instanceof Expr.Property(Variable subject, String name)
-          && entities.get(subject) instanceof Variable column
-          && !properties.containsValue(new Expr.Property(column, name))) {
-        Variable variable = new Variable(-1 - properties.size(), column.name() + "." + name);
-        properties.put(variable, new Expr.Property(column, name));
+          && entities.containsKey(subject)) {
+        Expr.Property property = new Expr.Property(entities.get(subject), name);
+        if (!properties.containsValue(property)) {
+          properties.put(new Variable(-1 - properties.size(), Text.of(property)), property);
+        }
       }
     }
     List<Clause.Binding> bindings = new ArrayList<>();
@@ -99,8 +102,8 @@ public record Split(Block part, Block rest, Map<Variable, Expr.Property> propert
           .forEach(hop -> entities.put(hop.edge(), hop.edge()));
     } else if (clause instanceof Clause.Let let) {
       for (Clause.Binding binding : let.bindings()) {
-        if (binding.value() instanceof Variable other && entities.get(other) instanceof Variable origin) {
-          entities.put(binding.variable(), origin);
+        if (binding.value() instanceof Variable other && entities.containsKey(other)) {
+          entities.put(binding.variable(), entities.get(other));
         }
       }
     }
@@ -109,11 +112,10 @@ public record Split(Block part, Block rest, Map<Variable, Expr.Property> propert
   /** A half that starts from one vertex's id is, as a rule, one console's own. */
   private static boolean isLikelyCommon(List<Clause> clauses) {
     return Syntax.within(clauses)
-        .noneMatch(
-            each ->
-                each instanceof Expr.Timestamp
-                    || (each instanceof Expr.Binary(_, var left, var right)
-                        && (comparesId(left, right) || comparesId(right, left))));
+        .noneMatch(each ->
+            each instanceof Expr.Timestamp
+                || (each instanceof Expr.Binary(_, var left, var right)
+                    && (comparesId(left, right) || comparesId(right, left))));
   }
 
   private static boolean comparesId(Expr side, Expr other) {
@@ -127,6 +129,8 @@ public record Split(Block part, Block rest, Map<Variable, Expr.Property> propert
   }
 
   private static Set<Expr> parameters(List<Clause> clauses) {
-    return Syntax.within(clauses).filter(Expr.Parameter.class::isInstance).collect(Collectors.toSet());
+    return Syntax.within(clauses)
+        .filter(Expr.Parameter.class::isInstance)
+        .collect(Collectors.toSet());
   }
 }

@@ -13,7 +13,9 @@ record Statistics(Snapshot graph) {
   private static final double FEW = 100;
 
   double vertices(@Nullable String label) {
-    return FEW + graph.estimateVertices(label == null ? null : Name.of(label)) + (label == null ? FEW : 0);
+    return FEW
+        + graph.estimateVertices(label == null ? null : Name.of(label))
+        + (label == null ? FEW : 0);
   }
 
   /** How many vertices share one value of a property. No index exists yet to ask. */

@@ -83,14 +83,16 @@ final class Subqueries {
       int fromEnd = imports.size() - i;
       Code argument = Code.pure(frame -> frame.arguments()[frame.arguments().length - fromEnd]);
       inner.bind(
-          body.imports().get(i), new Binding.Stored(inner.store(0, argument), imports.get(i).kind()));
+          body.imports().get(i),
+          new Binding.Stored(inner.store(0, argument), imports.get(i).kind()));
     }
     inner.heads = inner.tails;
     new Clauses(inner).plan(body.clauses());
     Yields yields = yields(subquery, inner);
     List<Variable> columns = subquery instanceof Expr.Collect ? body.columns() : List.of();
     inner.append(
-        new Layout(body.order(), columns, inner).sort(SortStep.Range.ALL, Step.NO_SCOPE, columns), "");
+        new Layout(body.order(), columns, inner).sort(SortStep.Range.ALL, Step.NO_SCOPE, columns),
+        "");
     Subquery scalar =
         new Subquery(inner.draft.finish(), imports.stream().map(Typed::scalar).toList(), yields);
     Code code = Code.over(scalar, imports.stream().map(Typed::code).toArray(Code[]::new));

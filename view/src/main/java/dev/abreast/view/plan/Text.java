@@ -93,6 +93,8 @@ final class Text {
   }
 
   private static String operand(Expr expr) {
-    return expr instanceof Expr.Binary || expr instanceof Expr.Unary ? "(" + of(expr) + ")" : of(expr);
+    return expr instanceof Expr.Binary || expr instanceof Expr.Unary
+        ? "(" + of(expr) + ")"
+        : of(expr);
   }
 }

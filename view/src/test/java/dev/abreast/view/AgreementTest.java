@@ -1,0 +1,155 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.RandomCommits;
+import dev.abreast.oracle.RandomQueries;
+import dev.abreast.view.operator.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random queries over random commits: the live view, a fresh read and the naive evaluator agree at
+ * every revision. {@code -Dseeds=N} runs more seeds, and {@code -DfirstSeed=S} others.
+ */
+class AgreementTest {
+  private static final int QUERIES = 12;
+  private static final int ADVANCES = 30;
+
+  static LongStream seeds() {
+    long first = Long.getLong("firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("seeds", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void liveViewFreshReadAndNaiveEvaluatorAgree(long seed) {
+    try (Graph graph = new Graph()) {
+      new Trial(seed, graph).run();
+    }
+  }
+
+  private static final class Trial {
+    private final long seed;
+    private final Graph graph;
+    private final Random random;
+    private final int rowLimit;
+    private final Planner planner;
+    private final NaiveStore naive = new NaiveStore();
+    private long timeMillis = 1_800_000_000_000L;
+
+    Trial(long seed, Graph graph) {
+      this.seed = seed;
+      this.graph = graph;
+      this.random = new Random(seed * 7919);
+      this.rowLimit = seed % 5 == 0 ? 6 : ViewLimits.DEFAULT.rows();
+      this.planner = new Planner(new ViewLimits(rowLimit, 100_000_000, 1L << 30), tuning(seed));
+    }
+
+    /** Half the seeds bring the thresholds down to where a graph of a dozen vertices meets them. */
+    private static Tuning tuning(long seed) {
+      return seed % 2 == 0 ? Tuning.DEFAULT : new Tuning(1, 2, 8, 1);
+    }
+
+    void run() {
+      RandomCommits commits = new RandomCommits(seed);
+      RandomQueries queries = new RandomQueries(seed);
+      if (seed % 7 != 0) {
+        apply(commits.population(timeMillis));
+      }
+      List<Subject> subjects = new ArrayList<>();
+      for (int i = 0; i < QUERIES; i++) {
+        subjects.add(new Subject(queries.next()));
+      }
+      for (int step = 0; step < ADVANCES; step++) {
+        subjects.stream().filter(_ -> random.nextInt(5) > 0).forEach(Subject::check);
+        if (random.nextInt(10) == 0) {
+          subjects.get(random.nextInt(QUERIES)).watched.buildIndexes();
+        }
+        apply(step == 0 ? commits.population(timeMillis) : commits.next(naive.newest()));
+        while (random.nextInt(3) == 0) {
+          apply(commits.next(naive.newest()));
+        }
+      }
+      subjects.forEach(Subject::finish);
+    }
+
+    private void apply(Commit commit) {
+      timeMillis += random.nextInt(400);
+      graph.apply(timeMillis, commit);
+      naive.apply(timeMillis, commit);
+    }
+
+    private final class Subject {
+      final Member member;
+      final ViewKey key;
+      final Watched watched;
+      Result last;
+
+      Subject(Member member) {
+        this.member = member;
+        this.key = planner.key(member);
+        this.watched = new Watched(planner, key, graph);
+        watched.budget = random.nextBoolean() ? Long.MAX_VALUE : 1;
+        if (random.nextBoolean()) {
+          watched.buildIndexes();
+        }
+      }
+
+      void check() {
+        Snapshot snapshot = graph.pinNewest();
+        try {
+          MemberResult expected = NaiveEvaluator.evaluate(member, naive.newest(), rowLimit);
+          Result fresh = Watched.read(planner, key, snapshot);
+          assertThat(fresh.toMemberResult()).as("a fresh read").isEqualTo(expected);
+          Result live = watched.advanceTo(snapshot);
+          assertThat(live.toMemberResult()).as("the live view").isEqualTo(expected);
+          if (last != null) {
+            assertThat(live.equals(last))
+                .as("whether the result is the same object")
+                .isEqualTo(expected.equals(last.toMemberResult()));
+            checkDiff(last, live);
+            checkDiff(last, fresh);
+          }
+          last = live;
+        } catch (RuntimeException | Error failure) {
+          throw new AssertionError(describe(snapshot) + failure, failure);
+        }
+      }
+
+      void finish() {
+        watched.close();
+      }
+
+      private String describe(Snapshot snapshot) {
+        return "-DfirstSeed=%d -Dseeds=1 at revision %d%n%s%n%s"
+            .formatted(seed, snapshot.revision(), member, planner.explain(key, snapshot));
+      }
+    }
+  }
+
+  private static void checkDiff(Result old, Result now) {
+    if (old.failure() != null || now.failure() != null) {
+      return;
+    }
+    Diff diff = now.diffFrom(old);
+    List<List<Object>> rows = new ArrayList<>(old.rows());
+    diff.removed().reversed().forEach(position -> rows.remove((int) position));
+    for (int i = 0; i < diff.added().size(); i++) {
+      rows.add(diff.addedAt().getInt(i), diff.added().get(i));
+    }
+    assertThat(rows).as("the old rows with the diff applied").isEqualTo(now.rows());
+    assertThat(diff.isEmpty()).as("an empty diff").isEqualTo(old.rows().equals(now.rows()));
+  }
+}
