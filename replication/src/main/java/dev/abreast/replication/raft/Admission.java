@@ -112,6 +112,8 @@ final class Admission {
     void ask() {
       Standing standing = own.get();
       if (allows(standing.position())) {
+        // From here on the voter's own log is all that it has to stand up for.
+        floor = Position.NONE;
         return;
       }
       answers.put(config.self(), standing);

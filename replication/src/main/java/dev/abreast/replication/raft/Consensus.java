@@ -97,8 +97,13 @@ final class Consensus {
   /**
    * Whether the log has reached the floor, so that this voter may stand and votes like any other.
    */
-  boolean hasCaughtUp() {
+  private boolean hasCaughtUp() {
     return admission.allows(disk.position());
+  }
+
+  /** Whether the voter has caught up, and its disk says so. */
+  boolean isWhole() {
+    return hasCaughtUp() && disk.isWhole();
   }
 
   @Nullable Address leader() {

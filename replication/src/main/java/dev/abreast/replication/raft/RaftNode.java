@@ -127,7 +127,7 @@ public final class RaftNode implements AutoCloseable {
       return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
           .formatted(Peers.list(running.voters()));
     }
-    return running.hasCaughtUp() ? null : "catching up with the other voters";
+    return running.isWhole() ? null : "catching up with the other voters";
   }
 
   /** The time for a new entry: this machine's, unless most voters' clocks say otherwise. */

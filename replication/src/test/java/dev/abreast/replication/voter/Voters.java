@@ -19,23 +19,20 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -44,8 +41,6 @@ import java.util.stream.Stream;
 /** Real voters on real ports and files, in this process, and what a test may do to them. */
 final class Voters implements AutoCloseable {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(14_000 + new Random().nextInt(900));
 
   private final Path root;
   private final List<Node> nodes = new ArrayList<>();
@@ -59,7 +54,7 @@ final class Voters implements AutoCloseable {
 
   /** One address and folder, which a voter may run on. */
   final class Node implements Voter.Listener {
-    final Address address = freeAddress();
+    final Address address = Ports.free();
     final Path path = root.resolve("node" + nodes.size());
     volatile long clockOffsetMillis;
     volatile Graph graph;
@@ -311,17 +306,6 @@ final class Voters implements AutoCloseable {
       Path target = to.resolve(from.relativize(file));
       Files.createDirectories(target.getParent());
       Files.copy(file, target);
-    }
-  }
-
-  private static Address freeAddress() {
-    while (true) {
-      Address address = new Address("127.0.0.1", NEXT_PORT.getAndIncrement());
-      try (var _ = new ServerSocket(address.raft().port(), 1, InetAddress.getLoopbackAddress())) {
-        return address;
-      } catch (IOException taken) {
-        assertThat(address.port()).isLessThan(32_000);
-      }
     }
   }
 }

@@ -1,0 +1,203 @@
+package dev.abreast.replication.raft;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import dev.abreast.replication.storage.DamagedFileException;
+import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.FileFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentLogTest {
+  @TempDir Path folder;
+  private final List<Throwable> failures = new ArrayList<>();
+  private SegmentLog log;
+  private String damage;
+
+  @AfterEach
+  void close() throws IOException {
+    log.close();
+  }
+
+  @Test
+  void randomAppendsTruncationsAndRestartsMatchAList() throws IOException {
+    Random random = new Random(1);
+    List<LogEntry> expected = new ArrayList<>();
+    reopen(Position.NONE);
+    for (int term = 1; term <= 120; term++) {
+      switch (random.nextInt(8)) {
+        case 0 -> reopen(Position.NONE);
+        case 1 -> {
+          int kept = Math.max(0, expected.size() - random.nextInt(12));
+          expected.subList(kept, expected.size()).clear();
+          log.truncateSuffix(kept);
+        }
+        default ->
+            expected.addAll(
+                append(term, 1 + random.nextInt(4), random.nextInt(20) == 0 ? 3 << 20 : 99));
+      }
+      assertThat(damage).isNull();
+      assertThat(log.last())
+          .isEqualTo(expected.isEmpty() ? Position.NONE : Position.of(expected.getLast()));
+      assertThat(log.read(expected.size() + 1L)).isNull();
+    }
+    reopen(Position.NONE);
+    for (LogEntry entry : expected) {
+      assertThat(log.read(entry.getId().getIndex())).isEqualTo(entry);
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  /** A power loss keeps any subset of the sectors of the write that it interrupts. */
+  @Test
+  void aTornWriteKeepsEveryFlushedEntryAndIsNotDamage() throws IOException {
+    reopen(Position.NONE);
+    append(1, 5, 300);
+    Path file = Disk.list(folder, Segment.NAMES).getFirst();
+    byte[] before = Arrays.copyOf(Files.readAllBytes(file), 4096);
+    append(1, 5, 300);
+    byte[] after = Arrays.copyOf(Files.readAllBytes(file), 4096);
+    // The seal is written only after the flush, which never ended.
+    Arrays.fill(after, (int) log.bytes(), after.length, (byte) 0);
+
+    for (int sectors = 0; sectors < 32; sectors++) {
+      byte[] torn = before.clone();
+      for (int i = 0; i < 5; i++) {
+        if ((sectors >> i & 1) == 1) {
+          System.arraycopy(after, (3 + i) * 512, torn, (3 + i) * 512, 512);
+        }
+      }
+      reopenOn(file, torn);
+      assertThat(damage).isNull();
+      assertThat(log.last().index()).isBetween(5L, 10L);
+    }
+  }
+
+  @Test
+  void aFlippedBitInAnyFlushedEntryIsDamage() throws IOException {
+    reopen(Position.NONE);
+    append(1, 1, 3);
+    append(1, 2, 3);
+    int end = (int) log.bytes();
+    Path file = Disk.list(folder, Segment.NAMES).getFirst();
+    byte[] good = Arrays.copyOf(Files.readAllBytes(file), 512);
+
+    for (int at = FileFormat.headerBytes(0); at < end; at++) {
+      byte[] flipped = good.clone();
+      flipped[at] ^= 1;
+      reopenOn(file, flipped);
+      assertThat(damage).as("byte %d", at).contains("3 had been written");
+      assertThat(log.last().index()).isLessThan(3);
+    }
+  }
+
+  @Test
+  void aMissingFileIsDamageUnlessTheCheckpointCoversIt() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      reopen(Position.NONE);
+      append(1, 5, 10);
+    }
+    log.close();
+    Files.delete(Disk.list(folder, Segment.NAMES).getFirst());
+
+    reopen(new Position(1, 7));
+    assertThat(damage).isNull();
+    assertThat(log.getFirstLogIndex()).isEqualTo(6);
+    assertThat(log.last().index()).isEqualTo(15);
+
+    reopen(Position.NONE);
+    assertThat(damage).contains("entry 1 is unreadable");
+    assertThat(log.last()).isEqualTo(Position.NONE);
+  }
+
+  @Test
+  void aLogThatTheCheckpointContradictsIsDropped() throws IOException {
+    reopen(Position.NONE);
+    append(3, 10, 10);
+
+    reopen(new Position(2, 5));
+
+    assertThat(damage).isNull();
+    assertThat(log.last()).isEqualTo(Position.NONE);
+  }
+
+  @Test
+  void damageFoundWhileRunningStopsTheNode() throws IOException {
+    reopen(Position.NONE);
+    append(1, 5, 100);
+    reopen(Position.NONE);
+    try (FileChannel file = FileChannel.open(Disk.list(folder, Segment.NAMES).getFirst(), WRITE)) {
+      Disk.write(file, ByteBuffer.allocate(8), 60);
+    }
+
+    assertThat(log.getEntry(1)).isNull();
+    assertThat(failures).singleElement().isInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
+  void aFailedWriteIsNeverReportedAsStored() throws IOException {
+    reopen(Position.NONE);
+    append(1, 5, 100);
+
+    // An interrupt closes the file under the log, so its next write fails.
+    Thread.currentThread().interrupt();
+    int stored = log.appendEntries(List.of(entry(1, 6, 100)));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(stored).isZero();
+    assertThat(log.last().index()).isEqualTo(5);
+    assertThat(failures).singleElement().asString().contains("Cannot write the log");
+  }
+
+  private void reopenOn(Path file, byte[] content) throws IOException {
+    log.close();
+    Files.write(file, content);
+    open(Position.NONE);
+  }
+
+  private void reopen(Position checkpoint) throws IOException {
+    if (log != null) {
+      log.close();
+    }
+    open(checkpoint);
+    log.repair();
+  }
+
+  private void open(Position checkpoint) throws IOException {
+    LogScan scan = LogScan.of(folder, checkpoint);
+    damage = scan.damage();
+    log = new SegmentLog(folder, scan, failures::add);
+  }
+
+  private List<LogEntry> append(long term, int count, int length) {
+    long first = log.last().index() + 1;
+    List<LogEntry> entries =
+        LongStream.range(first, first + count).mapToObj(i -> entry(term, i, length)).toList();
+    assertThat(log.appendEntries(entries)).isEqualTo(count);
+    return entries;
+  }
+
+  private static LogEntry entry(long term, long index, int length) {
+    byte[] data = new byte[length];
+    new Random(term * 1_000 + index).nextBytes(data);
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.wrap(data));
+    return entry;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.abreast.replication.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  @TempDir Path path;
+
+  @Test
+  void aFolderInUseIsRefusedUntilItIsClosed() throws IOException {
+    try (var _ = DataFolder.open(path)) {
+      assertThatThrownBy(() -> DataFolder.open(path)).hasMessageContaining("in use");
+    }
+    DataFolder.open(path).close();
+  }
+
+  @Test
+  void aFolderKeepsItsClusterAndRefusesAnother() throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      assertThat(folder.clusterId()).isNull();
+      folder.adopt("one");
+    }
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.adopt("one");
+      assertThatThrownBy(() -> folder.adopt("two")).hasMessageContaining("cluster one, not of two");
+    }
+  }
+
+  @Test
+  void aFolderOfALaterFormatIsRefusedAndLeftAlone() throws IOException {
+    byte[] later = new byte[FileFormat.headerBytes(3)];
+    new FileFormat(0x41424944, 2).header(new byte[3]).get(later);
+    Files.write(path.resolve("identity"), later);
+
+    assertThatThrownBy(() -> DataFolder.open(path)).hasMessageContaining("has format 2");
+    assertThat(path.resolve("identity")).hasBinaryContent(later);
+  }
+
+  @Test
+  void aDamagedIdentityIsRebuiltFromTheCheckpoint() throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.adopt("one");
+      folder.checkpoints().write("one", new byte[0], _ -> {});
+    }
+    Files.writeString(path.resolve("identity"), "garbage");
+
+    try (DataFolder folder = DataFolder.open(path)) {
+      assertThat(folder.clusterId()).isEqualTo("one");
+    }
+  }
+}
