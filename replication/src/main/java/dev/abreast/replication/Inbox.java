@@ -26,7 +26,7 @@ final class Inbox {
   /** The feed's thread empties the inbox at once, so only a stall of it can reach this bound. */
   private static final long MAX_BYTES = 128L << 20;
 
-  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_BYTES = 64 << 10;
   private static final Failure FULL =
       new Failure(ErrorCode.OVERLOADED, "commits arrive faster than this node can pass them on")
           .retryAfter(100);

@@ -56,6 +56,11 @@ final class Child implements Connection.Handler {
     return connection;
   }
 
+  /** Only the leader serves a follower: a voter that passed requests on could be sent them back. */
+  boolean isServed() {
+    return kind != Kind.FOLLOWER || feed.role() == Role.LEADER;
+  }
+
   boolean isSilent() {
     return connection.silenceNanos() >= Timing.SILENT;
   }
@@ -98,18 +103,17 @@ final class Child implements Connection.Handler {
 
   @Override
   public void onMessage(Message message) {
-    // A voter that passed on another's requests could be sent them back.
-    boolean served = kind != Kind.FOLLOWER || feed.role() == Role.LEADER;
+
     switch (message) {
       case Forward(long id, List<byte[]> commits) -> {
-        if (served) {
+        if (isServed()) {
           feed.forwarder.submit(commits, outcomes -> connection.send(new Outcomes(id, outcomes)));
         } else {
           connection.send(new Outcomes(id, Forwarder.unavailable(commits.size())));
         }
       }
       case Confirm(long id, boolean urgent) -> {
-        if (served) {
+        if (isServed()) {
           feed.freshness.ask(urgent, revision -> answer(id, revision));
         }
       }

@@ -79,14 +79,12 @@ final class Downstream {
   /** Keeps each child told where this node stands. */
   void announce() {
     Place place = feed.place();
-    Place toFollowers = feed.role() == Role.LEADER ? place : new Place(List.of(), false, false);
-    children.forEach(
-        child -> child.tell(child.kind() == Child.Kind.FOLLOWER ? toFollowers : place));
+    children.forEach(child -> child.tell(child.isServed() ? place : Place.NOWHERE));
   }
 
-  void passDown(Overview overview) {
+  void passDown(Overview overview, boolean toFollowers) {
     for (Child child : children) {
-      if (child.kind() != Child.Kind.FOLLOWER || feed.role() == Role.LEADER) {
+      if (toFollowers || child.kind() != Child.Kind.FOLLOWER) {
         child.connection().send(overview);
       }
     }
@@ -97,11 +95,8 @@ final class Downstream {
     Summary sum = own;
     for (Child child : children) {
       Summary below = child.summary();
-      if (below != null && !child.isSilent()) {
-        sum =
-            child.kind() != Child.Kind.FOLLOWER || feed.role() == Role.LEADER
-                ? sum.plus(below)
-                : sum;
+      if (below != null && child.isServed() && !child.isSilent()) {
+        sum = sum.plus(below);
       }
     }
     return sum;

@@ -275,9 +275,12 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     forwarder.abandon(closed);
   }
 
-  final void onOverview(Overview overview) {
-    census.onOverview(overview);
-    downstream.passDown(overview);
+  /** Only the present parent's is passed on: links that are being replaced can form a loop. */
+  final void onOverview(Parent from, Overview overview) {
+    if (from.equals(parent)) {
+      census.onOverview(overview);
+      downstream.passDown(overview, false);
+    }
   }
 
   void onTick() {
@@ -312,7 +315,9 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     Summary sum = downstream.sum(Summary.of(status(), environment.random()));
     subtree = sum;
     if (role() == Role.LEADER) {
-      onOverview(new Overview(sum, voters()));
+      Overview overview = new Overview(sum, voters());
+      census.onOverview(overview);
+      downstream.passDown(overview, true);
     } else if (parent != null) {
       parent.connection().send(new Report(sum, downstream.opening()));
     }

@@ -26,7 +26,9 @@ final class Forwarder {
 
   static final long MAX_PENDING_BYTES = 64L << 20;
 
-  private static final long FLIGHT_BYTES = 1 << 20;
+  /** A flight stays whole in one log entry, and consoles see nothing of an entry until its end. */
+  private static final long FLIGHT_BYTES = 128 << 10;
+
   private static final long FLIGHT_GAP = 250 * Timing.MICROSECOND;
   private static final long QUEUE_TIMEOUT = 2_500 * Timing.MILLISECOND;
   private static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;

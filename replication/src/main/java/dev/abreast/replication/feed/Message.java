@@ -55,7 +55,9 @@ sealed interface Message {
    * @param usable whether that leads to a voter, or for a follower whether the parent leads
    * @param leaving whether it is about to stop, so that the child should move
    */
-  record Place(List<Address> path, boolean usable, boolean leaving) implements Message {}
+  record Place(List<Address> path, boolean usable, boolean leaving) implements Message {
+    static final Place NOWHERE = new Place(List.of(), false, false);
+  }
 
   record Blocks(List<Block> blocks) implements Message {}
 

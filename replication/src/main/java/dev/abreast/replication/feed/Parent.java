@@ -15,7 +15,7 @@ final class Parent implements Upstream, Connection.Handler {
   private final Feed feed;
   private final Address address;
   private final Connection connection;
-  private Place place = new Place(List.of(), false, false);
+  private Place place = Place.NOWHERE;
 
   Parent(Feed feed, Address address, Connection connection) {
     this.feed = feed;
@@ -61,7 +61,7 @@ final class Parent implements Upstream, Connection.Handler {
       case Blocks blocks -> feed.onBlocks(this, blocks.blocks());
       case Outcomes outcomes -> feed.forwarder.onOutcomes(outcomes.id(), outcomes.outcomes());
       case Confirmed confirmed -> feed.freshness.onConfirmed(confirmed.id(), confirmed.revision());
-      case Overview overview -> feed.onOverview(overview);
+      case Overview overview -> feed.onOverview(this, overview);
       case Place next -> {
         place = next;
         if (next.path().contains(feed.options.self())) {

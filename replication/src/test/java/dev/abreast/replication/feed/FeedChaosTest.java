@@ -38,11 +38,7 @@ class FeedChaosTest {
         cluster.network.run(random.nextInt(random.nextBoolean() ? 300 : 3_000));
         injectFault(cluster, random);
       }
-      for (SimNode node : List.copyOf(cluster.nodes)) {
-        if (node.process.isDead()) {
-          cluster.restart(node, node.head);
-        }
-      }
+      cluster.network.run(9_000); // Every fault is undone by then.
       cluster.settleAndCheck();
       assertThat(cluster.clients.readsAnswered).isPositive();
     }
