@@ -171,6 +171,11 @@
         <version>1.8</version>
       </dependency>
       <dependency>
+        <groupId>io.cucumber</groupId>
+        <artifactId>gherkin</artifactId>
+        <version>43.0.0</version>
+      </dependency>
+      <dependency>
         <groupId>org.opencypher</groupId>
         <artifactId>tck</artifactId>
         <version>1.0.0-M23</version>

@@ -26,5 +26,15 @@
       <artifactId>abreast-oracle</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.opencypher</groupId>
+      <artifactId>tck</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cucumber</groupId>
+      <artifactId>gherkin</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,9 @@
  * spells out sort keys that leave no visible tie. The keys of an ORDER BY use Cypher's order, where
  * 1 ties with 1.0. The columns that follow them use the total order, where 1 comes first.
  *
+ * <p>A WITH or RETURN that has no ORDER BY, does not group, and comes directly after a WITH, takes
+ * over that one's ORDER BY. Its own columns break the ties.
+ *
  * <h2>Grouping</h2>
  *
  * Grouping, DISTINCT and UNION take values with equal {@link

@@ -116,6 +116,7 @@ final class Atoms {
     List<Expr> values = new ArrayList<>();
     boolean all = false;
     for (SelectorContext selector : syntax.selector()) {
+      checker.expressions.count(selector);
       if (selector.name() != null) {
         keys.add(Literals.name(selector.name()));
         values.add(new Expr.Property(subject, keys.getLast()));
@@ -139,6 +140,7 @@ final class Atoms {
     Expr subject = syntax.subject == null ? null : value(syntax.subject, scope);
     List<Expr.When> branches = new ArrayList<>();
     for (WhenContext when : syntax.when()) {
+      when.tests.stream().skip(1).forEach(_ -> checker.expressions.repeat(when.value));
       for (ExpressionContext test : when.tests) {
         Expr checked =
             subject == null ? checker.expressions.condition(test, scope) : value(test, scope);

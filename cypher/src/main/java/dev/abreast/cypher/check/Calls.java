@@ -123,6 +123,7 @@ final class Calls {
       case "exists" -> exists(arguments(syntax, 1, 1, scope).getFirst(), syntax);
       case "nullif" -> {
         List<Expr> pair = arguments(syntax, 2, 2, scope);
+        checker.expressions.repeat(syntax.expression(0));
         yield new Expr.Case(
             pair.getFirst(),
             List.of(new Expr.When(pair.getLast(), new Literal(null))),

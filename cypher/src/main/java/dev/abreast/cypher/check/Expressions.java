@@ -47,6 +47,7 @@ final class Expressions {
 
   private int depth;
   private int operands;
+  private int repeatedChars;
 
   Expressions(Checker checker) {
     this.checker = checker;
@@ -133,6 +134,7 @@ final class Expressions {
     if (sides.size() == 1) {
       return predicate(sides.getFirst(), scope);
     }
+    sides.subList(1, sides.size() - 1).forEach(this::repeat);
     List<Expr> pairs = new ArrayList<>();
     for (int i = 0; i < syntax.operators.size(); i++) {
       pairs.add(
@@ -245,7 +247,9 @@ final class Expressions {
                 negative
                     ? checker.parameters.constant(Literals.negative(syntax.getStop()))
                     : lookups(syntax, scope));
-    count(result, syntax);
+    if (!checker.parameters.isConstant(result)) {
+      count(syntax);
+    }
     for (Token sign : signs.reversed()) {
       checker.typing.expect(result, Types.NUMBER, sign.getText(), syntax);
       boolean minus = sign.getType() == CypherParser.MINUS;
@@ -314,12 +318,19 @@ final class Expressions {
         syntax.DOTS() == null ? ScalarFunction.INDEX : ScalarFunction.SLICE, arguments, syntax);
   }
 
-  /** Constants count too, a little, since nested chains of comparisons double at each level. */
-  private void count(Expr operand, ParserRuleContext syntax) {
-    operands +=
-        checker.parameters.isConstant(operand) ? 1 : QueryLimits.TEXT_CHARS / QueryLimits.OPERANDS;
-    if (operands > QueryLimits.TEXT_CHARS) {
+  /** Counts an operand that is no constant. */
+  void count(ParserRuleContext syntax) {
+    if (++operands > QueryLimits.OPERANDS) {
       throw Position.of(syntax).tooMany(QueryLimits.OPERANDS, "operands");
+    }
+  }
+
+  /** Counts text that is about to be checked once more. Nested, that would double at each level. */
+  void repeat(ParserRuleContext syntax) {
+    repeatedChars += syntax.getStop().getStopIndex() - syntax.getStart().getStartIndex() + 1;
+    if (repeatedChars > QueryLimits.TEXT_CHARS) {
+      throw Position.of(syntax)
+          .tooMany(QueryLimits.TEXT_CHARS, "characters in operands that are used twice");
     }
   }
 

@@ -9,25 +9,57 @@ import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens of an expression, without layout. It tells that an ORDER BY repeats a grouping key or
  * an aggregate, which the checked trees cannot, since each literal is a parameter of its own.
  */
-record Phrase(List<String> words) {
+final class Phrase {
+  /** A longer phrase hashes by its length alone, so that looking one up seldom reads its words. */
+  private static final int HASHED_TOKENS = 16;
+
+  private final List<? extends ParseTree> parts;
+  private final int tokens;
+  private final List<String> words = new ArrayList<>();
+
+  private Phrase(List<? extends ParseTree> parts) {
+    this.parts = parts;
+    tokens =
+        parts.getFirst().getSourceInterval().union(parts.getLast().getSourceInterval()).length();
+  }
+
   static Phrase of(ParseTree syntax) {
     return of(List.of(syntax));
   }
 
+  /** The phrase of parts that follow one another. */
   static Phrase of(List<? extends ParseTree> parts) {
-    List<String> words = new ArrayList<>();
-    parts.forEach(part -> addWords(part, words));
-    return new Phrase(words);
+    return new Phrase(List.copyOf(parts));
   }
 
   /** Whether it may read a variable of this name. */
   boolean mentions(String variable) {
-    return words.contains("variable " + variable);
+    return words().contains("variable " + variable);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Phrase phrase
+        && tokens == phrase.tokens
+        && words().equals(phrase.words());
+  }
+
+  @Override
+  public int hashCode() {
+    return tokens > HASHED_TOKENS ? tokens : words().hashCode();
+  }
+
+  private List<String> words() {
+    if (words.isEmpty()) {
+      parts.forEach(part -> addWords(part, words));
+    }
+    return words;
   }
 
   private static void addWords(ParseTree syntax, List<String> words) {

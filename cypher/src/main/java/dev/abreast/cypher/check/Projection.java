@@ -46,10 +46,23 @@ final class Projection {
 
   private final Map<Phrase, Variable> grouped = new HashMap<>();
   private final List<Binding> pending = new ArrayList<>();
+
+  /** The ORDER BY that it follows: its own, or one that it takes over from the clause before. */
+  private List<SortKey> orderBy;
+
+  /** The same, with the ties broken. */
   private List<SortKey> order = List.of();
+
   private boolean groups;
 
-  Projection(Checker checker, ProjectionContext syntax, Scope before, List<Clause> clauses) {
+  /** {@code previous} is the WITH that comes directly before it, if one does. */
+  Projection(
+      Checker checker,
+      ProjectionContext syntax,
+      Scope before,
+      List<Clause> clauses,
+      @Nullable Projection previous) {
+    this.orderBy = previous == null ? List.of() : previous.orderBy;
     this.checker = checker;
     this.syntax = syntax;
     this.before = before;
@@ -66,8 +79,10 @@ final class Projection {
     });
     arrange(visible, where);
     List<SortKey> carried = order;
-    if (syntax.ORDER() == null) {
-      carried = groups || slices() ? List.of() : before.order();
+    if (syntax.ORDER() == null && !groups && !slices()) {
+      carried = before.order();
+    } else if (orderBy.isEmpty()) {
+      carried = List.of();
     }
     return new Scope(columns, before.globals(), Map.of(), carried);
   }
@@ -194,6 +209,10 @@ final class Projection {
       keys.add(new SortKey(key, item.DESC() != null ? Order.DESCENDING : Order.ASCENDING));
     }
     flush();
+    if (keys.isEmpty() && !groups) {
+      keys.addAll(orderBy);
+    }
+    orderBy = List.copyOf(keys);
     keys.addAll(Body.ascending(columns.values()));
     Parameter skip = rowCount(syntax.skip, "SKIP");
     Parameter limit = rowCount(syntax.limit, "LIMIT");

@@ -76,21 +76,26 @@ final class Statements {
     boolean startsWithWith = !syntax.clause().isEmpty() && syntax.clause(0).with() != null;
     Scope scope = use == Body.Use.CALL_WITH_IMPORTS && !startsWithWith ? Scope.EMPTY : outer;
     List<Clause> clauses = new ArrayList<>();
+    Projection previous = null;
     for (ClauseContext clause : syntax.clause()) {
+      WithContext with = clause.with();
+      if (with != null) {
+        previous = new Projection(checker, with.projection(), scope, clauses, previous);
+        scope = previous.with(with.where());
+        continue;
+      }
+      previous = null;
       if (clause.match() != null) {
         scope = match(clause.match(), scope, clauses);
       } else if (clause.unwind() != null) {
         scope = unwind(clause.unwind(), scope, clauses);
-      } else if (clause.call() != null) {
-        scope = call(clause.call(), scope, clauses);
       } else {
-        WithContext with = clause.with();
-        scope = new Projection(checker, with.projection(), scope, clauses).with(with.where());
+        scope = call(clause.call(), scope, clauses);
       }
     }
     if (syntax.result() != null) {
       boolean needsNames = use == Body.Use.CALL || use == Body.Use.CALL_WITH_IMPORTS;
-      return new Projection(checker, syntax.result().projection(), scope, clauses)
+      return new Projection(checker, syntax.result().projection(), scope, clauses, previous)
           .result(needsNames);
     }
     if (use != Body.Use.ROWS) {

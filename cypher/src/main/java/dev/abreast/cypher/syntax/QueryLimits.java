@@ -13,7 +13,7 @@ public final class QueryLimits {
   /** The depth of an expression's tree, where each operator of a chain adds one. */
   public static final int EXPRESSION_DEPTH = 200;
 
-  /** Operands in the whole query, of which a constant counts as a fiftieth. */
+  /** Operands in the whole query, constants aside. */
   public static final int OPERANDS = 5000;
 
   /** Clauses of the tree, of which one WITH or RETURN makes up to six. */

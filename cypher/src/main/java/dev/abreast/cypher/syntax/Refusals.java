@@ -8,10 +8,10 @@ import org.antlr.v4.runtime.Token;
 /** Names the Cypher that is left out, and says what to do instead. */
 public final class Refusals {
   private static final String SHORTEST =
-      "shortest paths are not supported; match a bounded path, such as p = (a)-[*1..4]->(b), then"
+      "shortest paths are left out; match a bounded path, such as p = (a)-[*1..4]->(b), then"
           + " ORDER BY length(p) LIMIT 1";
   private static final String DATES =
-      "date and time types are not supported; store Unix milliseconds, and compare them with"
+      "date and time types are left out; store Unix milliseconds, and compare them with"
           + " timestamp()";
 
   private Refusals() {}
@@ -23,7 +23,7 @@ public final class Refusals {
           case "shortestpath", "allshortestpaths" -> SHORTEST;
           case "date", "datetime", "localdatetime", "time", "localtime", "duration" -> DATES;
           case "point", "distance" ->
-              "points are not supported; store coordinates as numbers, and compute with them";
+              "points are left out; store coordinates as numbers, and compute with them";
           case "rand", "randomuuid" ->
               "a result may depend only on the query, its parameters and the revision; pass a"
                   + " random value as a parameter";
@@ -43,6 +43,7 @@ public final class Refusals {
     Position position = Position.of(tokens.get(stop));
     String word = word(tokens, stop);
     String before = word(tokens, stop - 1);
+    String after = word(tokens, stop + 1);
     String refusal =
         switch (word) {
           case "CREATE",
@@ -66,7 +67,7 @@ public final class Refusals {
     if (refusal != null) {
       throw position.unsupported(refusal);
     }
-    if (before.equals("SHORTEST")) {
+    if (before.equals("SHORTEST") || after.equals("SHORTEST")) {
       throw position.unsupported(SHORTEST);
     }
     if (before.equals("CALL") && tokens.get(stop).getType() == CypherParser.IDENTIFIER) {
@@ -77,7 +78,7 @@ public final class Refusals {
       throw position.unsupported(
           "type predicates are not supported; use a conversion such as toIntegerOrNull()");
     }
-    if (word.equals("(") && before.equals("(")) {
+    if (word.equals("(") && (before.equals("(") || (before.equals(")") && after.equals("(")))) {
       throw position.unsupported(
           "parenthesized and quantified path patterns are not supported; repeat one edge, as in"
               + " (a)-[:T*1..3]->(b)");
@@ -95,6 +96,8 @@ public final class Refusals {
   }
 
   private static String word(List<? extends Token> tokens, int index) {
-    return index < 0 ? "" : tokens.get(index).getText().toUpperCase(Locale.ROOT);
+    return index < 0 || index >= tokens.size()
+        ? ""
+        : tokens.get(index).getText().toUpperCase(Locale.ROOT);
   }
 }

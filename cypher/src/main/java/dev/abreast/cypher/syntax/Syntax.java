@@ -72,12 +72,13 @@ public final class Syntax {
           : "; expected a name";
     }
     List<String> names = expected.toList().stream().map(Syntax::describe).distinct().toList();
-    return names.size() > MOST_EXPECTED ? "" : "; expected " + String.join(" or ", names);
+    return names.size() > MOST_EXPECTED || expected.contains(Token.EOF)
+        ? ""
+        : "; expected " + String.join(" or ", names);
   }
 
   private static String describe(int tokenType) {
     return switch (tokenType) {
-      case Token.EOF -> "the end of the query";
       case CypherParser.LINKED_OPEN -> "'('";
       case CypherParser.LINKED_CLOSE -> "')'";
       case CypherParser.MAPS_TO -> "'|'";

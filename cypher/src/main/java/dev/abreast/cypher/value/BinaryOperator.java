@@ -49,7 +49,7 @@ public enum BinaryOperator {
       case GREATER_OR_EQUAL -> Equality.inOrder(a, b, order -> order >= 0);
       case STARTS_WITH -> Strings.test(a, b, String::startsWith);
       case ENDS_WITH -> Strings.test(a, b, String::endsWith);
-      case CONTAINS -> Strings.test(a, b, String::contains);
+      case CONTAINS -> Strings.test(a, b, (text, part) -> Strings.indexOf(text, part, 0) >= 0);
       case MATCHES -> Strings.test(a, b, Regex::matches);
       case IN -> Lists.contains(b, a);
       case XOR -> Logic.xor(a, b);

@@ -14,6 +14,9 @@ final class Regex {
   /** Bounds the compiled program, and with it the recursion in the compiler and the matcher. */
   private static final int MAX_SIZE = 2000;
 
+  /** A match takes up to one step for each character and instruction, and cannot be paused. */
+  private static final long MAX_STEPS = 1 << 26;
+
   private static final int CACHED_PATTERNS = 256;
   private static final Pattern REPEAT = Pattern.compile("(\\)?)\\{(\\d{1,4})(?:,(\\d{0,4}))?\\}");
   private static final Map<String, Pattern> compiled = new ConcurrentHashMap<>();
@@ -28,6 +31,9 @@ final class Regex {
         compiled.clear();
       }
       compiled.put(regex, pattern);
+    }
+    if ((long) text.length() * pattern.programSize() > MAX_STEPS) {
+      throw new QueryError("a string is too long for this regular expression");
     }
     return pattern.matches(text);
   }

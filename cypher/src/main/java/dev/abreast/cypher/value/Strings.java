@@ -7,7 +7,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Operations on strings. Lengths and positions count code points. */
 final class Strings {
+  /** Up to this length of the part sought, the JDK's quadratic search is the quicker. */
+  private static final int SHORT_PART = 64;
+
   private Strings() {}
+
+  /** As {@link String#indexOf}, but in linear time (Knuth, Morris and Pratt). */
+  static int indexOf(String text, String part, int from) {
+    if (part.length() <= SHORT_PART) {
+      return text.indexOf(part, from);
+    }
+    int[] borders = new int[part.length()];
+    for (int i = 1; i < part.length(); i++) {
+      borders[i] = extend(part, borders, borders[i - 1], part.charAt(i));
+    }
+    int matched = 0;
+    for (int i = from; i < text.length(); i++) {
+      matched = extend(part, borders, matched, text.charAt(i));
+      if (matched == part.length()) {
+        return i + 1 - matched;
+      }
+    }
+    return -1;
+  }
+
+  /** How much of the part matches after one more character. */
+  private static int extend(String part, int[] borders, int matched, char next) {
+    int length = matched;
+    while (length > 0 && part.charAt(length) != next) {
+      length = borders[length - 1];
+    }
+    return part.charAt(length) == next ? length + 1 : 0;
+  }
 
   /** Null unless both are strings. */
   static @Nullable Boolean test(
@@ -50,7 +81,7 @@ final class Strings {
     int from = 0;
     while (from < text.length()) {
       int to =
-          delimiter.isEmpty() ? text.offsetByCodePoints(from, 1) : text.indexOf(delimiter, from);
+          delimiter.isEmpty() ? text.offsetByCodePoints(from, 1) : indexOf(text, delimiter, from);
       if (to < 0) {
         break;
       }

@@ -1,0 +1,148 @@
+package dev.abreast.cypher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What a user reads when a query is refused. */
+final class RefusalTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          MATCH (n RETURN n                        @ column 10: unexpected `RETURN`
+          MATCH (n) RETRUN n                       @ column 11: unexpected `RETRUN`
+          MATCH (n) WHERE RETURN n                 @ column 17: unexpected `RETURN`; expected an expression
+          MATCH (n)                                @ column 1: a RETURN must follow
+          MATCH (a)-[:R]>(b) RETURN a              @ column 15: unexpected `>`; expected '-'
+          SELECT * FROM trucks                     @ column 1: unexpected `SELECT`; expected MATCH
+          RETURN 1; RETURN 2                       @ column 11: unexpected `RETURN`
+          RETURN 'open                             @ column 8: this quote is never closed
+          RETURN 1 /* open                         @ column 10: this comment is never closed
+          RETURN “x”                               @ column 8: a curly quote
+          RETURN 1 ? 2                             @ column 10: unexpected character '?'
+          RETURN 12ab                              @ column 8: `12ab` is not a number
+          RETURN 9223372036854775808               @ does not fit a 64-bit integer
+          RETURN 017                               @ an octal one starts with 0o
+          RETURN '\\u12'                           @ a Unicode escape needs
+          MATCH (n) RETURN m                       @ column 18: `m` is not defined
+          MATCH (n) WITH n.x AS x RETURN n         @ column 32: `n` is not defined
+          MATCH (n) WITH n.x RETURN 1              @ column 16: this expression needs a name
+          MATCH (n) RETURN n.x + count(*)          @ `n` is not defined here: only what is projected
+          MATCH (n) WHERE count(*) > 1 RETURN n    @ column 17: `count()` cannot be used here
+          RETURN 1 AS a, 2 AS a                    @ two columns are named `a`
+          RETURN size(1)                           @ size() needs a list or a string, but gets an integer
+          RETURN left('a')                         @ `left()` takes 2 arguments
+          RETURN nope(1)                           @ there is no function `nope()`
+          MATCH ()-[r]->() MATCH (r) RETURN r      @ needs a vertex, but gets an edge
+          MATCH (a) WHERE (a)-->(b) RETURN a       @ write EXISTS { pattern }
+          MATCH (a) RETURN size((a)-->())          @ size() needs
+          MATCH (a) CALL { RETURN a AS b } RETURN b @ `a` is not defined
+          MATCH (a) CALL (a) { RETURN a } RETURN a @ `a` is already defined
+          RETURN 1 AS a UNION RETURN 1 AS b        @ must return the same columns
+          RETURN 1 LIMIT -1                        @ LIMIT needs an integer that is not negative, but got -1
+          """)
+  void aFaultIsNamedWithItsPlace(String query, String message) {
+    assertRefused(query, ErrorCode.BAD_QUERY, message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE (n)                                          @ write with a commit
+          MATCH (n) set n.x = 1                               @ SET is not supported
+          MATCH (n) WITH n DETACH DELETE n                    @ DETACH is not supported
+          LOAD CSV FROM 'f' AS l RETURN l                     @ abreast import
+          MATCH (a)-[*]->(b) RETURN a                         @ unbounded paths
+          MATCH (a)-[:R*2..]->(b) RETURN a                    @ give an upper bound
+          MATCH (a)-[:R]->+(b) RETURN a                       @ unbounded paths
+          MATCH (a)-[*1..33]->(b) RETURN a                    @ more than 32 edges
+          MATCH p = shortestPath((a)-[*..3]-(b)) RETURN p     @ shortest paths
+          MATCH (a), (b) RETURN shortestPath((a)-[*]-(b))     @ shortest paths
+          MATCH p = SHORTEST 1 (a)-->+(b) RETURN p            @ shortest paths
+          MATCH p = ANY SHORTEST (a)-->+(b) RETURN p          @ shortest paths
+          MATCH ((a)-->(b)){1,3} RETURN a                     @ quantified path patterns
+          MATCH (x) ((a)-->(b)){1,3} (y) RETURN a             @ quantified path patterns
+          RETURN datetime()                                   @ Unix milliseconds
+          RETURN duration.between(1, 2)                       @ Unix milliseconds
+          RETURN rand()                                       @ as a parameter
+          MATCH (n) RETURN id(n)                              @ n.id
+          CALL db.labels()                                    @ procedures
+          RETURN apoc.coll.sum([1])                           @ column 8: functions in a namespace
+          RETURN 1 IS :: INTEGER                              @ type predicates
+          EXPLAIN RETURN 1                                    @ abreast explain
+          """)
+  void whatIsLeftOutIsRefusedWithAWayOut(String query, String message) {
+    assertRefused(query, ErrorCode.UNSUPPORTED, message);
+  }
+
+  @Test
+  void linesAreCountedWhateverEndsThem() {
+    assertRefused(
+        "\uFEFFMATCH (n)\r\n// 🚚\r\nRETURN '🚚', m", ErrorCode.BAD_QUERY, "line 3, column 13");
+  }
+
+  @Test
+  void parametersAreCheckedWhenBound() {
+    Query query = Cypher.parse("RETURN $a LIMIT $n");
+    assertThatThrownBy(() -> query.arguments(Map.of("n", 1L)))
+        .hasMessage("line 1, column 8: no value is given for the parameter `$a`");
+    assertThatThrownBy(() -> query.arguments(Map.of("a", 1L, "n", "3")))
+        .hasMessageContaining("LIMIT needs an integer that is not negative, but got a string");
+  }
+
+  static Stream<String> oversized() {
+    int n = 10_000;
+    return Stream.of(
+        "RETURN " + " ".repeat(QueryLimits.TEXT_CHARS) + "1",
+        "RETURN " + "(".repeat(n) + "1" + ")".repeat(n),
+        "RETURN " + "[".repeat(n),
+        "RETURN " + "{a:".repeat(n),
+        "RETURN " + "CASE ".repeat(n),
+        "RETURN " + "NOT ".repeat(n) + "true",
+        "RETURN " + "-".repeat(n) + "1",
+        "RETURN 1" + "+1".repeat(n),
+        "RETURN true" + " XOR true".repeat(n),
+        "RETURN $a" + ".b".repeat(n),
+        "RETURN $a" + " IS NULL".repeat(n),
+        "RETURN $a" + " OR $a".repeat(n),
+        "RETURN " + "1 < (".repeat(45) + "1" + ") < 2".repeat(45),
+        "RETURN " + "nullIf(".repeat(45) + "1" + ", 2)".repeat(45),
+        "RETURN " + "1 < (".repeat(45) + "'" + "x".repeat(n) + "'" + ") < 2".repeat(45),
+        "RETURN " + "CASE 1 WHEN 1, 2 THEN ".repeat(45) + "1" + " END".repeat(45),
+        "CALL {".repeat(n),
+        "MATCH (n:" + "(".repeat(n),
+        "MATCH ()" + "--()".repeat(n) + " RETURN 1",
+        "MATCH ()" + ",()".repeat(n) + " RETURN 1",
+        "WITH 1 AS a ".repeat(n) + "RETURN a",
+        "RETURN 1" + " UNION RETURN 1".repeat(n));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("oversized")
+  void hugeOrDeepTextIsRefused(String query) {
+    assertRefused(query, ErrorCode.TOO_LARGE, "the query has more than");
+  }
+
+  private static void assertRefused(String query, ErrorCode code, String message) {
+    AbreastException refusal =
+        catchThrowableOfType(AbreastException.class, () -> Cypher.parse(query));
+    assertThat(refusal).hasMessageStartingWith("line ").hasMessageContaining(message);
+    assertThat(refusal.code()).isEqualTo(code);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.abreast.view.tck;
+
+import dev.abreast.model.Member;
+import io.cucumber.gherkin.GherkinParser;
+import io.cucumber.messages.types.Pickle;
+import io.cucumber.messages.types.PickleStep;
+import io.cucumber.messages.types.PickleStepArgument;
+import io.cucumber.messages.types.PickleTableCell;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One scenario of the openCypher TCK. An outline gives one for each of its examples.
+ *
+ * @param expectation the text of the step that says what happens
+ * @param table the expected column names, and then the expected rows
+ */
+record Scenario(
+    String name, List<String> setup, Member member, String expectation, List<List<String>> table) {
+
+  /** Every scenario in the TCK's jar, but for one that the TCK itself marks as ignored. */
+  static List<Scenario> all() throws IOException, URISyntaxException {
+    GherkinParser parser = GherkinParser.builder().build();
+    List<Scenario> scenarios = new ArrayList<>();
+    try (FileSystem jar =
+            FileSystems.newFileSystem(Scenario.class.getResource("/features").toURI(), Map.of());
+        Stream<Path> files = Files.walk(jar.getPath("/features"))) {
+      for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+        for (Pickle pickle :
+            parser.parse(file).flatMap(each -> each.getPickle().stream()).toList()) {
+          if (pickle.getTags().stream().noneMatch(tag -> tag.getName().equals("@ignore"))) {
+            scenarios.add(of(file, pickle));
+          }
+        }
+      }
+    }
+    return scenarios;
+  }
+
+  private static Scenario of(Path file, Pickle pickle) throws IOException {
+    List<String> setup = new ArrayList<>();
+    Map<String, Object> parameters = new HashMap<>();
+    Iterator<PickleStep> steps = pickle.getSteps().iterator();
+    PickleStep step = steps.next();
+    for (; !step.getText().equals("executing query:"); step = steps.next()) {
+      if (step.getText().equals("having executed:")) {
+        setup.add(text(step));
+      } else if (step.getText().equals("parameters are:")) {
+        table(step).forEach(row -> parameters.put(row.getFirst(), Notation.parse(row.getLast())));
+      } else if (step.getText().matches("the .* graph")) {
+        String graph = step.getText().split(" ", -1)[1];
+        setup.add(Files.readString(file.resolve("/graphs/" + graph + "/" + graph + ".cypher")));
+      }
+    }
+    PickleStep outcome = steps.next();
+    String name = file.getFileName() + " " + pickle.getName();
+    return new Scenario(
+        name, setup, new Member(text(step), parameters), outcome.getText(), table(outcome));
+  }
+
+  Scenario withQuery(String query) {
+    return new Scenario(name, setup, new Member(query, member.params()), expectation, table);
+  }
+
+  boolean expectsError() {
+    return expectation.contains("should be raised");
+  }
+
+  private static String text(PickleStep step) {
+    return step.getArgument().flatMap(PickleStepArgument::getDocString).orElseThrow().getContent();
+  }
+
+  private static List<List<String>> table(PickleStep step) {
+    return step.getArgument().flatMap(PickleStepArgument::getDataTable).stream()
+        .flatMap(table -> table.getRows().stream())
+        .map(row -> row.getCells().stream().map(PickleTableCell::getValue).toList())
+        .toList();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.abreast.view.tck;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.cypher.Cypher;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Runs every scenario of the openCypher TCK. The counts here are those in docs/queries.md. */
+final class TckTest {
+  private static final String PASSED = "passed";
+  private static final Pattern WRITES = Pattern.compile("\\b(CREATE|MERGE|SET|REMOVE|DELETE)\\b");
+  private static final Pattern UNBOUNDED =
+      Pattern.compile("(\\[[\\w:|]*\\*)(?:(\\d*)\\.\\.)?(?=\\s*[\\]{])");
+
+  /** It expects {@code a.id IS NOT NULL} to be false. */
+  private static final String NEEDS_NO_ID = "Return3.feature [1] Returning multiple expressions";
+
+  @Test
+  void everyScenarioPassesOrIsRefusedByName() throws IOException, URISyntaxException {
+    Map<String, Integer> counts = new TreeMap<>();
+    List<String> failures = new ArrayList<>();
+    for (Scenario scenario : Scenario.all()) {
+      try {
+        counts.merge(run(scenario), 1, Integer::sum);
+      } catch (AssertionError | RuntimeException | BrokenInvariant e) {
+        failures.add(
+            (scenario.name() + ": " + scenario.member().query() + ": " + e).replaceAll("\\s+", " ")
+                + "\n");
+      }
+    }
+    assertThat(failures).isEmpty();
+    assertThat(counts)
+        .isEqualTo(
+            Map.of(
+                PASSED,
+                2305,
+                "writes",
+                318,
+                "date and time types",
+                1051,
+                "rand()",
+                65,
+                "procedures",
+                52,
+                "unbounded paths; with a bound: passed",
+                89,
+                "unbounded paths; with a bound: a vertex with several labels",
+                1,
+                "unbounded paths; with a bound: its setup aggregates",
+                1,
+                "a vertex with several labels",
+                13,
+                "a vertex with no id",
+                1));
+  }
+
+  /** Says that it passed, or why it does not apply. Throws if it fails. */
+  private static String run(Scenario scenario) {
+    Member member = scenario.member();
+    if (WRITES.matcher(member.query()).find()) {
+      assertThatThrownBy(() -> Cypher.parse(member.query())).isInstanceOf(AbreastException.class);
+      return "writes";
+    }
+    if (scenario.name().equals(NEEDS_NO_ID)) {
+      return "a vertex with no id";
+    }
+    try {
+      Cypher.parse(member.query()).arguments(member.params());
+      Setup setup = new Setup(scenario.setup());
+      Engines.results(member, setup).forEach(result -> check(scenario, result));
+      return PASSED;
+    } catch (Setup.Misfit e) {
+      return e.getMessage();
+    } catch (AbreastException e) {
+      return refused(scenario, e);
+    }
+  }
+
+  private static String refused(Scenario scenario, AbreastException refusal) {
+    if (refusal.code() == ErrorCode.BAD_QUERY && scenario.expectsError()) {
+      return PASSED;
+    }
+    if (refusal.getMessage().contains("unbounded paths")) {
+      String bounded = UNBOUNDED.matcher(scenario.member().query()).replaceAll("$1$2..32");
+      assertThat(bounded).isNotEqualTo(scenario.member().query());
+      return "unbounded paths; with a bound: " + run(scenario.withQuery(bounded));
+    }
+    return Stream.of("date and time types", "rand()", "procedures")
+        .filter(reason ->
+            refusal.code() == ErrorCode.UNSUPPORTED && refusal.getMessage().contains(reason))
+        .findFirst()
+        .orElseThrow(() -> refusal);
+  }
+
+  private static void check(Scenario scenario, MemberResult result) {
+    if (scenario.expectsError()) {
+      assertThat(result).isInstanceOf(Failure.class);
+      assertThat(scenario.expectation()).doesNotContain("compile time");
+      return;
+    }
+    assertThat(result).isInstanceOf(Rows.class);
+    Rows rows = (Rows) result;
+    List<List<String>> table = scenario.table();
+    assertThat(rows.columns()).isEqualTo(table.getFirst());
+    boolean sortsLists = scenario.expectation().contains("ignoring element order");
+    List<List<Object>> actual = cells(rows.rows(), Notation::of, sortsLists);
+    List<List<Object>> expected =
+        cells(table.subList(1, table.size()), Notation::parse, sortsLists);
+    if (scenario.expectation().contains("in order")) {
+      assertThat(actual).isEqualTo(expected);
+    } else {
+      assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  private static <T> List<List<Object>> cells(
+      List<List<T>> rows, Function<T, Object> convert, boolean sortsLists) {
+    return rows.stream()
+        .map(
+            row -> row.stream().map(convert).map(cell -> sortsLists ? sorted(cell) : cell).toList())
+        .toList();
+  }
+
+  private static Object sorted(Object cell) {
+    return cell instanceof List<?> list
+        ? list.stream().sorted(Comparator.comparing(element -> Objects.toString(element))).toList()
+        : cell;
+  }
+}
