@@ -23,6 +23,9 @@
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-cli</artifactId>
       <scope>test</scope>
+      <exclusions>
+        <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>
