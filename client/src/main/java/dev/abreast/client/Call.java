@@ -14,6 +14,9 @@ final class Call<T extends Response> extends Operation {
   /** Longer than an election, during which no other node could do better. */
   private static final long PATIENCE_MILLIS = 1500;
 
+  /** For each further node, once the trouble has outlasted an election. */
+  private static final long LATER_PATIENCE_MILLIS = 300;
+
   final CompletableFuture<T> answer = new CompletableFuture<>();
 
   private final byte[] request;
@@ -22,6 +25,7 @@ final class Call<T extends Response> extends Operation {
   private Environment.Timer timeout = Environment.Timer.NONE;
   private @Nullable Long firstSentHereMillis;
   private @Nullable Failure lastRefusal;
+  private long patienceMillis = PATIENCE_MILLIS;
   private boolean inFlight;
 
   /** Whether an attempt that is over may have been applied. */
@@ -86,7 +90,7 @@ final class Call<T extends Response> extends Operation {
   boolean hasLostPatience(Failure failure) {
     return failure.code() != ErrorCode.OVERLOADED
         && firstSentHereMillis != null
-        && session.environment.monotonicMillis() - firstSentHereMillis >= PATIENCE_MILLIS;
+        && session.environment.monotonicMillis() - firstSentHereMillis >= patienceMillis;
   }
 
   @Override
@@ -94,6 +98,9 @@ final class Call<T extends Response> extends Operation {
     inDoubt |= inFlight;
     inFlight = false;
     firstSentHereMillis = null;
+    if (lastRefusal != null) {
+      patienceMillis = LATER_PATIENCE_MILLIS;
+    }
   }
 
   private void timeOut() {
