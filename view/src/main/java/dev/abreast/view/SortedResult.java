@@ -4,7 +4,6 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Failure;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.row.Row;
@@ -33,7 +32,8 @@ final class SortedResult implements Result {
 
         @Override
         public Map<String, Object> properties(Entity entity) {
-          throw new BrokenInvariant("a result holds a vertex or an edge without its properties");
+          throw new IllegalStateException(
+              "a result holds a vertex or an edge without its properties");
         }
       };
 
@@ -156,7 +156,7 @@ final class SortedResult implements Result {
 
   private List<@Nullable Object> visible(Row row) {
     List<Integer> positions = output.columns();
-    @Nullable Object[] values = new Object[positions.size()];
+    @Nullable Object[] values = new Object[columns.size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = Entities.export(row.values()[positions.get(i)], NO_GRAPH);
     }

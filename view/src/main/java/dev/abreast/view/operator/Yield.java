@@ -1,7 +1,6 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.model.BrokenInvariant;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBag;
 import java.util.ArrayList;
@@ -47,7 +46,8 @@ sealed interface Yield {
 
     @Override
     public void fail(QueryError error, long weight) {
-      throw new BrokenInvariant("the errors of a clause's subquery belong to the enclosing scope");
+      throw new IllegalStateException(
+          "the errors of a clause's subquery belong to the enclosing scope");
     }
 
     @Override

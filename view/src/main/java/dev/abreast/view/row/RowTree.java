@@ -1,6 +1,5 @@
 package dev.abreast.view.row;
 
-import dev.abreast.model.BrokenInvariant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -204,7 +203,9 @@ public final class RowTree {
         Row old = (Row) merged.removeLast();
         row = change.withWeight(Math.addExact(old.weight(), change.weight()));
       }
-      BrokenInvariant.check(row.weight() >= 0, "a row left a sorted bag that didn't hold it");
+      if (row.weight() < 0) {
+        throw new IllegalStateException("a row left a sorted bag that didn't hold it");
+      }
       if (row.weight() > 0) {
         merged.add(row);
       }
