@@ -43,5 +43,10 @@
       <artifactId>abreast-graph</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-oracle</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,100 @@
+package dev.abreast.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.abreast.bench.workload.Workload.Group;
+import dev.abreast.bench.workload.Workload.Step;
+import dev.abreast.bench.workload.freight.Freight;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Rows;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.protocol.RequestJson;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class WorkloadsTest {
+  private static final Scale SMALL = new Scale(5000, 6, 20, 7);
+  private static final int COMMITS = 300;
+
+  static Stream<Function<Scale, Workload>> workloads() {
+    return Stream.of(Freight::new, Social::new, Retail::new, Transfers::new);
+  }
+
+  @ParameterizedTest
+  @MethodSource("workloads")
+  void hasTheEdgesAskedFor(Function<Scale, Workload> kind) {
+    Stream<Commit> graph = kind.apply(new Scale(400_000, 1000, 100, 1)).graph();
+
+    assertThat(
+            graph
+                .flatMap(commit -> commit.changes().stream())
+                .filter(Change.Link.class::isInstance)
+                .count())
+        .isCloseTo(400_000, withinPercentage(0.1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("workloads")
+  void everyCommitAppliesInOrderAndEveryQueryAnswers(Function<Scale, Workload> kind) {
+    Workload workload = kind.apply(SMALL);
+    NaiveStore store = new NaiveStore();
+
+    Stream.concat(workload.graph(), workload.commits().limit(COMMITS).map(Step::commit))
+        .forEach(commit -> assertThat(store.apply(0, commit)).isInstanceOf(Committed.class));
+
+    assertThat(workload.groups().flatMap(group -> group.members().values().stream()))
+        .allSatisfy(member ->
+            assertThat(NaiveEvaluator.evaluate(member, store.newest())).isInstanceOf(Rows.class));
+  }
+
+  @ParameterizedTest
+  @MethodSource("workloads")
+  void readsBackFromItsFolderAsTheSameSeedMakesIt(
+      Function<Scale, Workload> kind, @TempDir Path path) throws IOException {
+    Workload again = kind.apply(SMALL);
+    WorkloadFolder folder = new WorkloadFolder(path);
+    for (boolean gzip : new boolean[] {false, true}) {
+      new WorkloadWriter(path, gzip).write(kind.apply(SMALL), 10_000);
+
+      assertThat(steps(folder.graph()))
+          .isEqualTo(again.graph().map(commit -> new Step(commit, false)).toList());
+      assertThat(steps(folder.commits())).isEqualTo(again.commits().limit(10_000).toList());
+      assertThat(groups(folder.groups())).isEqualTo(again.groups().toList());
+    }
+  }
+
+  private static List<Step> steps(Lines lines) throws IOException {
+    List<Step> steps = new ArrayList<>();
+    try (lines) {
+      for (byte[] line; (line = lines.next()) != null; ) {
+        TaggedLine parsed = TaggedLine.parse(line, lines);
+        byte[] json = parsed.json();
+        steps.add(
+            new Step(
+                RequestJson.decodeCommit(json, 0, json.length, null), parsed.tag().equals("hot")));
+      }
+    }
+    return steps;
+  }
+
+  private static List<Group> groups(Lines lines) throws IOException {
+    List<Group> groups = new ArrayList<>();
+    try (lines) {
+      for (byte[] line; (line = lines.next()) != null; ) {
+        groups.add(TaggedLine.parseGroup(line, lines));
+      }
+    }
+    return groups;
+  }
+}
