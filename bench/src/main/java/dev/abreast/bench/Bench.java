@@ -130,7 +130,7 @@ public final class Bench {
    * notices, or the cluster short of the highest one acknowledged.
    */
   private void checkNothingIsLost(long acknowledged, Findings failures)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     try {
       Probe.revisions(target)
           .forEach((url, revision) -> {

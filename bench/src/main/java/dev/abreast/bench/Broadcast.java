@@ -63,7 +63,7 @@ public final class Broadcast implements Socket.Listener {
     Broadcast broadcast = new Broadcast(bytes);
     SortedMap<Long, Long> rounds = new TreeMap<>();
     try (BareServer server = new BareServer(senders, () -> broadcast.new Acceptor());
-        Dialer dialer = new Dialer(new Target(List.of(server.url()), null), readers)) {
+        Dialer dialer = new Dialer(Target.open(server.url()), readers)) {
       int dialed = 0;
       while (rounds.size() < WARMUP_ROUNDS + count) {
         long round = System.currentTimeMillis() / ROUND_MILLIS + 1;

@@ -182,7 +182,7 @@ class BenchTest {
   }
 
   private static Target target(FakeCluster cluster) {
-    return new Target(List.of(cluster.server.url()), null);
+    return Target.open(cluster.server.url());
   }
 
   private void write(String name, String text) throws IOException {

@@ -6,6 +6,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.abreast.bench.consoles.HostOptions;
 import dev.abreast.bench.net.Target;
 import dev.abreast.bench.workload.WorkloadFolder;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -13,27 +14,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that a run's coordinator and its console hosts have in common. */
 final class BenchOptions {
-  private static final String TOKEN_VARIABLE = "ABREAST_TOKEN";
   private static final int MOST_SOCKETS = 19_000;
   private static final int SPARE_FILES = 300;
 
-  @Option(
-      names = "--url",
-      split = ",",
-      paramLabel = "U",
-      description = "The nodes to spread over (default: http://127.0.0.1:7400).")
-  private List<URI> urls = List.of(URI.create("http://127.0.0.1:7400"));
-
-  @Option(
-      names = "--token",
-      paramLabel = "T",
-      defaultValue = "${env:" + TOKEN_VARIABLE + "}",
-      description = "A token that may write. " + TOKEN_VARIABLE + " keeps it out of the arguments.")
-  private @Nullable String token;
+  @Mixin private Connection connection = new Connection();
 
   @Option(names = "--workload", paramLabel = "W", description = "The workload folder.")
   private @Nullable Path workload;
@@ -91,8 +80,8 @@ final class BenchOptions {
     return new InetSocketAddress(uri.getHost(), uri.getPort());
   }
 
-  Target target() {
-    return new Target(urls, token);
+  Target target() throws IOException {
+    return connection.target();
   }
 
   WorkloadFolder folder() {
@@ -107,20 +96,25 @@ final class BenchOptions {
   }
 
   /** One of {@code shares} console hosts on this machine, which split these options' amounts. */
-  ProcessBuilder hostProcess(int share, int shares, InetSocketAddress coordinator) {
+  ProcessBuilder hostProcess(int share, int shares, InetSocketAddress coordinator)
+      throws IOException {
+    Target target = target();
     ProcessBuilder process =
         process(
             "consoles",
             "--coordinator=localhost:" + coordinator.getPort(),
             "--share=" + share + "/" + shares,
-            "--url=" + urls.stream().map(URI::toString).collect(joining(",")),
+            "--url=" + target.urls().stream().map(URI::toString).collect(joining(",")),
             "--workload=" + folder().path(),
             "--threads=" + threads,
             "--connecting=" + Math.ceilDiv(connecting, shares),
             "--late=" + Math.ceilDiv(late, shares),
             "--checks=" + checks / shares);
-    if (token != null) {
-      process.environment().put(TOKEN_VARIABLE, token);
+    if (target.trusted() != null) {
+      process.command().add("--ca-cert=" + target.trusted());
+    }
+    if (target.token() != null) {
+      process.environment().put("ABREAST_TOKEN", target.token());
     }
     return process;
   }

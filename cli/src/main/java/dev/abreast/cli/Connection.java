@@ -1,5 +1,6 @@
 package dev.abreast.cli;
 
+import dev.abreast.bench.net.Target;
 import dev.abreast.client.Client;
 import dev.abreast.client.ClientBuilder;
 import dev.abreast.model.AbreastException;
@@ -73,6 +74,16 @@ final class Connection {
     return builder.connect();
   }
 
+  /** The same nodes, for the load generator. */
+  Target target() throws IOException {
+    return new Target(
+        urls.stream().map(url -> URI.create(withScheme(url))).toList(), token(), trusted);
+  }
+
+  private static String withScheme(String url) {
+    return url.contains("://") ? url : "http://" + url;
+  }
+
   /** The body of an HTTP answer, from the first node that can be reached. */
   byte[] get(String path) throws IOException, InterruptedException {
     return exchange(
@@ -101,8 +112,7 @@ final class Connection {
     List<String> problems = new ArrayList<>();
     try (HttpClient http = builder.build()) {
       for (String url : nodes) {
-        URI node =
-            URI.create((url.contains("://") ? url : "http://" + url).replaceFirst("/*$", path));
+        URI node = URI.create(withScheme(url).replaceFirst("/*$", path));
         try {
           return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofByteArray()));
         } catch (IOException e) {

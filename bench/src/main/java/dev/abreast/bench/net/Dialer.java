@@ -24,13 +24,11 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /** Opens sockets to a target's nodes, and owns the threads that read them. */
 public final class Dialer implements AutoCloseable {
@@ -44,15 +42,12 @@ public final class Dialer implements AutoCloseable {
   private final Target target;
   private final Nodes nodes;
   private final EventLoopGroup loops;
-  private final @Nullable SslContext tls;
+  private final SslContext tls;
 
   public Dialer(Target target, int threads) throws SSLException {
     this.target = target;
     nodes = new Nodes(target.urls().size());
-    tls =
-        target.urls().stream().anyMatch(Target::isSecure)
-            ? SslContextBuilder.forClient().build()
-            : null;
+    tls = target.tls();
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
@@ -88,7 +83,7 @@ public final class Dialer implements AutoCloseable {
                     int silence = narrow ? SLOW_SILENCE_MILLIS : SILENCE_MILLIS;
                     ChannelPipeline pipeline = channel.pipeline();
                     pipeline.addLast(new ReadTimeoutHandler(silence, TimeUnit.MILLISECONDS));
-                    if (tls != null && Target.isSecure(url)) {
+                    if (Target.isSecure(url)) {
                       pipeline.addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
                     }
                     pipeline.addLast(

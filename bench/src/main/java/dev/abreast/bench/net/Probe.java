@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import javax.net.ssl.SSLException;
 
 /** Asks every node for the cluster's newest revision. */
 public final class Probe {
@@ -39,10 +40,14 @@ public final class Probe {
    *
    * @throws AbreastException if none does
    */
-  public static Map<URI, Long> revisions(Target target) throws InterruptedException {
+  public static Map<URI, Long> revisions(Target target) throws SSLException, InterruptedException {
     Map<URI, Long> revisions = new LinkedHashMap<>();
     String problem = "";
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .sslContext(target.tls().context())
+            .version(HttpClient.Version.HTTP_1_1)
+            .build()) {
       for (int round = 0; round < ROUNDS; round++) {
         Map<URI, CompletableFuture<HttpResponse<byte[]>>> answers = new LinkedHashMap<>();
         for (URI url : target.urls()) {

@@ -1,11 +1,20 @@
 package dev.abreast.bench.net;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes under test, as http or https URLs. */
-public record Target(List<URI> urls, @Nullable String token) {
+/**
+ * The nodes under test, as http or https URLs.
+ *
+ * @param trusted PEM certificates to trust, in place of the JDK's
+ */
+public record Target(List<URI> urls, @Nullable String token, @Nullable Path trusted) {
   public Target {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("give the URL of at least one node");
@@ -15,6 +24,19 @@ public record Target(List<URI> urls, @Nullable String token) {
         throw new IllegalArgumentException(url + " is not a URL such as http://127.0.0.1:7400");
       }
     }
+  }
+
+  /** One node that needs no token. */
+  public static Target open(URI url) {
+    return new Target(List.of(url), null, null);
+  }
+
+  JdkSslContext tls() throws SSLException {
+    return (JdkSslContext)
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(trusted == null ? null : trusted.toFile())
+            .build();
   }
 
   static boolean isSecure(URI url) {

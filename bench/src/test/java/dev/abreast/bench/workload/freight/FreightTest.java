@@ -103,7 +103,8 @@ class FreightTest {
 
     Reach reach = freight.reach(commits);
     assertThat(reach.hotGroups()).isEqualTo(changedByHot).isPositive();
-    assertThat(reach.groupsPerCommit() * (commits - 1)).isCloseTo((double) changedByOrdinary, within(1e-6));
+    assertThat(reach.groupsPerCommit() * (commits - 1))
+        .isCloseTo((double) changedByOrdinary, within(1e-6));
   }
 
   @Test
