@@ -45,7 +45,7 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-oracle</artifactId>
+      <artifactId>abreast-view</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

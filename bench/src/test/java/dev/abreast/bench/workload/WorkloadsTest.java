@@ -8,10 +8,6 @@ import dev.abreast.bench.workload.Workload.Step;
 import dev.abreast.bench.workload.freight.Freight;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.Committed;
-import dev.abreast.model.Rows;
-import dev.abreast.oracle.NaiveEvaluator;
-import dev.abreast.oracle.NaiveStore;
 import dev.abreast.protocol.RequestJson;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class WorkloadsTest {
   private static final Scale SMALL = new Scale(5000, 6, 20, 7);
-  private static final int COMMITS = 300;
+  private static final int COMMITS = 20_000;
 
   static Stream<Function<Scale, Workload>> workloads() {
     return Stream.of(Freight::new, Social::new, Retail::new, Transfers::new);
@@ -48,14 +44,12 @@ class WorkloadsTest {
   @MethodSource("workloads")
   void everyCommitAppliesInOrderAndEveryQueryAnswers(Function<Scale, Workload> kind) {
     Workload workload = kind.apply(SMALL);
-    NaiveStore store = new NaiveStore();
+    try (Store store = new Store(workload)) {
+      workload.commits().limit(COMMITS).forEach(step -> store.apply(step.commit()));
 
-    Stream.concat(workload.graph(), workload.commits().limit(COMMITS).map(Step::commit))
-        .forEach(commit -> assertThat(store.apply(0, commit)).isInstanceOf(Committed.class));
-
-    assertThat(workload.groups().flatMap(group -> group.members().values().stream()))
-        .allSatisfy(member ->
-            assertThat(NaiveEvaluator.evaluate(member, store.newest())).isInstanceOf(Rows.class));
+      assertThat(workload.groups().flatMap(group -> group.members().values().stream()))
+          .allSatisfy(member -> assertThat(store.read(member).columns()).isNotEmpty());
+    }
   }
 
   @ParameterizedTest

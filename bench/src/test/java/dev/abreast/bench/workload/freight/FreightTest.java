@@ -6,17 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.Store;
 import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Step;
 import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
-import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
 import dev.abreast.model.VertexId;
-import dev.abreast.oracle.NaiveEvaluator;
-import dev.abreast.oracle.NaiveStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,51 +79,46 @@ class FreightTest {
 
   @Test
   void theCountOfChangedGroupsIsWhatTheQueriesShow() {
-    int commits = 120;
-    Freight freight = new Freight(new Scale(5000, 12, 20, 3));
+    int commits = 1000;
+    Freight freight = new Freight(new Scale(8000, 20, 150, 3));
     List<Group> groups = freight.groups().toList();
-    NaiveStore store = new NaiveStore();
-    freight.graph().forEach(commit -> store.apply(0, commit));
-
     long changedByOrdinary = 0;
     long changedByHot = 0;
-    List<List<MemberResult>> after = evaluate(groups, store);
-    for (Step step : freight.commits().limit(commits).toList()) {
-      List<List<MemberResult>> before = after;
-      store.apply(0, step.commit());
-      after = evaluate(groups, store);
-      for (int i = 0; i < groups.size(); i++) {
-        boolean changed = !before.get(i).equals(after.get(i));
-        changedByHot += changed && step.hot() ? 1 : 0;
-        changedByOrdinary += changed && !step.hot() ? 1 : 0;
+    try (Store store = new Store(freight)) {
+      List<List<Rows>> after = evaluate(groups, store);
+      for (Step step : freight.commits().limit(commits).toList()) {
+        List<List<Rows>> before = after;
+        store.apply(step.commit());
+        after = evaluate(groups, store);
+        for (int i = 0; i < groups.size(); i++) {
+          boolean changed = !before.get(i).equals(after.get(i));
+          changedByHot += changed && step.hot() ? 1 : 0;
+          changedByOrdinary += changed && !step.hot() ? 1 : 0;
+        }
       }
     }
 
     Reach reach = freight.reach(commits);
-    assertThat(reach.hotGroups()).isEqualTo(changedByHot).isPositive();
-    assertThat(reach.groupsPerCommit() * (commits - 1))
-        .isCloseTo((double) changedByOrdinary, within(1e-6));
+    assertThat(changedByHot).isEqualTo(reach.hotGroups()).isEqualTo(12);
+    assertThat(changedByOrdinary).isEqualTo(Math.round(reach.groupsPerCommit() * (commits - 1)));
   }
 
   @Test
   void reroutesRankAThousandPaths() {
-    NaiveStore store = new NaiveStore();
-    new Freight(new Scale(5000, 12, 20, 3)).graph().forEach(commit -> store.apply(0, commit));
     Member reroutes = Panel.REROUTES.member(0);
     Member unlimited = new Member(reroutes.query().replace("LIMIT 10", ""), reroutes.params());
 
-    assertThat(((Rows) NaiveEvaluator.evaluate(unlimited, store.newest())).rows())
-        .hasSizeGreaterThan(1000);
+    try (Store store = new Store(new Freight(new Scale(5000, 12, 20, 3)))) {
+      assertThat(store.read(unlimited).rows()).hasSizeGreaterThan(1000);
+    }
   }
 
-  private static List<List<MemberResult>> evaluate(List<Group> groups, NaiveStore store) {
-    Map<Member, MemberResult> results = new HashMap<>();
+  private static List<List<Rows>> evaluate(List<Group> groups, Store store) {
+    Map<Member, Rows> results = new HashMap<>();
     return groups.stream()
         .map(group ->
             group.members().values().stream()
-                .map(member ->
-                    results.computeIfAbsent(
-                        member, _ -> NaiveEvaluator.evaluate(member, store.newest())))
+                .map(member -> results.computeIfAbsent(member, store::read))
                 .toList())
         .toList();
   }
