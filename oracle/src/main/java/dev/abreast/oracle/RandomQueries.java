@@ -25,4 +25,10 @@ public final class RandomQueries {
   public Member next() {
     return new QueryWriter(dice, mayUseClock).member();
   }
+
+  /** A query with a few tokens changed. Most are refused, and the rest are often odd. */
+  public Member nextDamaged() {
+    Member whole = next();
+    return new Member(Damage.to(whole.query(), dice), whole.params());
+  }
 }

@@ -1,6 +1,11 @@
 package dev.abreast.view.tck;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import io.cucumber.gherkin.GherkinParser;
 import io.cucumber.messages.types.Pickle;
 import io.cucumber.messages.types.PickleStep;
@@ -13,10 +18,13 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -74,6 +82,41 @@ record Scenario(
 
   boolean expectsError() {
     return expectation.contains("should be raised");
+  }
+
+  /** Asserts that a result is the expected one. */
+  void check(MemberResult result) {
+    if (expectsError()) {
+      assertThat(result).isInstanceOf(Failure.class);
+      assertThat(expectation).doesNotContain("compile time");
+      return;
+    }
+    assertThat(result).isInstanceOf(Rows.class);
+    Rows rows = (Rows) result;
+    assertThat(rows.columns()).isEqualTo(table.getFirst());
+    boolean sortsLists = expectation.contains("ignoring element order");
+    List<List<Object>> actual = cells(rows.rows(), Notation::of, sortsLists);
+    List<List<Object>> expected =
+        cells(table.subList(1, table.size()), Notation::parse, sortsLists);
+    if (expectation.contains("in order")) {
+      assertThat(actual).isEqualTo(expected);
+    } else {
+      assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  private static <T> List<List<Object>> cells(
+      List<List<T>> rows, Function<T, Object> convert, boolean sortsLists) {
+    return rows.stream()
+        .map(
+            row -> row.stream().map(convert).map(cell -> sortsLists ? sorted(cell) : cell).toList())
+        .toList();
+  }
+
+  private static Object sorted(Object cell) {
+    return cell instanceof List<?> list
+        ? list.stream().sorted(Comparator.comparing(element -> Objects.toString(element))).toList()
+        : cell;
   }
 
   private static String text(PickleStep step) {

@@ -16,7 +16,6 @@ import dev.abreast.model.Update;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
-import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,10 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import org.antlr.v4.runtime.misc.Interval;
 
 /**
- * Turns the Cypher that sets a scenario up into commits, one for each vertex or edge.
+ * Turns the Cypher that sets a scenario up into commits.
  *
  * <p>This is all the adapting that is done. A node with no label gets {@link #NO_LABEL}. A node's
  * {@code id} property becomes its id, and one that has none gets a made-up id. Each relationship
@@ -36,6 +36,7 @@ import org.antlr.v4.runtime.misc.Interval;
  */
 final class Setup {
   static final String NO_LABEL = "(none)";
+  private static final int MOST_COMMITS = 40;
   private static final String MADE_UP = "(node) ";
   private static final Pattern CLAUSE =
       Pattern.compile("\\b(?=(CREATE|UNWIND|MATCH|DELETE|WITH)\\b)");
@@ -69,12 +70,12 @@ final class Setup {
     return id instanceof String text && text.startsWith(MADE_UP);
   }
 
-  NaiveGraph graph() {
-    return store.newest();
-  }
-
-  List<Change> changes() {
-    return changes;
+  /** The changes in a few commits, so that a view sees the graph grow. */
+  List<Commit> commits() {
+    return changes.stream()
+        .gather(Gatherers.windowFixed(1 + changes.size() / MOST_COMMITS))
+        .map(some -> new Commit(List.of(), some))
+        .toList();
   }
 
   private List<Map<String, Object>> run(String clause, Map<String, Object> row) {
@@ -117,7 +118,7 @@ final class Setup {
       }
     });
     Rows found =
-        (Rows) NaiveEvaluator.evaluate(new Member(text + " " + query, parameters), graph());
+        (Rows) NaiveEvaluator.evaluate(new Member(text + " " + query, parameters), store.newest());
     List<Map<String, Object>> rows = new ArrayList<>();
     for (List<Object> values : found.rows()) {
       rows.add(new HashMap<>(row));

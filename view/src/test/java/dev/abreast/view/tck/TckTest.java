@@ -7,19 +7,14 @@ import dev.abreast.cypher.Cypher;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
-import dev.abreast.model.MemberResult;
-import dev.abreast.model.Rows;
+import dev.abreast.view.ThreeWays;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,7 +81,7 @@ final class TckTest {
     try {
       Cypher.parse(member.query()).arguments(member.params());
       Setup setup = new Setup(scenario.setup());
-      Engines.results(member, setup).forEach(result -> check(scenario, result));
+      ThreeWays.results(member, setup.commits()).forEach(scenario::check);
       return PASSED;
     } catch (Setup.Misfit e) {
       return e.getMessage();
@@ -109,40 +104,5 @@ final class TckTest {
             refusal.code() == ErrorCode.UNSUPPORTED && refusal.getMessage().contains(reason))
         .findFirst()
         .orElseThrow(() -> refusal);
-  }
-
-  private static void check(Scenario scenario, MemberResult result) {
-    if (scenario.expectsError()) {
-      assertThat(result).isInstanceOf(Failure.class);
-      assertThat(scenario.expectation()).doesNotContain("compile time");
-      return;
-    }
-    assertThat(result).isInstanceOf(Rows.class);
-    Rows rows = (Rows) result;
-    List<List<String>> table = scenario.table();
-    assertThat(rows.columns()).isEqualTo(table.getFirst());
-    boolean sortsLists = scenario.expectation().contains("ignoring element order");
-    List<List<Object>> actual = cells(rows.rows(), Notation::of, sortsLists);
-    List<List<Object>> expected =
-        cells(table.subList(1, table.size()), Notation::parse, sortsLists);
-    if (scenario.expectation().contains("in order")) {
-      assertThat(actual).isEqualTo(expected);
-    } else {
-      assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
-    }
-  }
-
-  private static <T> List<List<Object>> cells(
-      List<List<T>> rows, Function<T, Object> convert, boolean sortsLists) {
-    return rows.stream()
-        .map(
-            row -> row.stream().map(convert).map(cell -> sortsLists ? sorted(cell) : cell).toList())
-        .toList();
-  }
-
-  private static Object sorted(Object cell) {
-    return cell instanceof List<?> list
-        ? list.stream().sorted(Comparator.comparing(element -> Objects.toString(element))).toList()
-        : cell;
   }
 }
