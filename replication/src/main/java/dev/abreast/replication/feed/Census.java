@@ -27,7 +27,7 @@ final class Census {
   private final String ownUrl;
   private final ArrayDeque<List<Offer>> recentOffers = new ArrayDeque<>();
   private volatile List<Offer> pool = List.of();
-  private volatile @Nullable Summary cluster;
+  private volatile @Nullable Overview overview;
   private volatile long clusterNanos;
   private volatile List<Address> voters;
 
@@ -39,7 +39,7 @@ final class Census {
 
   void onOverview(Overview overview) {
     clusterNanos = environment.nanoTime();
-    cluster = overview.summary();
+    this.overview = overview;
     voters = overview.voters();
     recentOffers.add(overview.summary().offers());
     if (recentOffers.size() > POOLED_SUMMARIES) {
@@ -53,8 +53,18 @@ final class Census {
 
   /** The leader's summary, unless it is out of date. Any thread may ask. */
   @Nullable Summary cluster() {
-    Summary summary = cluster;
-    return environment.nanoTime() - clusterNanos < Timing.LOST ? summary : null;
+    Overview newest = recent();
+    return newest == null ? null : newest.summary();
+  }
+
+  /** The leader, if it feeds fewer replicas than this. */
+  @Nullable Address leaderWithFewerChildrenThan(int fanOut) {
+    Overview newest = recent();
+    return newest != null
+            && newest.summary().voters().stream()
+                .anyMatch(voter -> voter.role() == Role.LEADER && voter.children() < fanOut)
+        ? newest.leader()
+        : null;
   }
 
   /** Any thread may ask. */
@@ -70,5 +80,10 @@ final class Census {
         .limit(HINTS)
         .map(Offer::url)
         .toList();
+  }
+
+  private @Nullable Overview recent() {
+    Overview newest = overview;
+    return environment.nanoTime() - clusterNanos < Timing.LOST ? newest : null;
   }
 }

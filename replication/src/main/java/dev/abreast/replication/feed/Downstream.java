@@ -146,7 +146,7 @@ final class Downstream {
         || (ahead && !follow.verified())) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
     } else if (!feed.ring.reaches(follow.head().revision())) {
-      connection.send(new Refuse(Reason.TOO_OLD, leads()));
+      connection.send(new Refuse(Reason.TOO_OLD, leads(follow)));
     } else if (!ahead && !feed.ring.passesThrough(follow.head())) {
       connection.send(new Refuse(Reason.DIVERGED, List.of()));
     } else if (hasPlace || (follow.asGuest() && count(Child.Kind.GUEST) < MAX_GUESTS)) {
@@ -154,7 +154,7 @@ final class Downstream {
       Child.Kind kind = hasPlace ? Child.Kind.PLACED : Child.Kind.GUEST;
       add(new Child(feed, connection, kind, follow.node(), follow.head().revision()));
     } else {
-      connection.send(new Refuse(Reason.FULL, leads()));
+      connection.send(new Refuse(Reason.FULL, leads(follow)));
     }
   }
 
@@ -170,6 +170,10 @@ final class Downstream {
       copies.add(new CopyOut(feed, connection));
       copiesServed++;
     }
+  }
+
+  private List<Lead> leads(Follow follow) {
+    return feed.depth() + 1 < follow.maxDepth() ? leads() : List.of();
   }
 
   private List<Lead> leads() {

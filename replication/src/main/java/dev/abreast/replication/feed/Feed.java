@@ -315,7 +315,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     Summary sum = downstream.sum(Summary.of(status(), environment.random()));
     subtree = sum;
     if (role() == Role.LEADER) {
-      Overview overview = new Overview(sum, voters());
+      Overview overview = new Overview(sum, voters(), options.self());
       census.onOverview(overview);
       downstream.passDown(overview, true);
     } else if (parent != null) {

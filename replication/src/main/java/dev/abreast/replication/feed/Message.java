@@ -66,7 +66,7 @@ sealed interface Message {
   record Confirmed(long id, long revision) implements Message {}
 
   /** The whole cluster, as the leader sees it. */
-  record Overview(Summary summary, List<Address> voters) implements Message {}
+  record Overview(Summary summary, List<Address> voters, Address leader) implements Message {}
 
   @SuppressWarnings("ArrayRecordComponent") // Bulk data that is handed on, and never compared.
   record Chunk(byte[] bytes) implements Message {}

@@ -70,7 +70,7 @@ final class MessageReader {
       case 'b' -> new Blocks(list(() -> Block.of(bytes())));
       case 'w' -> new Outcomes(number(), list(this::outcome));
       case 'q' -> new Confirmed(number(), number());
-      case 's' -> new Overview(summary(), list(this::address));
+      case 's' -> new Overview(summary(), list(this::address), address());
       case 'c' -> new Chunk(bytes());
       case 'e' -> new CopyEnd();
       default -> throw new IllegalArgumentException("a feed message has the unknown tag " + tag);

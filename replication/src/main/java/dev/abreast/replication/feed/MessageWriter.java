@@ -59,7 +59,8 @@ final class MessageWriter {
       case Blocks m -> tag('b').list(m.blocks(), block -> bytes(block.bytes()));
       case Outcomes m -> tag('w').number(m.id()).list(m.outcomes(), this::outcome);
       case Confirmed m -> tag('q').number(m.id()).number(m.revision());
-      case Overview m -> tag('s').summary(m.summary()).list(m.voters(), this::address);
+      case Overview m ->
+          tag('s').summary(m.summary()).list(m.voters(), this::address).address(m.leader());
       case Chunk m -> tag('c').bytes(m.bytes());
       case CopyEnd _ -> tag('e');
     }

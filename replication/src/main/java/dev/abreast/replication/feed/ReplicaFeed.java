@@ -51,7 +51,9 @@ public final class ReplicaFeed extends Feed {
     BAD_PARENT,
     /** It is a guest that has caught up, or its parent is leaving. */
     MOVE_ON,
-    TOO_DEEP
+    TOO_DEEP,
+    /** Its parent is a follower, and the leader, which is a hop nearer both ways, has a place. */
+    LEADER_HAS_ROOM
   }
 
   private final ReplicaStore store;
@@ -210,7 +212,13 @@ public final class ReplicaFeed extends Feed {
       return Motive.MOVE_ON;
     }
     // Only the topmost nodes that are too deep move. They take their subtrees with them.
-    return !guest && depth - 1 == depthLimit() ? Motive.TOO_DEEP : null;
+    if (!guest && depth - 1 == depthLimit()) {
+      return Motive.TOO_DEEP;
+    }
+    Address leader = census.leaderWithFewerChildrenThan(options.voterFanOut());
+    return !guest && depth == 1 && leader != null && !leader.equals(parent.address())
+        ? Motive.LEADER_HAS_ROOM
+        : null;
   }
 
   private int depthLimit() {
@@ -222,19 +230,18 @@ public final class ReplicaFeed extends Feed {
 
   private void startSearch(Motive why, @Nullable Parent parent) {
     Want asked = parent == null ? want : Want.PLACE;
-    int maxDepth = why == Motive.TOO_DEEP ? depth - 1 : Downstream.NO_OPENING;
+    int maxDepth =
+        switch (why) {
+          case TOO_DEEP -> depth - 1;
+          case LEADER_HAS_ROOM -> 1;
+          case NO_PARENT, BAD_PARENT, MOVE_ON -> Downstream.NO_OPENING;
+        };
     Supplier<Message> request =
         () ->
             asked == Want.COPY
                 ? new Copy()
                 : new Follow(options.self(), ring.head(), accepted, asked == Want.BLOCKS, maxDepth);
-    List<Lead> leads = new ArrayList<>();
-    if (asked == Want.BLOCKS && lastSource != null) {
-      leads.add(new Lead(lastSource, 0, -1));
-    }
-    census.voters().forEach(voter -> leads.add(new Lead(voter, 0, 0)));
-    // Voters that have left the cluster are asked only if the present ones do not help.
-    options.voters().forEach(voter -> leads.add(new Lead(voter, -1, Downstream.NO_OPENING)));
+
     search =
         new Search(
             environment,
@@ -245,7 +252,22 @@ public final class ReplicaFeed extends Feed {
                 : List.of(options.self()),
             FIRST_DIAL_PATIENCE << Math.min(failedSearches, 3),
             new Ending(why, asked));
-    search.pursue(leads);
+    search.pursue(firstLeads(why, asked));
+  }
+
+  private List<Lead> firstLeads(Motive why, Want asked) {
+    Address leader = census.leaderWithFewerChildrenThan(options.voterFanOut());
+    if (why == Motive.LEADER_HAS_ROOM && leader != null) {
+      return List.of(new Lead(leader, 0, 0));
+    }
+    List<Lead> leads = new ArrayList<>();
+    if (asked == Want.BLOCKS && lastSource != null) {
+      leads.add(new Lead(lastSource, 0, -1));
+    }
+    census.voters().forEach(voter -> leads.add(new Lead(voter, 0, 0)));
+    // Voters that have left the cluster are asked only if the present ones do not help.
+    options.voters().forEach(voter -> leads.add(new Lead(voter, -1, Downstream.NO_OPENING)));
+    return leads;
   }
 
   private void adopt(Address node, Connection connection, boolean asGuest) {
@@ -333,7 +355,12 @@ public final class ReplicaFeed extends Feed {
         }
       }
       // A node that is being served can afford to leave the voters alone for longer.
-      int doublings = why == Motive.TOO_DEEP ? 6 : Math.min(failedSearches++, 4);
+      int doublings =
+          switch (why) {
+            case TOO_DEEP, LEADER_HAS_ROOM -> 6;
+            case NO_PARENT, BAD_PARENT, MOVE_ON ->
+                Math.min(failedSearches++, asked == Want.COPY ? 5 : 4);
+          };
       long backOff = FIRST_BACK_OFF << doublings;
       backOff = environment.random().nextLong(backOff / 2, backOff * 3 / 2);
       nextSearchNanos = environment.nanoTime() + backOff;

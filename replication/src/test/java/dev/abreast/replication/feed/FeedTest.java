@@ -63,6 +63,15 @@ class FeedTest {
   }
 
   @Test
+  void aFewReplicasGatherUnderTheLeader() {
+    List<SimNode> replicas = settle(4);
+    cluster.leader().process.kill();
+    cluster.settleAndCheck();
+    assertThat(replicas)
+        .allMatch(node -> node.feed.path().getFirst().equals(cluster.raft.leader()));
+  }
+
+  @Test
   void aPausedParentIsReplacedWithinASecond() {
     settle(30);
     SimNode parent = innerNode();
