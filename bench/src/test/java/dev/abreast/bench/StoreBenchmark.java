@@ -37,7 +37,9 @@ import java.util.stream.LongStream;
  * writing and loading a checkpoint, and replaying. {@code scripts/store-benchmark} runs it.
  */
 public final class StoreBenchmark {
+  /** Twice this many are sent. The first half fills the history, and is not timed. */
   private static final int COMMITS = 3_000_000;
+
   private static final int WRITERS = 64;
   private static final int READS = 2_000_000;
   private static final long START_MILLIS = 1_799_000_000_000L;
@@ -45,6 +47,7 @@ public final class StoreBenchmark {
   private final Workload workload;
   private final int commitsPerSecond;
   private Graph graph = new Graph();
+  private int warmUpBlocks;
   private long checksum;
 
   private StoreBenchmark(Workload workload, int commitsPerSecond) {
@@ -77,7 +80,9 @@ public final class StoreBenchmark {
       read();
       graph.close();
       restart(file);
-      long nanos = cpuNanos(() -> blocks.forEach(graph::replay));
+      blocks.subList(0, warmUpBlocks).forEach(graph::replay);
+      long nanos =
+          cpuNanos(() -> blocks.subList(warmUpBlocks, blocks.size()).forEach(graph::replay));
       print("replay: %,.0f commits/s", COMMITS * 1e9 / nanos);
     } finally {
       Files.delete(file);
@@ -111,7 +116,12 @@ public final class StoreBenchmark {
     Iterator<Workload.Step> steps = workload.commits().iterator();
     long encodeNanos = 0;
     long nanos = 0;
-    for (int sent = 0; sent < COMMITS; ) {
+    for (int sent = 0; sent < 2 * COMMITS; ) {
+      if (sent <= COMMITS) {
+        encodeNanos = 0;
+        nanos = 0;
+        warmUpBlocks = blocks.size();
+      }
       long timeMillis = START_MILLIS + sent * 1000L / commitsPerSecond;
       List<Commit> commits = new ArrayList<>();
       for (int i = Math.ceilDiv(commitsPerSecond, 1000); i > 0; i--, sent++) {
@@ -123,7 +133,9 @@ public final class StoreBenchmark {
       nanos += cpuNanos(() -> keepBlock(graph.apply(timeMillis, entry), blocks));
     }
     long blockBytes = blocks.stream().mapToLong(block -> block.bytes().length).sum();
-    print("encode: %,d ns a commit; blocks: %d bytes", encodeNanos / COMMITS, blockBytes / COMMITS);
+    print(
+        "encode: %,d ns a commit; blocks: %d bytes",
+        encodeNanos / COMMITS, blockBytes / (2 * COMMITS));
     print("apply: %,.0f commits/s; %s", COMMITS * 1e9 / nanos, graph.stats());
     return blocks;
   }

@@ -100,9 +100,16 @@ final class Cells {
     return length(memory.getLong(slot(cell) + VALUE_AT)) == 0;
   }
 
-  /** Loads the cell's slot into the cache, and returns its value's address. */
-  long addressOf(int cell) {
-    return address(memory.getLong(slot(cell) + VALUE_AT));
+  void warmSlot(int cell, CacheWarmer warmer) {
+    warmer.add(slot(cell), SLOT_BYTES);
+  }
+
+  /** Notes what a write to the cell will read, which its slot tells. */
+  void warmValue(int cell, CacheWarmer warmer) {
+    long slot = slot(cell);
+    long value = memory.getLong(slot + VALUE_AT);
+    warmer.add(address(value), length(value));
+    undo.warm(memory.getLong(slot), warmer);
   }
 
   void write(int cell, Bytes value) {

@@ -84,7 +84,7 @@ final class CheckpointLoader {
   }
 
   private void index(Entities entities) {
-    Prefetcher prefetcher = new Prefetcher(store);
+    CacheWarmer warmer = new CacheWarmer(store.memory);
     int[] cells = new int[BATCH];
     int[] hashes = new int[BATCH];
     for (int cell = 1; cell < entities.cells.limit(); ) {
@@ -92,10 +92,11 @@ final class CheckpointLoader {
       for (; count < BATCH && cell < entities.cells.limit(); cell++) {
         if (entities.read(cell, Cells.NEWEST, entity).isAlive()) {
           cells[count] = cell;
-          hashes[count++] = entity.identityHash();
+          hashes[count] = entity.identityHash();
+          entities.index.warm(hashes[count++], warmer);
         }
       }
-      prefetcher.prefetch(entities.index, hashes, count);
+      warmer.load();
       for (int i = 0; i < count; i++) {
         entities.index.add(hashes[i], cells[i]);
       }

@@ -32,6 +32,11 @@ final class EdgeLists {
     return type * 2 + (direction == Direction.OUT ? 0 : 1);
   }
 
+  /** The code of the list that holds the same edges at their far ends. */
+  static int reverse(int code) {
+    return code ^ 1;
+  }
+
   int type() {
     return code >>> 1;
   }

@@ -20,6 +20,7 @@ final class Editor {
 
   private final Store store;
   private final Finder finder;
+  private final Prefetcher prefetcher;
   private final PropertyEditor properties;
   private final EdgeListEditor list;
   private final TreeEditor members;
@@ -34,7 +35,8 @@ final class Editor {
   private int changesLeft;
   private long effect;
 
-  Editor(Store store, Finder finder) {
+  Editor(Store store, Finder finder, Prefetcher prefetcher) {
+    this.prefetcher = prefetcher;
     this.store = store;
     this.finder = finder;
     properties = new PropertyEditor(store);
@@ -44,11 +46,16 @@ final class Editor {
 
   /** Returns null if the changes applied, else why the data at {@code revision} refused them. */
   @Nullable Failure apply(EncodedCommit commit, long revision) {
-    int count = commit.in.seek(commit.changesAt).readVarint();
+    int count = commit.changeCount;
+    commit.in.seek(commit.changesAt);
     changesLeft = Limits.CHANGES_IN_COMMIT - count;
     effect = 0;
     store.beginStep();
     for (int index = 0; index < count; index++) {
+      if (index > 0 && index % Prefetcher.CHANGES_AT_ONCE == 0) {
+        prefetcher.add(commit, count - index);
+        prefetcher.run();
+      }
       try {
         applyChange(commit);
       } catch (Refusal refusal) {

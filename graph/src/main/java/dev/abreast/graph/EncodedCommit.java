@@ -15,6 +15,9 @@ final class EncodedCommit {
   /** For a vertex that has not been looked up. */
   static final int UNKNOWN = -2;
 
+  /** For a vertex whose hash is known, but not yet the cell that it leads to. */
+  static final int HASHED = -3;
+
   final Bytes in = new Bytes(0);
 
   long deadlineMillis;
@@ -22,18 +25,23 @@ final class EncodedCommit {
   int writerFrom;
   int writerTo;
   long seq;
+  int keyHash;
   long contentHash;
 
   /** The size and the body, as a block holds them, are {@code [sizeAt, guardsAt)}. */
   int sizeAt;
 
+  int changeCount;
   int changesAt;
   int guardsAt;
 
-  int vertexCount;
-
   /** For each vertex: its handle, {@link Snapshot#NONE} if it is absent, or {@link #UNKNOWN}. */
   int[] handles = new int[0];
+
+  /** For each vertex: the {@link Prefetcher}'s guess at its cell, 0 for none, or a mark above. */
+  int[] guesses = new int[0];
+
+  int[] hashes = new int[0];
 
   private int[] labels = new int[0];
   private int[] idFrom = new int[0];
@@ -55,6 +63,7 @@ final class EncodedCommit {
       writerTo = in.at;
       seq = in.readVarlong();
       contentHash = in.readLong();
+      keyHash = (int) Hashes.combine(Hashes.of(commit, writerFrom, writerTo), seq);
     }
     readBody();
   }
@@ -72,6 +81,7 @@ final class EncodedCommit {
     guardsAt = in.at + size;
     readNames();
     readVertices();
+    changeCount = in.readVarint();
     changesAt = in.at;
   }
 
@@ -90,15 +100,18 @@ final class EncodedCommit {
   }
 
   private void readVertices() {
-    vertexCount = in.readVarint();
+    int vertexCount = in.readVarint();
     if (vertexCount > handles.length) {
       handles = new int[vertexCount * 2];
+      guesses = new int[vertexCount * 2];
+      hashes = new int[vertexCount * 2];
       labels = new int[vertexCount * 2];
       idFrom = new int[vertexCount * 2];
       idTo = new int[vertexCount * 2];
     }
     for (int i = 0; i < vertexCount; i++) {
       handles[i] = UNKNOWN;
+      guesses[i] = UNKNOWN;
       labels[i] = in.readVarint();
       idFrom[i] = in.at;
       Values.skip(in.readByte(), in);

@@ -28,7 +28,10 @@ final class Finder {
   int vertex(EncodedCommit commit, int place) {
     if (commit.handles[place] == EncodedCommit.UNKNOWN) {
       Names.Entry label = commit.find(commit.label(place), store.labels);
-      int cell = label == null ? 0 : cellOf(commit.identity(place, label, identity));
+      int cell =
+          label == null
+              ? 0
+              : cellOf(commit.identity(place, label, identity), commit.guesses[place]);
       commit.handles[place] = cell != 0 && record.isAlive() ? cell : NONE;
     }
     return commit.handles[place];
@@ -40,7 +43,7 @@ final class Finder {
       return Edges.pack(from, type, to);
     }
     Edges.startIdentity(from, type, to, identity).write(commit.in.data, edge.keyAt, edge.keyEnd);
-    int cell = cellOf(identity);
+    int cell = cellOf(identity, 0);
     return cell == 0 ? NO_EDGE : Edges.ofCell(cell);
   }
 
@@ -91,7 +94,9 @@ final class Finder {
     return edge;
   }
 
-  private int cellOf(Bytes wanted) {
-    return store.entities.find(wanted, Cells.NEWEST, record);
+  private int cellOf(Bytes wanted, int guess) {
+    return guess > 0 && store.entities.read(guess, Cells.NEWEST, record).hasIdentity(wanted)
+        ? guess
+        : store.entities.find(wanted, Cells.NEWEST, record);
   }
 }

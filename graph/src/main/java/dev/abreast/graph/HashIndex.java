@@ -20,6 +20,8 @@ final class HashIndex {
   private static final int MAX_USED = SLOTS * 13 / 16;
   private static final int MAX_LIVE_AFTER_REBUILD = SLOTS * 5 / 8;
 
+  private static final int USUAL_PROBES = 8;
+
   private static final long EMPTY = 0;
   private static final long REMOVED = 1L << Integer.SIZE;
 
@@ -78,9 +80,20 @@ final class HashIndex {
     }
   }
 
-  /** Where a search for this hash starts, for {@link Prefetcher}. */
-  long addressOf(int hash) {
-    return pageOf(hash).slot(hash);
+  /** For the writer: the first value with this hash, or 0. */
+  int first(int hash) {
+    Page page = pageOf(hash);
+    for (int index = hash; ; index++) {
+      long entry = memory.getLong(page.slot(index));
+      if (entry == EMPTY || (hashOf(entry) == hash && entry != REMOVED)) {
+        return (int) entry;
+      }
+    }
+  }
+
+  /** Notes the slots that a search for this hash usually reads. */
+  void warm(int hash, CacheWarmer warmer) {
+    warmer.add(pageOf(hash).slot(hash), USUAL_PROBES * Long.BYTES);
   }
 
   void add(int hash, int value) {

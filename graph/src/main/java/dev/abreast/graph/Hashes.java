@@ -25,10 +25,18 @@ final class Hashes {
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       hash = Long.rotateLeft((hash ^ (long) LONGS.get(bytes, at)) * GOLDEN_RATIO, 29) * ODD;
     }
-    long rest = 0;
-    for (; at < to; at++) {
-      rest = rest << 8 | (bytes[at] & 0xFF);
+    return combine(hash, shortRun(bytes, at, to));
+  }
+
+  /** Up to seven bytes, as a little-endian number. */
+  private static long shortRun(byte[] bytes, int from, int to) {
+    if (from + Long.BYTES <= bytes.length) {
+      return (long) LONGS.get(bytes, from) & ((1L << ((to - from) * Byte.SIZE)) - 1);
     }
-    return combine(hash, rest);
+    long run = 0;
+    for (int at = to - 1; at >= from; at--) {
+      run = (run << Byte.SIZE) | (bytes[at] & 0xFF);
+    }
+    return run;
   }
 }

@@ -100,7 +100,7 @@ final class PagedLog {
     return hold;
   }
 
-  private long address(long position) {
+  long address(long position) {
     long[] pages = ring;
     return pages[(int) (position >>> PAGE_BITS) & (pages.length - 1)]
         + (position & (PAGE_BYTES - 1));

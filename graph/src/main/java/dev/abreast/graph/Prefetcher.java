@@ -1,77 +1,195 @@
 package dev.abreast.graph;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import static dev.abreast.graph.Direction.IN;
+import static dev.abreast.graph.Direction.OUT;
+import static dev.abreast.graph.EncodedEdges.ANY;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls the vertices that the next commits name into the cache. Finding a vertex is three misses in
- * a row: index, slot, record. Taken a stage at a time for many vertices, in loops that do nothing
- * else, those misses overlap.
+ * Rehearses the reads of the next changes, only to get them into the cache.
+ *
+ * <p>One change is a chain of cache misses: the index, a slot, a record, and then a slot and a node
+ * for each level of a tree. Here many such chains advance together, one link a round, so that their
+ * misses overlap. It changes nothing, and may guess wrong.
  */
 final class Prefetcher {
-  /** About what the second-level cache holds. */
-  private static final int MAX_VERTICES = 2048;
+  /** How many changes are rehearsed together. What they read fits the second-level cache. */
+  static final int CHANGES_AT_ONCE = 128;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_DESCENTS = 8 * CHANGES_AT_ONCE;
+  private static final int MAX_FAR_ENDS = 4;
+  private static final int NO_LIST = -1;
+
+  /** A way down from a vertex to an entry of one of its lists. */
+  private static final class Descent {
+    EncodedCommit commit;
+
+    /** The vertices: first their places in the commit, or {@code ANY}, and then their cells. */
+    int near;
+
+    int far;
+    int list;
+
+    /** The node to read next, or 0 while the vertex's record is next. */
+    int node;
+
+    Descent(EncodedCommit commit) {
+      this.commit = commit;
+    }
+  }
 
   private final Store store;
-  private final Bytes identity = new Bytes();
-  private int[] items = new int[0];
-  private long[] addresses = new long[0];
+  private final CacheWarmer warmer;
+  private final List<Descent> descents = new ArrayList<>();
+  private int count;
 
-  @SuppressWarnings(
-      "UnusedVariable") // Storing what was loaded keeps the compiler from skipping it.
-  private long loaded;
+  private final Bytes identity = new Bytes();
+  private final EncodedEdges edges = new EncodedEdges();
+  private final Entity record = new Entity();
+  private final EdgeLists lists = new EdgeLists(record);
+  private final Node node = new Node();
 
   Prefetcher(Store store) {
     this.store = store;
+    this.warmer = new CacheWarmer(store.memory);
   }
 
-  void prefetch(EncodedCommit[] commits, int commitCount) {
-    int count = collectHashes(commits, commitCount);
-    HashIndex index = store.entities.index;
-    prefetch(index, items, count);
-    for (int i = 0; i < count; i++) {
-      items[i] = index.find(items[i], _ -> true);
-    }
-    for (int i = 0; i < count; i++) {
-      addresses[i] = store.entities.cells.addressOf(items[i]);
-    }
-    load(count, 0);
-    load(count, CACHE_LINE_BYTES);
+  CacheWarmer warmer() {
+    return warmer;
   }
 
-  /** Pulls in the slots where searches for these hashes start. */
-  void prefetch(HashIndex index, int[] hashes, int count) {
-    addresses = LongArrays.grow(addresses, count, 0);
-    for (int i = 0; i < count; i++) {
-      addresses[i] = index.addressOf(hashes[i]);
+  /** Notes the next {@link #CHANGES_AT_ONCE} of the changes that a commit is about to read. */
+  void add(EncodedCommit commit, int changesLeft) {
+    Bytes in = commit.in;
+    int resumeAt = in.at;
+    for (int i = Math.min(changesLeft, CHANGES_AT_ONCE); i > 0; i--) {
+      int kind = in.readByte() & CommitCodec.KIND_MASK;
+      if (kind == CommitCodec.PUT || kind == CommitCodec.DELETE) {
+        addVertex(commit, in.readVarint(), ANY, NO_LIST);
+      } else {
+        edges.read(in);
+        Names.Entry type = commit.find(edges.type, store.types);
+        addVertex(commit, edges.from, edges.to, listOf(type, OUT));
+        addVertex(commit, edges.to, edges.from, listOf(type, IN));
+      }
+      if (kind == CommitCodec.PUT || kind == CommitCodec.LINK) {
+        PropertyEditor.skip(in);
+      }
     }
-    load(count, 0);
+    in.seek(resumeAt);
   }
 
-  private int collectHashes(EncodedCommit[] commits, int commitCount) {
-    int count = 0;
-    for (int i = 0; i < commitCount; i++) {
-      EncodedCommit commit = commits[i];
-      for (int place = 0; place < commit.vertexCount && count < MAX_VERTICES; place++) {
-        Names.Entry label = commit.find(commit.label(place), store.labels);
-        if (label != null) {
-          items = IntArrays.grow(items, count + 1);
-          items[count++] = (int) commit.identity(place, label, identity).hash();
+  boolean isFull() {
+    return count >= 2 * CHANGES_AT_ONCE;
+  }
+
+  /** Fetches what was noted. */
+  void run() {
+    warmer.load();
+    for (int i = 0; i < count; i++) {
+      Descent descent = descents.get(i);
+      descent.near = guess(descent.commit, descent.near);
+      descent.far = descent.far == ANY ? ANY : guess(descent.commit, descent.far);
+    }
+    while (count > 0) {
+      for (int i = 0; i < count; i++) {
+        Descent descent = descents.get(i);
+        tableOf(descent).warmSlot(cellOf(descent), warmer);
+      }
+      warmer.load();
+      for (int i = 0; i < count; i++) {
+        Descent descent = descents.get(i);
+        tableOf(descent).warmValue(cellOf(descent), warmer);
+      }
+      warmer.load();
+      for (int i = count - 1; i >= 0; i--) {
+        if (!advance(descents.get(i))) {
+          descents.set(i, descents.set(--count, descents.get(i)));
         }
       }
     }
-    return count;
   }
 
-  /** Loads the word at {@code offset} from each address, staying inside its page. */
-  private void load(int count, int offset) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      long lastInPage = addresses[i] | (Memory.PAGE_BYTES - Long.BYTES);
-      sum += store.memory.getLong(Math.min(addresses[i] + offset, lastInPage));
+  private static int listOf(Names.@Nullable Entry type, Direction direction) {
+    return type == null ? NO_LIST : EdgeLists.code(type.number, direction);
+  }
+
+  private void addVertex(EncodedCommit commit, int near, int far, int list) {
+    if (near == ANY) {
+      return;
     }
-    loaded = sum;
+    if (commit.guesses[near] == EncodedCommit.UNKNOWN) {
+      Names.Entry label = commit.find(commit.label(near), store.labels);
+      commit.guesses[near] = label == null ? 0 : EncodedCommit.HASHED;
+      if (label != null) {
+        commit.hashes[near] = (int) commit.identity(near, label, identity).hash();
+        store.entities.index.warm(commit.hashes[near], warmer);
+      }
+    }
+    addDescent(commit, near, far, list);
+  }
+
+  private void addDescent(EncodedCommit commit, int near, int far, int list) {
+    if (count == MAX_DESCENTS) {
+      return;
+    }
+    if (count == descents.size()) {
+      descents.add(new Descent(commit));
+    }
+    Descent descent = descents.get(count++);
+    descent.commit = commit;
+    descent.near = near;
+    descent.far = far;
+    descent.list = list;
+    descent.node = 0;
+  }
+
+  /** The cell that the vertex probably has, or 0. */
+  private int guess(EncodedCommit commit, int place) {
+    if (commit.guesses[place] == EncodedCommit.HASHED) {
+      commit.guesses[place] = store.entities.index.first(commit.hashes[place]);
+    }
+    return commit.guesses[place];
+  }
+
+  private Cells tableOf(Descent descent) {
+    return descent.node == 0 ? store.entities.cells : store.parts;
+  }
+
+  private static int cellOf(Descent descent) {
+    return descent.node == 0 ? descent.near : descent.node;
+  }
+
+  /** Reads what has just been fetched, and returns whether there is a node below it. */
+  private boolean advance(Descent descent) {
+    if (descent.list == NO_LIST || descent.near == 0) {
+      return false;
+    }
+    if (descent.node != 0) {
+      node.read(store.parts, descent.node, Cells.NEWEST);
+    } else if (!lists
+        .rewind(store.entities.read(descent.near, Cells.NEWEST, record))
+        .seek(descent.list)) {
+      return false;
+    } else if (lists.root != 0) {
+      descent.node = lists.root;
+      return true;
+    } else {
+      node.copy(record.bytes, lists.treeAt, lists.end);
+    }
+    if (node.isInner()) {
+      // A vertex that is yet to be made will probably get the highest handle.
+      int far = descent.far == 0 ? Integer.MAX_VALUE : Math.max(descent.far, 0);
+      descent.node = node.child(node.childIndex(Node.key(far, 0)));
+      return true;
+    }
+    for (int i = 0; descent.far == ANY && i < Math.min(node.count(), MAX_FAR_ENDS); i++) {
+      int reverse = EdgeLists.reverse(descent.list);
+      addDescent(descent.commit, Node.high(node.key(i)), descent.near, reverse);
+    }
+    return false;
   }
 }

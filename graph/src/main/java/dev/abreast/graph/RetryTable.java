@@ -34,15 +34,19 @@ final class RetryTable {
 
   private static final int PLACE_MASK = (1 << 30) - 1;
 
-  // An outcome: writer and age; seq; the commit's hash and the message's length; revision; and
-  // either time, or code and index. A failure's message follows.
-  private static final int WRITER_AND_AGE_AT = 0;
+  // An outcome is five longs: the key's hash and the writer; the seq; the commit's hash, over the
+  // low bits of the age; the revision, over the message's length; and either the time, or index and
+  // code. A failure's message follows.
+  private static final int KEY_AT = 0;
   private static final int SEQ_AT = 8;
-  private static final int HASH_AND_LENGTH_AT = 16;
-  private static final int REVISION_AT = 24;
+  private static final int HASH_AND_AGE_AT = 16;
+  private static final int REVISION_AND_LENGTH_AT = 24;
   private static final int DETAIL_AT = 32;
   private static final int MESSAGE_AT = 40;
-  private static final long LENGTH_MASK = 0xFFFF;
+  private static final long AGE_MASK = (1 << 17) - 1;
+  private static final int LENGTH_BITS = 14;
+
+  private static final int FORGOTTEN_AT_ONCE = 128;
 
   /** The codes as outcomes number them. This is a stored format: only append. */
   private static final List<ErrorCode> CODES =
@@ -63,6 +67,7 @@ final class RetryTable {
 
   private final UndoLog undo;
   private final HashIndex index;
+  private final CacheWarmer warmer;
   private final Bytes identity = new Bytes();
   private final Entity writer = new Entity();
 
@@ -79,6 +84,7 @@ final class RetryTable {
     this.ageMillis = ageMillis;
     this.leaderTimeMillis = leaderTimeMillis;
     undo = store.undo;
+    warmer = new CacheWarmer(store.memory);
     writers = store.newEntities(Cells.WRITERS, 0);
     outcomes = new PagedLog(store.memory);
     index = new HashIndex(store.memory, 0);
@@ -106,8 +112,15 @@ final class RetryTable {
     ageMillis += Math.clamp(entryTimeMillis - leaderTimeMillis, 0, MAX_AGEING_MILLIS);
     leaderTimeMillis = entryTimeMillis;
     undo.beginStep();
-    while (size > 0 && (int) ageMillis - (int) outcomes.get(tail) > OUTCOME_MILLIS) {
-      forgetOldest();
+    while (isDue(tail)) {
+      long end = tail;
+      for (int i = 0; i < FORGOTTEN_AT_ONCE && isDue(end); i++, end = after(end)) {
+        index.warm(hashAt(end), warmer);
+      }
+      warmer.load();
+      while (tail < end) {
+        forgetOldest();
+      }
     }
     outcomes.dropBefore(tail);
     if (ageMillis > WRITER_MILLIS) {
@@ -116,12 +129,16 @@ final class RetryTable {
     writers.endStep(true);
   }
 
+  void warm(EncodedCommit commit, CacheWarmer pending) {
+    index.warm(commit.keyHash, pending);
+  }
+
   /** The answer that the commit's key already has, or null: then {@link #remember} must follow. */
   @Nullable Outcome lookUp(EncodedCommit commit) {
     currentWriter = activate(commit);
     int found =
         index.find(
-            hash(currentWriter, commit.seq),
+            commit.keyHash,
             place ->
                 outcomes.get(position(place) + SEQ_AT) == commit.seq
                     && writerOf(position(place)) == currentWriter);
@@ -144,19 +161,18 @@ final class RetryTable {
 
   void remember(EncodedCommit commit, Outcome outcome) {
     long position = outcomes.head();
-    outcomes.append(Node.key(currentWriter, 0) | Integer.toUnsignedLong((int) ageMillis));
+    outcomes.append(Node.key(commit.keyHash, currentWriter));
     outcomes.append(commit.seq);
+    outcomes.append((commit.contentHash & ~AGE_MASK) | (ageMillis & AGE_MASK));
     switch (outcome) {
       case Committed(long revision, long timeMillis) -> {
-        outcomes.append(commit.contentHash & ~LENGTH_MASK);
-        outcomes.append(revision);
+        outcomes.append(revision << LENGTH_BITS);
         outcomes.append(timeMillis);
       }
       case Failure failure -> {
         // A message is never empty, and the limits on names and ids keep it short.
         byte[] message = failure.message().getBytes(UTF_8);
-        outcomes.append((commit.contentHash & ~LENGTH_MASK) | message.length);
-        outcomes.append(failure.revision());
+        outcomes.append((failure.revision() << LENGTH_BITS) | message.length);
         outcomes.append(Node.key(failure.index(), CODES.indexOf(failure.code())));
         outcomes.append(message, 0, message.length);
       }
@@ -177,11 +193,11 @@ final class RetryTable {
   }
 
   private Outcome recall(long position, EncodedCommit commit) {
-    if (((outcomes.get(position + HASH_AND_LENGTH_AT) ^ commit.contentHash) & ~LENGTH_MASK) != 0) {
+    if (((outcomes.get(position + HASH_AND_AGE_AT) ^ commit.contentHash) & ~AGE_MASK) != 0) {
       return new Failure(
           ErrorCode.SEQ_REUSED, "this writer has used seq " + commit.seq + " for another commit");
     }
-    long revision = outcomes.get(position + REVISION_AT);
+    long revision = outcomes.get(position + REVISION_AND_LENGTH_AT) >> LENGTH_BITS;
     long detail = outcomes.get(position + DETAIL_AT);
     if (messageLength(position) == 0) {
       return new Committed(revision, detail);
@@ -241,11 +257,11 @@ final class RetryTable {
   }
 
   private int writerOf(long position) {
-    return Node.high(outcomes.get(position + WRITER_AND_AGE_AT));
+    return (int) outcomes.get(position + KEY_AT);
   }
 
   private int messageLength(long position) {
-    return (int) (outcomes.get(position + HASH_AND_LENGTH_AT) & LENGTH_MASK);
+    return (int) outcomes.get(position + REVISION_AND_LENGTH_AT) & ((1 << LENGTH_BITS) - 1);
   }
 
   private long after(long position) {
@@ -253,11 +269,13 @@ final class RetryTable {
   }
 
   private int hashAt(long position) {
-    return hash(writerOf(position), outcomes.get(position + SEQ_AT));
+    return Node.high(outcomes.get(position + KEY_AT));
   }
 
-  private static int hash(int writer, long seq) {
-    return (int) Hashes.combine(writer, seq);
+  /** No outcome gets older than a few bits can tell: each entry forgets all that are due. */
+  private boolean isDue(long position) {
+    return position < outcomes.head()
+        && ((ageMillis - outcomes.get(position + HASH_AND_AGE_AT)) & AGE_MASK) > OUTCOME_MILLIS;
   }
 
   /** A position, cut down to a positive int for the index. */

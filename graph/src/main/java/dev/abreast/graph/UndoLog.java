@@ -23,9 +23,9 @@ final class UndoLog {
 
   /**
    * An entry further back than this gets no long jump built on it, as reading it would cost the
-   * writer a cache miss. History has room for only a few dozen such gaps in one list.
+   * writer a cache miss. History has room for only a few hundred such gaps in one list.
    */
-  private static final long NEAR_BYTES = 8 << 20;
+  private static final long NEAR_BYTES = 2 << 20;
 
   private final PagedLog log;
   private final Horizon horizon;
@@ -55,11 +55,10 @@ final class UndoLog {
     long entry = log.head();
     long jump = previous;
     long rank = 1;
-    long oldestUseful = horizon.position();
-    if (previous >= oldestUseful && entry - previous < NEAR_BYTES) {
+    if (isNear(previous)) {
       long previousJump = log.get(previous + JUMP_AT);
       long previousRank = rank(previous);
-      if (previousJump >= oldestUseful && previousRank == rank(previousJump)) {
+      if (previousJump >= horizon.position() && previousRank == rank(previousJump)) {
         jump = log.get(previousJump + JUMP_AT);
         rank = Math.min(previousRank + 1, MAX_RANK);
       }
@@ -73,6 +72,17 @@ final class UndoLog {
             | value.length);
     log.append(value.data, 0, value.length);
     return entry;
+  }
+
+  /** Notes what {@link #save} will read of a cell's newest entry. */
+  void warm(long previous, CacheWarmer warmer) {
+    if (isNear(previous)) {
+      warmer.add(log.address(previous), HEADER_BYTES);
+    }
+  }
+
+  private boolean isNear(long entry) {
+    return log.head() - entry < NEAR_BYTES && entry >= horizon.position();
   }
 
   /** Reads a cell's value at {@code position}, given its newest entry, which is not before that. */

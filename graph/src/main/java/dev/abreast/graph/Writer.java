@@ -7,12 +7,13 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /** Turns log entries and blocks into revisions. Its caller holds the graph's lock. */
 final class Writer {
   /** How many commits are opened, and their vertices fetched, at a time. */
-  private static final int WINDOW = 32;
+  private static final int WINDOW = 64;
 
   final RetryTable retries;
 
@@ -40,8 +41,8 @@ final class Writer {
     digest = store.history.head().digest();
     Finder finder = new Finder(store);
     guards = new Guards(store, finder);
-    editor = new Editor(store, finder);
     prefetcher = new Prefetcher(store);
+    editor = new Editor(store, finder, prefetcher);
     Arrays.setAll(window, _ -> new EncodedCommit());
   }
 
@@ -55,12 +56,13 @@ final class Writer {
     retries.age(leaderTimeMillis, commits.size());
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
-    for (int first = 0; first < commits.size(); first += WINDOW) {
-      int count = Math.min(WINDOW, commits.size() - first);
-      for (int i = 0; i < count; i++) {
-        window[i].open(commits.get(first + i));
+    for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
+      int count = 0;
+      for (; hasRoom(count) && rest.hasNext(); count++) {
+        window[count].open(rest.next());
+        rehearse(window[count]);
       }
-      prefetcher.prefetch(window, count);
+      prefetcher.run();
       for (int i = 0; i < count; i++) {
         outcomes.add(answer(window[i]));
       }
@@ -84,11 +86,12 @@ final class Writer {
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
       int count = 0;
-      for (; count < WINDOW && offset < bytes.length; count++) {
+      for (; hasRoom(count) && offset < bytes.length; count++) {
         window[count].openBody(bytes, offset);
         offset = window[count].guardsAt;
+        rehearse(window[count]);
       }
-      prefetcher.prefetch(window, count);
+      prefetcher.run();
       for (int i = 0; i < count; i++) {
         if (change(window[i]) instanceof Failure failure) {
           throw new BrokenInvariant("this node's data refuses " + next + ": " + failure.message());
@@ -100,6 +103,17 @@ final class Writer {
       throw new BrokenInvariant(next + " led to " + after + " here, not to " + next.head());
     }
     publish(after);
+  }
+
+  private boolean hasRoom(int commitsInWindow) {
+    return commitsInWindow < WINDOW && !prefetcher.isFull();
+  }
+
+  private void rehearse(EncodedCommit commit) {
+    prefetcher.add(commit, commit.changeCount);
+    if (commit.hasRetryKey) {
+      retries.warm(commit, prefetcher.warmer());
+    }
   }
 
   private Outcome answer(EncodedCommit commit) {
