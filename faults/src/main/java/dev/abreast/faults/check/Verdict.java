@@ -55,7 +55,8 @@ public final class Verdict {
     out.printf("%-28s %12s %9s%n", "promise", "checks", "broken");
     for (Promise promise : Promise.values()) {
       long broken = breaches.getOrDefault(promise, new Count()).value;
-      out.printf("%-28s %,12d %,9d%n", promise, checks(promise), broken);
+      String count = checks(promise) == 0 ? "-" : "%,d".formatted(checks(promise));
+      out.printf("%-28s %12s %,9d%n", promise, count, broken);
     }
   }
 }

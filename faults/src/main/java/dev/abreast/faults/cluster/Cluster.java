@@ -17,6 +17,7 @@ public final class Cluster implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final Network network = new Network();
 
+  private final Path launcher;
   private final Consumer<String> onFailure;
   private final Thread reaper = new Thread(() -> kill(nodes));
 
@@ -28,6 +29,7 @@ public final class Cluster implements AutoCloseable {
   public Cluster(Path folder, ClusterOptions options, Consumer<String> onFailure)
       throws IOException {
     this.onFailure = onFailure;
+    launcher = options.launcher();
     int size = options.voters() + options.replicas();
     for (int number = 0; number < size; number++) {
       nodes.add(new Node(number, folder, options, onFailure));
@@ -79,6 +81,15 @@ public final class Cluster implements AutoCloseable {
       Thread.sleep(100);
     }
     throw new IOException("no voter has led for 30 s");
+  }
+
+  /** Runs {@code abreast voters add} or {@code remove} through the other nodes. */
+  void changeVoters(String action, Node voter) throws IOException, InterruptedException {
+    Patience.await(Duration.ofMinutes(1), () -> !voter.status().isEmpty());
+    var others = new ArrayList<>(urls());
+    others.remove(voter.url);
+    String url = "--url=" + String.join(",", others);
+    Shell.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
   }
 
   /** Kills these nodes at the same moment, and waits until they are gone. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * TCP proxies between every two nodes, which can hold back what one sends to the other.
@@ -25,6 +26,7 @@ final class Network implements AutoCloseable {
   private record Direction(int from, int to) {}
 
   private final List<ServerSocket> listeners = new ArrayList<>();
+  private final Set<Socket> diallers = ConcurrentHashMap.newKeySet();
   private final Set<Direction> cuts = new HashSet<>();
 
   /** What {@link #HOST} means to one node. */
@@ -49,6 +51,13 @@ final class Network implements AutoCloseable {
     notifyAll();
   }
 
+  /** Breaks every connection between nodes, and loses what was on its way. */
+  void reset() throws IOException {
+    for (Socket dialler : diallers) {
+      dialler.close();
+    }
+  }
+
   private void accept(ServerSocket listener, Direction out, int port) {
     try {
       while (true) {
@@ -61,6 +70,7 @@ final class Network implements AutoCloseable {
   }
 
   private void carry(Socket dialler, Direction out, int port) {
+    diallers.add(dialler);
     try (dialler;
         var target = new Socket()) {
       awaitOpen(out);
@@ -70,6 +80,8 @@ final class Network implements AutoCloseable {
       back.join();
     } catch (IOException | InterruptedException down) {
       // The dialler sees its connection close, as it should when the target is down.
+    } finally {
+      diallers.remove(dialler);
     }
   }
 

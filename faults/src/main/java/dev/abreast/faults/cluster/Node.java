@@ -14,10 +14,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One node's process and disk. The thread that makes the faults steers it. */
+/** One node's process. The thread that makes the faults steers it. */
 final class Node {
   private static final int STATUS_TIMEOUT_MILLIS = 2000;
 
@@ -25,9 +24,9 @@ final class Node {
   final boolean votes;
   final String name;
   final String url;
+  final String address;
+  final Disk disk;
 
-  private final Path data;
-  private final Path oldData;
   private final Path clock;
   private final ProcessBuilder command;
   private final Consumer<String> onFailure;
@@ -44,8 +43,8 @@ final class Node {
     String listen = "127.0.0.1:" + options.port(number);
     url = "http://" + listen;
     Path home = Files.createDirectory(folder.resolve(name));
-    data = home.resolve("data");
-    oldData = home.resolve("old-data");
+    address = Network.HOST + ":" + options.port(number);
+    disk = new Disk(home.resolve("data"), home.resolve("old-data"));
     clock = home.resolve("clock");
     Path hosts =
         Files.writeString(
@@ -60,9 +59,9 @@ final class Node {
                 options.launcher().toString(),
                 "node",
                 "--name=" + name,
-                "--data=" + data,
+                "--data=" + disk.data(),
                 "--listen=" + listen,
-                "--advertise=" + Network.HOST + ":" + options.port(number),
+                "--advertise=" + address,
                 "--client-url=" + url,
                 "--voters=" + voters)
             .redirectErrorStream(true)
@@ -130,7 +129,7 @@ final class Node {
   private void signal(String signal) throws IOException, InterruptedException {
     Process running = process;
     if (running != null) {
-      run("sh", "-c", "kill -" + signal + " " + running.pid());
+      Shell.run("sh", "-c", "kill -" + signal + " " + running.pid());
     }
   }
 
@@ -138,36 +137,6 @@ final class Node {
   void setClock(long offsetSeconds) throws IOException {
     Path draft = clock.resolveSibling("clock.draft");
     Files.move(Files.writeString(draft, "%+d\n".formatted(offsetSeconds)), clock, ATOMIC_MOVE);
-  }
-
-  void wipeDisk() throws IOException, InterruptedException {
-    run("rm", "-rf", data.toString());
-  }
-
-  /** Copies the disk as a snapshot of the volume would, while the node stands still. */
-  void saveDisk() throws IOException, InterruptedException {
-    run("rm", "-rf", oldData.toString());
-    pause();
-    run("cp", "-a", data.toString(), oldData.toString());
-    resume();
-  }
-
-  boolean hasSavedDisk() {
-    return Files.exists(oldData);
-  }
-
-  void restoreDisk() throws IOException, InterruptedException {
-    wipeDisk();
-    run("cp", "-a", oldData.toString(), data.toString());
-  }
-
-  /** Whether a checkpoint is half written, be it the node's own or one from a peer. */
-  boolean hasCheckpointDraft() {
-    try (Stream<Path> files = Files.list(data.resolve("checkpoints"))) {
-      return files.anyMatch(file -> file.toString().endsWith(".draft"));
-    } catch (IOException notCreatedYet) {
-      return false;
-    }
   }
 
   /** The fields of {@code /v1/status}; none if the node does not answer. */
@@ -199,12 +168,6 @@ final class Node {
       return Long.parseLong(pages.split(" ", -1)[1]) >> 8;
     } catch (IOException exited) {
       return 0;
-    }
-  }
-
-  private static void run(String... command) throws IOException, InterruptedException {
-    if (new ProcessBuilder(command).redirectError(Redirect.INHERIT).start().waitFor() != 0) {
-      throw new IOException("failed: " + String.join(" ", command));
     }
   }
 

@@ -59,8 +59,15 @@ public final class Saboteur {
         Node node = leaderOrAny();
         ageDisk(node);
         kill(List.of(node));
-        node.restoreDisk();
+        node.disk.restore();
       }
+      case DAMAGED_DISK -> {
+        Node node = leaderOrAny();
+        kill(List.of(node));
+        log.accept(node.disk.damage(random));
+      }
+      case CHANGE_VOTERS -> changeVoters();
+      case CHAOS -> makeChaos();
       case OLD_MAJORITY -> startOldMajority();
       case CLOCK_JUMP -> jumpClock(leaderOrAny());
       case ROLLING_RESTART -> restartInTurn();
@@ -88,7 +95,7 @@ public final class Saboteur {
 
   private void wipe(Node node) throws IOException, InterruptedException {
     kill(List.of(node));
-    node.wipeDisk();
+    node.disk.wipe();
   }
 
   private void killInHotCommit() throws IOException, InterruptedException {
@@ -98,26 +105,26 @@ public final class Saboteur {
     killForAWhile(List.of(victim));
   }
 
-  /** Fills the log until some node begins a checkpoint. */
+  /** Fills the log until the victim begins a checkpoint. */
   private void killInCheckpoint() throws IOException, InterruptedException {
-    var writing = new ArrayList<Node>();
+    Node victim = leaderOrAny();
     var ballast = new ArrayList<CompletableFuture<Void>>();
-    Patience.await(
-        Duration.ofMinutes(2),
-        CLOSE_WATCH,
-        () -> {
-          ballast.removeIf(CompletableFuture::isDone);
-          if (ballast.size() < 16) {
-            ballast.add(load.commitBallast());
-          }
-          cluster.nodes.stream().filter(Node::hasCheckpointDraft).forEach(writing::add);
-          return !writing.isEmpty();
-        });
-    if (writing.isEmpty()) {
-      throw new IOException("no node began a checkpoint in two minutes");
+    boolean begun =
+        Patience.await(
+            Duration.ofMinutes(2),
+            CLOSE_WATCH,
+            () -> {
+              ballast.removeIf(CompletableFuture::isDone);
+              if (ballast.size() < 16) {
+                ballast.add(load.commitBallast());
+              }
+              return victim.disk.hasCheckpointDraft();
+            });
+    if (!begun) {
+      throw new IOException(victim + " began no checkpoint in two minutes");
     }
-    killForAWhile(writing);
-    log.accept("checkpoint half written: " + writing.stream().anyMatch(Node::hasCheckpointDraft));
+    killForAWhile(List.of(victim));
+    log.accept("checkpoint half written: " + victim.disk.hasCheckpointDraft());
   }
 
   /** Kills an emptied node while it copies a checkpoint, or else soon after it has started. */
@@ -126,9 +133,10 @@ public final class Saboteur {
     wipe(node);
     node.start();
     Patience.await(Duration.ofMinutes(1), () -> !node.status().isEmpty());
-    Patience.await(Duration.ofMillis(random.nextInt(1500)), CLOSE_WATCH, node::hasCheckpointDraft);
+    Duration limit = Duration.ofMillis(random.nextInt(3000));
+    Patience.await(limit, CLOSE_WATCH, node.disk::hasCheckpointDraft);
     kill(List.of(node));
-    log.accept("checkpoint half copied: " + node.hasCheckpointDraft());
+    log.accept("checkpoint half copied: " + node.disk.hasCheckpointDraft());
   }
 
   private void pause(Node node) throws IOException, InterruptedException {
@@ -165,8 +173,10 @@ public final class Saboteur {
 
   /** Makes sure of a saved disk that lacks some commits. Often it is from long ago. */
   private void ageDisk(Node node) throws IOException, InterruptedException {
-    if (!node.hasSavedDisk() || random.nextBoolean()) {
-      node.saveDisk();
+    if (!node.disk.hasCopy() || random.nextBoolean()) {
+      node.pause();
+      node.disk.copy();
+      node.resume();
       sleepSeconds(1, 3);
     }
   }
@@ -182,7 +192,7 @@ public final class Saboteur {
     ageDisk(forgetful);
     killForAWhile(absent);
     kill(present);
-    forgetful.restoreDisk();
+    forgetful.disk.restore();
     log.accept("starting " + absent + ", and " + forgetful + " on an old disk");
     forgetful.start();
     for (Node node : absent) {
@@ -209,6 +219,49 @@ public final class Saboteur {
       }
     }
     load.requireCommitsToSucceed(false);
+  }
+
+  private void changeVoters() throws IOException, InterruptedException {
+    Node voter = random.nextBoolean() ? cluster.leader() : any(cluster.voters());
+    log.accept("taking the vote from " + voter + ", and giving it back");
+    cluster.changeVoters("remove", voter);
+    sleepSeconds(1, 3);
+    kill(List.of(voter));
+    if (random.nextBoolean()) {
+      voter.disk.wipe();
+    }
+    voter.start();
+    cluster.changeVoters("add", voter);
+  }
+
+  /** Faults that overlap, each striking before the cluster is over the last. */
+  private void makeChaos() throws IOException, InterruptedException {
+    Node forgetful = any(cluster.nodes);
+    for (int blow = 0; blow < 30; blow++) {
+      Node node = any(cluster.nodes);
+      switch (random.nextInt(10)) {
+        case 0 -> kill(List.of(node));
+        case 1 -> wipe(forgetful);
+        case 2 -> node.pause();
+        case 3, 4 -> {
+          Node other = any(cluster.nodes);
+          log.accept("cutting " + node + " to " + other);
+          cluster.network.cut(node.number, other.number);
+        }
+        case 5 -> cluster.network.reset();
+        case 6 -> cluster.network.heal();
+        default -> wakeAll();
+      }
+      Thread.sleep(random.nextInt(1200));
+    }
+    wakeAll();
+  }
+
+  private void wakeAll() throws IOException, InterruptedException {
+    for (Node node : cluster.nodes) {
+      node.resume();
+      node.start();
+    }
   }
 
   private Node leaderOrAny() throws IOException, InterruptedException {
