@@ -12,16 +12,11 @@ final class CacheWarmer {
   /** The processor streams the rest of a longer value by itself. */
   private static final int MAX_BYTES = 8 * LINE_BYTES;
 
-  private final Memory memory;
   private long[] lines = new long[0];
   private int count;
 
   @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from skipping the loads.
   private long loaded;
-
-  CacheWarmer(Memory memory) {
-    this.memory = memory;
-  }
 
   /** Notes bytes for the next {@link #load}, as far as they are in one page. */
   void add(long address, int length) {
@@ -33,7 +28,7 @@ final class CacheWarmer {
     }
   }
 
-  void load() {
+  void load(Memory memory) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += memory.getLong(lines[i]);

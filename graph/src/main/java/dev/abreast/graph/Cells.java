@@ -104,12 +104,16 @@ final class Cells {
     warmer.add(slot(cell), SLOT_BYTES);
   }
 
-  /** Notes what a write to the cell will read, which its slot tells. */
+  /** Notes the cell's newest value, which takes a look at its slot. */
   void warmValue(int cell, CacheWarmer warmer) {
-    long slot = slot(cell);
-    long value = memory.getLong(slot + VALUE_AT);
+    long value = memory.getAcquire(slot(cell) + VALUE_AT);
     warmer.add(address(value), length(value));
-    undo.warm(memory.getLong(slot), warmer);
+  }
+
+  /** For the writer: notes what a write to the cell will read. */
+  void warmForWrite(int cell, CacheWarmer warmer) {
+    warmValue(cell, warmer);
+    undo.warm(memory.getLong(slot(cell)), warmer);
   }
 
   void write(int cell, Bytes value) {

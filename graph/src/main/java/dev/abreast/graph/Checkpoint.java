@@ -1,6 +1,7 @@
 package dev.abreast.graph;
 
 import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 
@@ -64,6 +65,27 @@ public final class Checkpoint implements AutoCloseable {
         names.writeVarint(entry.members).writeVarint(entry.count);
       }
     }
+  }
+
+  /**
+   * Checks a written checkpoint's version and checksums, without loading it, and returns its head.
+   *
+   * @throws IOException as {@link Graph#read} would
+   */
+  public static Head verify(ReadableByteChannel channel) throws IOException {
+    Frames frames = new Frames();
+    frames.readStart(channel);
+    Head head = readHead(frames.read(channel));
+    while (frames.read(channel).readByte() != Frames.END) {
+      // Reading a frame checks it.
+    }
+    return head;
+  }
+
+  /** Reads the start of the header's frame. */
+  static Head readHead(Bytes header) {
+    header.readByte();
+    return new Head(header.readLong(), header.readLong(), header.readLong());
   }
 
   /** Where the history in this checkpoint ends. */

@@ -24,8 +24,7 @@ final class CheckpointLoader {
     this.channel = channel;
     frames.readStart(channel);
     Bytes header = frames.read(channel);
-    header.readByte();
-    Head head = new Head(header.readLong(), header.readLong(), header.readLong());
+    Head head = Checkpoint.readHead(header);
     clockMillis = header.readLong();
     long ageMillis = header.readLong();
     long leaderTimeMillis = header.readLong();
@@ -84,7 +83,7 @@ final class CheckpointLoader {
   }
 
   private void index(Entities entities) {
-    CacheWarmer warmer = new CacheWarmer(store.memory);
+    CacheWarmer warmer = new CacheWarmer();
     int[] cells = new int[BATCH];
     int[] hashes = new int[BATCH];
     for (int cell = 1; cell < entities.cells.limit(); ) {
@@ -96,7 +95,7 @@ final class CheckpointLoader {
           entities.index.warm(hashes[count++], warmer);
         }
       }
-      warmer.load();
+      warmer.load(store.memory);
       for (int i = 0; i < count; i++) {
         entities.index.add(hashes[i], cells[i]);
       }

@@ -26,6 +26,9 @@ public final class Cursor {
   private @Nullable StoreSnapshot snapshot;
   private int vertex;
 
+  /** How many more keys have had their vertices fetched, or -1 if that was not asked for. */
+  private int prefetched = -1;
+
   private int nearEnd;
   private Direction direction = Direction.OUT;
   private long firstKey;
@@ -41,7 +44,7 @@ public final class Cursor {
     if (source == Source.INDEX) {
       return nextWithValue();
     }
-    while (!walk.next()) {
+    while (!step()) {
       if (source == Source.ONE_TREE || !openNextTree()) {
         return false;
       }
@@ -66,7 +69,36 @@ public final class Cursor {
         : Edges.pack(vertex, lists.type(), nearEnd);
   }
 
+  /** A property of the current edge, or null. For an outgoing edge this needs no search. */
+  public @Nullable Object edgeProperty(Name name) {
+    StoreSnapshot at = requireNonNull(snapshot);
+    return direction == Direction.OUT ? at.edgeProperty(walk, name) : at.edgeProperty(edge(), name);
+  }
+
+  /**
+   * Says that the caller will read each {@link #vertex}, until the cursor is pointed again. They
+   * are then fetched dozens at a time, so that their cache misses overlap.
+   */
+  public Cursor prefetchVertices() {
+    prefetched = 0;
+    return this;
+  }
+
+  private boolean step() {
+    if (!walk.next()) {
+      return false;
+    }
+    if (prefetched > 0) {
+      prefetched--;
+    } else if (prefetched == 0 && walk.keysAhead() > 0) {
+      prefetched = walk.keysAhead();
+      requireNonNull(snapshot).prefetchVertices(walk, source == Source.INDEX ? 0 : Integer.SIZE);
+    }
+    return true;
+  }
+
   Cursor openNothing() {
+    prefetched = -1;
     source = Source.ONE_TREE;
     walk.close();
     return this;
@@ -114,7 +146,7 @@ public final class Cursor {
     this.value = value;
     source = Source.INDEX;
     index.open(walk, value, snapshot.position);
-    return this;
+    return prefetchVertices();
   }
 
   private void openMembers(StoreSnapshot at, Names.Entry label) {
@@ -138,7 +170,7 @@ public final class Cursor {
 
   /** An index holds only hashes, so each vertex is checked. */
   private boolean nextWithValue() {
-    while (walk.next()) {
+    while (step()) {
       vertex = (int) walk.key();
       Object stored = requireNonNull(snapshot).vertexProperty(vertex, requireNonNull(property));
       if (stored != null && Values.equal(stored, value)) {

@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Outcome;
 import java.io.IOException;
@@ -106,6 +107,17 @@ public final class Graph implements AutoCloseable {
    */
   public void changes(long after, long upTo, KeyVisitor visitor) {
     store.touches.visitKeys(after, store.history.pin(upTo), visitor);
+  }
+
+  /**
+   * What a revision did, as changes that would turn the revision before into it: vertices first, no
+   * additions, and nothing that left a value as it was. The edges of a deleted vertex are implied.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if the revision before has left
+   *     history
+   */
+  public List<Change> effectsOf(long revision) {
+    return Effects.of(store, revision);
   }
 
   /**

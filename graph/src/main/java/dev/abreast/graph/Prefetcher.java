@@ -42,7 +42,7 @@ final class Prefetcher {
   }
 
   private final Store store;
-  private final CacheWarmer warmer;
+  private final CacheWarmer warmer = new CacheWarmer();
   private final List<Descent> descents = new ArrayList<>();
   private int count;
 
@@ -54,7 +54,6 @@ final class Prefetcher {
 
   Prefetcher(Store store) {
     this.store = store;
-    this.warmer = new CacheWarmer(store.memory);
   }
 
   CacheWarmer warmer() {
@@ -88,7 +87,7 @@ final class Prefetcher {
 
   /** Fetches what was noted. */
   void run() {
-    warmer.load();
+    warmer.load(store.memory);
     for (int i = 0; i < count; i++) {
       Descent descent = descents.get(i);
       descent.near = guess(descent.commit, descent.near);
@@ -99,12 +98,12 @@ final class Prefetcher {
         Descent descent = descents.get(i);
         tableOf(descent).warmSlot(cellOf(descent), warmer);
       }
-      warmer.load();
+      warmer.load(store.memory);
       for (int i = 0; i < count; i++) {
         Descent descent = descents.get(i);
-        tableOf(descent).warmValue(cellOf(descent), warmer);
+        tableOf(descent).warmForWrite(cellOf(descent), warmer);
       }
-      warmer.load();
+      warmer.load(store.memory);
       for (int i = count - 1; i >= 0; i--) {
         if (!advance(descents.get(i))) {
           descents.set(i, descents.set(--count, descents.get(i)));

@@ -67,7 +67,8 @@ final class RetryTable {
 
   private final UndoLog undo;
   private final HashIndex index;
-  private final CacheWarmer warmer;
+  private final Memory memory;
+  private final CacheWarmer warmer = new CacheWarmer();
   private final Bytes identity = new Bytes();
   private final Entity writer = new Entity();
 
@@ -84,7 +85,7 @@ final class RetryTable {
     this.ageMillis = ageMillis;
     this.leaderTimeMillis = leaderTimeMillis;
     undo = store.undo;
-    warmer = new CacheWarmer(store.memory);
+    memory = store.memory;
     writers = store.newEntities(Cells.WRITERS, 0);
     outcomes = new PagedLog(store.memory);
     index = new HashIndex(store.memory, 0);
@@ -117,7 +118,7 @@ final class RetryTable {
       for (int i = 0; i < FORGOTTEN_AT_ONCE && isDue(end); i++, end = after(end)) {
         index.warm(hashAt(end), warmer);
       }
-      warmer.load();
+      warmer.load(memory);
       while (tail < end) {
         forgetOldest();
       }

@@ -21,6 +21,7 @@ final class StoreSnapshot implements Snapshot {
     final TreeWalk walk = new TreeWalk();
     final EdgeEnds ends = new EdgeEnds();
     final Bytes identity = new Bytes();
+    final CacheWarmer warmer = new CacheWarmer();
 
     @Nullable Object token;
     long position;
@@ -264,6 +265,27 @@ final class StoreSnapshot implements Snapshot {
     }
     Names.Entry known = names.find(name);
     return known == null ? 0 : known.count;
+  }
+
+  /** Pulls the vertices of {@code walk}'s leaf, from the current one on, into the cache. */
+  void prefetchVertices(TreeWalk walk, int shiftInKey) {
+    CacheWarmer warmer = SCRATCH.get().warmer;
+    for (int i = -1; i < walk.keysAhead(); i++) {
+      store.entities.cells.warmSlot((int) (walk.keyAhead(i) >>> shiftInKey), warmer);
+    }
+    warmer.load(store.memory);
+    for (int i = -1; i < walk.keysAhead(); i++) {
+      store.entities.cells.warmValue((int) (walk.keyAhead(i) >>> shiftInKey), warmer);
+    }
+    warmer.load(store.memory);
+  }
+
+  /** A property of the edge that {@code walk} is at, in an outgoing list. */
+  @Nullable Object edgeProperty(TreeWalk walk, Name property) {
+    Names.Entry known = store.propertyNames.find(property);
+    return known == null
+        ? null
+        : walk.properties(store.parts, position, SCRATCH.get().properties).get(known.number);
   }
 
   Entity read(int cell, Entity out) {

@@ -38,12 +38,13 @@ final class TreeWalk {
   void openLeaf(Bytes source, int from, int to, long first, long last) {
     this.last = last;
     nextLeaf = END;
-    count = leaf.copy(source, from, to).count();
-    index = first == 0 ? 0 : leaf.search(first);
+    leaf.copy(source, from, to);
+    narrowTo(first);
   }
 
   void close() {
     nextLeaf = END;
+    index = 0;
     count = 0;
   }
 
@@ -55,11 +56,21 @@ final class TreeWalk {
       seek(nextLeaf);
     }
     key = leaf.key(index++);
-    return key <= last;
+    return true;
   }
 
   long key() {
     return key;
+  }
+
+  /** How many keys the walk can give before it needs another leaf. */
+  int keysAhead() {
+    return count - index;
+  }
+
+  /** The key that comes after {@code skipped} others, where -1 is the current one. */
+  long keyAhead(int skipped) {
+    return leaf.key(index + skipped);
   }
 
   /** Views the properties of the current entry. */
@@ -88,7 +99,14 @@ final class TreeWalk {
       }
       leaf.read(nodes, leaf.child(child), position);
     }
-    count = leaf.count();
-    index = leaf.search(first);
+    narrowTo(first);
+  }
+
+  private void narrowTo(long first) {
+    index = first == 0 ? 0 : leaf.search(first);
+    count =
+        last == END
+            ? leaf.count()
+            : first == last ? index + (leaf.holds(index, first) ? 1 : 0) : leaf.search(last + 1);
   }
 }

@@ -76,7 +76,7 @@ final class Graphs {
     Set<Long> outgoing = new HashSet<>();
     List<Long> incoming = new ArrayList<>();
     Cursor cursor = new Cursor();
-    for (int vertex : vertices(snapshot.vertices(null, cursor))) {
+    for (int vertex : vertices(snapshot.vertices(null, cursor).prefetchVertices())) {
       VertexId id = snapshot.vertexId(vertex);
       assertThat(vertices.put(id, snapshot.vertexProperties(vertex))).isNull();
       assertThat(find(snapshot, id)).isEqualTo(vertex);

@@ -31,6 +31,10 @@ class ModelTest {
   private static final List<Name> INDEXED = List.of(Name.of("n"), Name.of("m"), Name.of("l"));
 
   private final NaiveStore model = new NaiveStore();
+
+  /** Gets each revision's effects, as a consumer of the change feed would. */
+  private final NaiveStore mirror = new NaiveStore();
+
   private final Graph voter = new Graph();
   private final Graph replica = new Graph(SHORT_HISTORY);
   private Graph restarted = new Graph(SHORT_HISTORY);
@@ -107,6 +111,10 @@ class ModelTest {
     if (applied.block() != null) {
       assertThat(again.block().bytes()).isEqualTo(applied.block().bytes());
       replica.replay(Block.of(applied.block().bytes().clone()));
+      for (long next = mirror.newest().revision() + 1; next <= voter.revision(); next++) {
+        mirror.apply(timeMillis, new Commit(List.of(), voter.effectsOf(next)));
+        assertThat(mirror.newest()).isEqualTo(model.at(next));
+      }
     }
   }
 
@@ -117,10 +125,25 @@ class ModelTest {
     NaiveGraph expected = model.at(snapshot.revision());
     assertThat(Graphs.contents(snapshot)).isEqualTo(expected);
     TouchCheck.check(graph, model.at(from), model.at(to));
+    checkCursorProperties(snapshot);
     for (Name property : INDEXED) {
       if (snapshot.hasIndex(LABEL, property)) {
         for (Object value : List.of(1L, 2.0, -0.0, "a", Double.NaN, List.of(1.0), List.of())) {
           checkIndex(snapshot, expected, property, value);
+        }
+      }
+    }
+  }
+
+  private static void checkCursorProperties(Snapshot snapshot) {
+    Cursor cursor = new Cursor();
+    for (int vertex : Graphs.vertices(snapshot.vertices(null, cursor))) {
+      for (Direction direction : Direction.values()) {
+        for (snapshot.edges(vertex, null, direction, cursor).prefetchVertices(); cursor.next(); ) {
+          snapshot
+              .edgeProperties(cursor.edge())
+              .forEach(
+                  (name, value) -> assertThat(cursor.edgeProperty(Name.of(name))).isEqualTo(value));
         }
       }
     }
