@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The coordinator of one run. */
@@ -93,11 +95,17 @@ public final class Bench {
     try (Dialer dialer = new Dialer(target, writerThreads());
         Pacer pacer = new Pacer(dialer, folder, pace, ledger)) {
       notes.accept("Sending commits.");
-      hosts.onTrafficStarts(base);
-      Vitals vitals = Vitals.start();
+      CompletableFuture<Vitals> vitals =
+          CompletableFuture.supplyAsync(
+              () -> {
+                hosts.onWarmupEnded(ledger.highestRevision());
+                return Vitals.start();
+              },
+              CompletableFuture.delayedExecutor(
+                  (long) (1000 * pace.warmupSeconds()), TimeUnit.MILLISECONDS));
       pacer.run(window);
       Thread.sleep(SETTLE);
-      Vitals.Reading reading = vitals.stop();
+      Vitals.Reading reading = vitals.join().stop();
       if (pacer.ranOut()
           && window.seconds() < pace.seconds() - 1
           && Double.isFinite(pace.seconds())) {

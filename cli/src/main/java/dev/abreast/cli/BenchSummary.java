@@ -48,8 +48,12 @@ final class BenchSummary {
                 report.generator().worstPauseMs()));
     for (Report.Outage outage : report.outages()) {
       text.append(
-          "at %.1f s a node failed: %,d consoles moved, and all were fresh after %,d ms\n"
-              .formatted(outage.atS(), outage.consolesDropped(), outage.allFreshAfterMs()));
+          "at %.1f s, %,d consoles moved, and all were fresh after %,d ms (%s)\n"
+              .formatted(
+                  outage.atS(),
+                  outage.consolesDropped(),
+                  outage.allFreshAfterMs(),
+                  Table.plain(outage.reason())));
     }
     return text.toString();
   }

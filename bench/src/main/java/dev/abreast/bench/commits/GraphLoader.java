@@ -120,8 +120,8 @@ public final class GraphLoader implements Writer.Listener {
   }
 
   @Override
-  public void onDropped(long nanos) {
-    notes.accept("The connection was lost; the load goes on through another.");
+  public void onDropped(long nanos, String reason) {
+    notes.accept("The load goes on through another connection (" + reason + ").");
   }
 
   @Override

@@ -145,8 +145,8 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
   }
 
   @Override
-  public void onDropped(long nanos) {
-    ledger.onDropped(nanos);
+  public void onDropped(long nanos, String reason) {
+    ledger.onDropped(nanos, reason);
   }
 
   @Override

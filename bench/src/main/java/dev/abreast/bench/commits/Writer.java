@@ -38,7 +38,7 @@ final class Writer implements Link.Owner {
     /** Called once for each job, never with a transient failure. */
     void onOutcome(Job job, Outcome outcome, long nanos);
 
-    void onDropped(long nanos);
+    void onDropped(long nanos, String reason);
 
     /** The node sent something that belongs to no job and that retrying cannot cure. */
     void onFault(Failure failure);
@@ -105,7 +105,7 @@ final class Writer implements Link.Owner {
     up = false;
     retries.addAll(inFlight.values());
     inFlight.clear();
-    listener.onDropped(nanos);
+    listener.onDropped(nanos, link.lastProblem());
   }
 
   @Override

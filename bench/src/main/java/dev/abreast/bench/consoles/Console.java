@@ -118,7 +118,7 @@ final class Console implements Link.Owner {
     subscribed = false;
     throttled = false;
     if (!state.isEmpty()) {
-      samples.accept(new Sample.Dropped(number, nanos));
+      samples.accept(new Sample.Dropped(number, nanos, link.lastProblem()));
     }
   }
 

@@ -85,11 +85,10 @@ public final class ConsoleHost {
   }
 
   private Vitals.Reading watchTraffic(Uplink uplink) throws IOException, InterruptedException {
+    crews.forEach(crew -> crew.startChecks(options.checksPerSecond() / crews.size()));
     uplink.awaitRevision();
     Vitals vitals = Vitals.start();
-    for (Crew crew : crews) {
-      crew.onTraffic(options.checksPerSecond() / crews.size(), MILLIS_BETWEEN_LATE * crews.size());
-    }
+    crews.forEach(crew -> crew.startLateConsoles(MILLIS_BETWEEN_LATE * crews.size()));
     long finalRevision = uplink.awaitRevision();
     Vitals.Reading reading = vitals.stop();
     crews.forEach(crew -> crew.finishAt(finalRevision));

@@ -89,13 +89,14 @@ final class Crew {
     });
   }
 
-  void onTraffic(double checksPerSecond, long millisBetweenLate) {
-    run(() -> {
-      checksPerTick = checksPerSecond * TICK_MILLIS / 1000;
-      var _ =
-          thread.scheduleAtFixedRate(
-              this::startLate, millisBetweenLate, millisBetweenLate, TimeUnit.MILLISECONDS);
-    });
+  void startChecks(double perSecond) {
+    run(() -> checksPerTick = perSecond * TICK_MILLIS / 1000);
+  }
+
+  void startLateConsoles(long millisApart) {
+    var _ =
+        thread.scheduleAtFixedRate(
+            this::startLate, millisApart, millisApart, TimeUnit.MILLISECONDS);
   }
 
   void finishAt(long revision) {

@@ -57,7 +57,7 @@ public final class Hosts implements AutoCloseable {
     }
   }
 
-  public void onTrafficStarts(long revision) {
+  public void onWarmupEnded(long revision) {
     hosts.forEach(host -> host.tell(revision));
   }
 

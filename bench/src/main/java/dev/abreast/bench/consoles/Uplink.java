@@ -19,7 +19,7 @@ import java.util.List;
  *
  * <p>The host sends a greeting and then batches of samples, each headed by the time on its clock.
  * The coordinator sends three revisions and nothing else: when the graph is loaded, when the
- * traffic starts, and when it has ended.
+ * warm-up has ended, and when the traffic has.
  */
 final class Uplink implements AutoCloseable {
   /** "ABB", and the version of this exchange. */

@@ -1,11 +1,12 @@
 package dev.abreast.bench.measure;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -34,7 +35,7 @@ public final class Ledger {
   private final NavigableSet<Long> hotRevisions = new ConcurrentSkipListSet<>();
   private final BitSet answered = new BitSet();
   private final Deque<Mark> marks = new ArrayDeque<>();
-  private final List<Long> dropNanos = new ArrayList<>();
+  private final Map<Long, String> drops = new TreeMap<>();
   private final Latencies latencies = new Latencies();
   private final Series series;
   private long sent;
@@ -96,8 +97,8 @@ public final class Ledger {
   }
 
   /** A writer's node stopped serving it. */
-  public synchronized void onDropped(long nanos) {
-    dropNanos.add(nanos);
+  public synchronized void onDropped(long nanos, String reason) {
+    drops.put(nanos, reason);
   }
 
   private void onAnswer(long number, long dueNanos, long nanos) {
@@ -172,7 +173,7 @@ public final class Ledger {
       long otherRevisions,
       Latencies.Summary latencies,
       long longestGapNanos,
-      List<Long> dropNanos,
+      Map<Long, String> drops,
       Series series) {}
 
   synchronized Totals totals() {
@@ -182,7 +183,7 @@ public final class Ledger {
         highestRevision - baseRevision - accepted,
         latencies.summary(),
         longestGapNanos,
-        List.copyOf(dropNanos),
+        new TreeMap<>(drops),
         series);
   }
 }

@@ -2,7 +2,9 @@ package dev.abreast.bench.measure;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -16,6 +18,7 @@ final class Outages {
   private final Window window;
   private final BitSet staleMillis = new BitSet();
   private final NavigableMap<Integer, Integer> consolesDroppedAtMillis = new TreeMap<>();
+  private final Map<Integer, String> reasonAtMillis = new HashMap<>();
 
   Outages(Window window) {
     this.window = window;
@@ -25,9 +28,10 @@ final class Outages {
     staleMillis.set(window.millisAt(fromNanos), window.millisAt(Math.max(fromNanos, toNanos)));
   }
 
-  void onDropped(long nanos, int consoles) {
+  void onDropped(long nanos, int consoles, String reason) {
     if (window.contains(nanos)) {
       consolesDroppedAtMillis.merge(window.millisAt(nanos), consoles, Integer::sum);
+      reasonAtMillis.putIfAbsent(window.millisAt(nanos), reason);
     }
   }
 
@@ -42,7 +46,9 @@ final class Outages {
           consolesDroppedAtMillis.subMap(start, end + LULL_MILLIS).values().stream()
               .mapToInt(Integer::intValue)
               .sum();
-      outages.add(new Report.Outage(start / 1000.0, dropped, end - start));
+      outages.add(
+          new Report.Outage(
+              start / 1000.0, dropped, end - start, reasonAtMillis.getOrDefault(start, "")));
       start = consolesDroppedAtMillis.ceilingKey(end + LULL_MILLIS);
     }
     return outages;

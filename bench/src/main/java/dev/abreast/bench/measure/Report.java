@@ -78,8 +78,8 @@ public record Report(
   public record HotCommits(
       long commits, int consolesTouched, int pushBytes, Summary untouchedFreshMs) {}
 
-  /** Connections were lost {@code atS} into the window. */
-  public record Outage(double atS, int consolesDropped, int allFreshAfterMs) {}
+  /** Connections were lost {@code atS} into the window, the first of them for {@code reason}. */
+  public record Outage(double atS, int consolesDropped, int allFreshAfterMs, String reason) {}
 
   /** Answers and pushes received in one second, and the latencies of the commits due in it. */
   public record Second(

@@ -18,7 +18,7 @@ public sealed interface Sample {
       implements Sample {}
 
   /** A console's node stopped serving it. Its next push ends the outage. */
-  record Dropped(int console, long nanos) implements Sample {}
+  record Dropped(int console, long nanos, String reason) implements Sample {}
 
   /** A console has ended for good. */
   record Lost(int console, long nanos, String reason) implements Sample {}
@@ -48,7 +48,10 @@ public sealed interface Sample {
         out.writeInt(pushed.bytes);
         out.writeBoolean(pushed.snapshot);
       }
-      case Dropped dropped -> writeHead(out, 'D', dropped.console, dropped.nanos);
+      case Dropped dropped -> {
+        writeHead(out, 'D', dropped.console, dropped.nanos);
+        writeText(out, dropped.reason);
+      }
       case Lost lost -> {
         writeHead(out, 'L', lost.console, lost.nanos);
         writeText(out, lost.reason);
@@ -83,7 +86,7 @@ public sealed interface Sample {
               in.readLong(),
               in.readInt(),
               in.readBoolean());
-      case 'D' -> new Dropped(in.readInt(), in.readLong() + offsetNanos);
+      case 'D' -> new Dropped(in.readInt(), in.readLong() + offsetNanos, in.readUTF());
       case 'L' -> new Lost(in.readInt(), in.readLong() + offsetNanos, in.readUTF());
       case 'C' -> new Checked(in.readBoolean());
       case 'V' -> new Violation(in.readUTF());

@@ -92,13 +92,13 @@ public final class Scorer {
           seat.cohort.firstSnapshotUnderLoad.record(waitedNanos);
         }
       }
-      case Sample.Dropped(int console, long nanos) -> {
+      case Sample.Dropped(int console, long nanos, String reason) -> {
         Seat seat = seats.get(console);
         if (seat.downSinceNanos == NEVER) {
           seat.downSinceNanos = nanos;
           seat.cohort.reconnects++;
           if (seat.plain) {
-            outages.onDropped(nanos, 1);
+            outages.onDropped(nanos, 1, reason);
           }
         }
       }
@@ -179,7 +179,7 @@ public final class Scorer {
       countStaleness(seat, NEVER, window.to());
     }
     Ledger.Totals commits = ledger.totals();
-    commits.dropNanos().forEach(nanos -> outages.onDropped(nanos, 0));
+    commits.drops().forEach((nanos, reason) -> outages.onDropped(nanos, 0, reason));
     return new Report(
         seats.size(),
         Math.round(window.seconds() * 1000) / 1000.0,

@@ -86,12 +86,12 @@ class ScorerTest {
     commit(103, 5500, false);
     push(0, 101, 101, 2400);
     push(0, 102, 102, 2600);
-    scorer.accept(List.of(new Sample.Dropped(1, ms(5000))));
+    scorer.accept(List.of(new Sample.Dropped(1, ms(5000), "closed")));
     push(1, 103, 103, 6500);
 
     Report report = report();
     assertThat(report.staleShare()).isCloseTo((500 + 1500) / 20_000.0, within(1e-9));
-    assertThat(report.outages()).containsExactly(new Report.Outage(4.0, 1, 1500));
+    assertThat(report.outages()).containsExactly(new Report.Outage(4.0, 1, 1500, "closed"));
   }
 
   @Test
