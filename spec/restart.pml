@@ -55,6 +55,11 @@ hidden byte a, b, n, best, used;
 
 #define HAS(set, number)  ((set) & BIT((number) - 1))
 #define FLOOR(i)          start[v[i].start].floor
+#ifdef NO_FLOOR
+#define BACKS(i, j)       true
+#else
+#define BACKS(i, j)       (v[j].log >= FLOOR(i))
+#endif
 #define KEY(i) \
   (v[i].log | v[i].term << 6 | v[i].voted << 8 | v[i].leads << 9 | v[i].campaign << 10 | \
    v[i].start << 12 | v[i].silent << 15 | v[i].damaged << 16 | v[i].votes << 17 | \
@@ -88,7 +93,7 @@ inline enter(i, T) {
 
 inline stand(i, T) {
   d_step {
-    !v[i].silent && v[i].log >= FLOOR(i) && v[i].term < T && T <= TERMS &&
+    !v[i].silent && BACKS(i, i) && v[i].term < T && T <= TERMS &&
     SUM(campaign != 0) - (v[i].campaign != 0) < CAMPAIGNS ->
     printf("%d stands in term %d\n", i, T);
     enter(i, T);
@@ -101,7 +106,7 @@ inline stand(i, T) {
 
 inline vote(i, j) {
   d_step {
-    j < VOTERS && v[j].campaign && !v[i].silent && v[j].log >= v[i].log && v[j].log >= FLOOR(i) &&
+    j < VOTERS && v[j].campaign && !v[i].silent && v[j].log >= v[i].log && BACKS(i, j) &&
     (v[j].term > v[i].term || v[j].term == v[i].term && !v[i].voted) ->
     printf("%d votes for %d\n", i, j);
     enter(i, v[j].term);
@@ -171,7 +176,6 @@ inline reboot(i) {
    */
   for (b : 1 .. VOTERS) { if :: !HAS(v[i].heard, b) -> newRound(b) :: else fi };
 #endif
-#ifndef PLAIN_RAFT
   FIRST_FREE(start);
   v[i].start = n;
   v[i].silent = 1;
@@ -179,7 +183,6 @@ inline reboot(i) {
   v[i].voted = 1; /* in whatever term it is admitted */
 #endif
   for (a : 1 .. TERMS) { start[n].older = start[n].older | written[a] }
-#endif
 }
 
 #ifdef RESTARTS
@@ -293,7 +296,7 @@ inline noteCaughtUp() {
 }
 
 inline checkNothingIsLost() {
-  for (b : 2 .. TERMS) {
+  for (b : 1 .. TERMS) {
     best = committed & (BIT((b - 1) * PER_TERM) - 1);
     assert(written[b] == 0 || (written[b] & best) == best) /* later leaders hold every commit */
   }
@@ -350,7 +353,7 @@ end:
          noteCaughtUp();
          checkNothingIsLost();
          checkSomeoneCanLead();
-#ifndef KEEP_NAMES
+#ifndef KEEP_NAMES /* for a trail that is easier to read */
          sortVoters()
 #endif
        }

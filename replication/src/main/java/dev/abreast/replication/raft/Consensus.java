@@ -1,5 +1,7 @@
 package dev.abreast.replication.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -25,9 +27,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** JRaft, running: what a voter is once it has been admitted. Any thread may call it. */
 final class Consensus {
+  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+
+  /** A leader keeps what it hasn't flushed in memory, and refuses commits once that is full. */
+  private static final long STALLED_DISK_NANOS = SECONDS.toNanos(5);
+
   private static final long HAND_OVER_MILLIS = 3L * Tuning.ELECTION_TIMEOUT_MILLIS;
 
   private final Address self;
@@ -132,6 +141,12 @@ final class Consensus {
     }
     if (hasCaughtUp()) {
       disk.vote().setWhole(true);
+    }
+    if (leadingTerm != 0
+        && disk.log().flushingNanos() > STALLED_DISK_NANOS
+        && applier.appliedIndex() > disk.position().index()) {
+      LOG.warn("This disk has stalled while the other voters' go on, so one of them will lead.");
+      var _ = handOver();
     }
     if (snapshots.isDamaged() && applier.appliedIndex() == disk.checkpointPosition().index()) {
       // JRaft writes no second checkpoint of the same entry.

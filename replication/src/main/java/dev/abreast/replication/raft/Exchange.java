@@ -14,6 +14,7 @@ import dev.abreast.replication.peer.Address;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,24 +72,19 @@ final class Exchange implements RpcPlugin.Outbox {
   /** Serves a request on the transport's thread, which keeps appends in order. */
   void receive(Object request, Consumer<Object> reply) {
     RpcRequestClosure done = new RpcRequestClosure(new Reply(reply));
-    Consumer<@Nullable Message> now =
-        answer -> {
-          if (answer != null) {
-            done.sendResponse(answer);
-          }
-        };
+
     switch (request) {
-      case AppendEntriesRequest append -> now.accept(node.handleAppendEntriesRequest(append, done));
+      case AppendEntriesRequest append ->
+          answer(done, node.handleAppendEntriesRequest(append, done));
       case RequestVoteRequest vote when !admission.allows(Position.of(vote)) ->
           reply.accept(Wire.refusal("the candidate is below this voter's floor"));
       case RequestVoteRequest vote when vote.getPreVote() ->
-          workers.execute(() -> now.accept(node.handlePreVoteRequest(vote)));
-      case RequestVoteRequest vote ->
-          workers.execute(() -> now.accept(node.handleRequestVoteRequest(vote)));
+          aside(done, () -> node.handlePreVoteRequest(vote));
+      case RequestVoteRequest vote -> aside(done, () -> node.handleRequestVoteRequest(vote));
       case TimeoutNowRequest stand when admission.allows(disk.position()) ->
-          workers.execute(() -> now.accept(node.handleTimeoutNowRequest(stand, done)));
+          aside(done, () -> node.handleTimeoutNowRequest(stand, done));
       case InstallSnapshotRequest install ->
-          workers.execute(() -> now.accept(node.handleInstallSnapshot(install, done)));
+          aside(done, () -> node.handleInstallSnapshot(install, done));
       default -> reply.accept(Wire.refusal("this voter can't do that now"));
     }
   }
@@ -126,6 +122,27 @@ final class Exchange implements RpcPlugin.Outbox {
       if (transport.isOpen(voter, Transport.Lane.BULK)) {
         transport.tell(voter, Transport.Lane.BULK, notice);
       }
+    }
+  }
+
+  /** Runs one of JRaft's handlers that waits for the disk. */
+  private void aside(RpcRequestClosure done, Supplier<@Nullable Message> handler) {
+    workers.execute(() -> {
+      try {
+        answer(done, handler.get());
+      } catch (IllegalStateException e) {
+        // That is how JRaft reports a shutdown in the middle of a request.
+        if (node.getNodeState().isActive()) {
+          throw e;
+        }
+      }
+    });
+  }
+
+  /** A handler returns null if it will answer later. */
+  private static void answer(RpcRequestClosure done, @Nullable Message answer) {
+    if (answer != null) {
+      done.sendResponse(answer);
     }
   }
 

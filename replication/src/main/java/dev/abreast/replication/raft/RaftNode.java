@@ -231,8 +231,11 @@ public final class RaftNode implements AutoCloseable {
     boolean lasting = wait == null || System.nanoTime() - waitingSinceNanos > BRIEF_WAIT_NANOS;
     if (lasting && !Objects.equals(wait, loggedWait) && !ended.get()) {
       loggedWait = wait;
-      LOG.info(
-          wait == null ? "This voter may vote." : "This voter may not vote yet: " + wait + ".");
+      if (wait == null) {
+        LOG.info("This voter may vote.");
+      } else {
+        LOG.warn("This voter may not vote yet: {}.", wait);
+      }
     }
     Address leader = leader();
     if (leader != null && !leader.equals(loggedLeader)) {

@@ -58,6 +58,7 @@ final class SegmentLog implements LogStorage {
   private Position last = Position.NONE;
   private @Nullable Segment open;
   private @Nullable CompletableFuture<Segment> spare;
+  private volatile @Nullable Long flushingSinceNanos;
 
   private interface Change {
     void run() throws IOException;
@@ -109,6 +110,12 @@ final class SegmentLog implements LogStorage {
 
   synchronized @Nullable LogEntry lastConfiguration() {
     return configurations.isEmpty() ? null : configurations.lastEntry().getValue();
+  }
+
+  /** How long the present append has taken so far, or 0 if there is none. */
+  long flushingNanos() {
+    Long since = flushingSinceNanos;
+    return since == null ? 0 : System.nanoTime() - since;
   }
 
   synchronized long bytes() {
@@ -233,6 +240,7 @@ final class SegmentLog implements LogStorage {
   }
 
   private void append(List<LogEntry> entries) throws IOException {
+    flushingSinceNanos = System.nanoTime();
     Segment segment = open;
     if (segment == null || segment.bytes() >= Segment.FULL_BYTES) {
       segment = Objects.requireNonNull(spare).join();
@@ -240,6 +248,7 @@ final class SegmentLog implements LogStorage {
       prepareSpare();
     }
     segment.append(entries, scratch);
+    flushingSinceNanos = null;
     synchronized (this) {
       segments.put(segment.firstIndex(), segment);
       for (LogEntry entry : entries) {
