@@ -76,13 +76,13 @@ public final class Console {
       case Request.Sync sync when group != null -> group.sync(sync.min());
       case Request.Modify _ -> send(Response.Refused.modify(id, noSuchGroup(id)));
       case Request.Sync _ -> send(new Response.Refused(id, noSuchGroup(id)));
-      case Request.Invalid invalid -> endGroup(group, invalid.answer());
-      case Request.Unsubscribe _ -> endGroup(group, new Response.Unsubscribed(id));
-      case Request _ when group != null ->
+      case Request.Invalid invalid -> sendLast(invalid.answer());
+      case Request.Unsubscribe _ -> sendLast(new Response.Unsubscribed(id));
+      case Request.Subscribe _ when group != null ->
           group.fail(
               new Failure(
                   ErrorCode.BAD_REQUEST,
-                  "id: %d was a group's, which has now ended; give each request its own"
+                  "id: %d was another group's, which has now ended; give each its own"
                       .formatted(id)));
       case Request.Subscribe subscribe -> subscribe(subscribe);
       case Request.Query query -> reads().start(id, (gate, to) -> node.query(query, gate, to));
@@ -102,13 +102,6 @@ public final class Console {
     groups.put(request.id(), group);
     lane.add(group);
     group.open(request);
-  }
-
-  private void endGroup(@Nullable Subscription group, Response answer) {
-    if (group != null) {
-      group.end();
-    }
-    send(answer);
   }
 
   private static Failure noSuchGroup(long id) {
@@ -131,6 +124,15 @@ public final class Console {
       group.blocked = false;
       group.deliver();
     }
+  }
+
+  /** Sends an answer that ends the group with its id, if there is one. */
+  void sendLast(Response answer) {
+    Subscription group = groups.get(answer.id());
+    if (group != null) {
+      group.end();
+    }
+    send(answer);
   }
 
   void block(Subscription group) {

@@ -46,7 +46,7 @@ final class ReadGate {
   void start(long id, BiFunction<Executor, Consumer<Response>, Call> starter) {
     if (unanswered.size() == MOST_READS) {
       var failure = Refusals.overloaded("this connection has too many reads in progress");
-      console.send(Refusals.answer(context, id, failure));
+      console.sendLast(Refusals.answer(context, id, failure));
       return;
     }
     var read = new Read();
@@ -59,8 +59,8 @@ final class ReadGate {
                   admit();
                 }),
             response -> {
-              byte[] json = encode(response);
-              lane.execute(() -> answer(read, json));
+              Runnable send = sender(response);
+              lane.execute(() -> answer(read, send));
             });
   }
 
@@ -83,19 +83,24 @@ final class ReadGate {
     ready.clear();
   }
 
-  private void answer(Read read, byte[] json) {
+  private void answer(Read read, Runnable send) {
     if (unanswered.remove(read)) {
       running -= read.running ? 1 : 0;
-      console.send(json, json.length);
+      send.run();
       admit();
     }
   }
 
-  private static byte[] encode(Response response) {
+  /** Encodes a result here, off the lane's thread, and gives what sends it there. */
+  private Runnable sender(Response response) {
+    if (response instanceof Response.Refused) {
+      return () -> console.sendLast(response);
+    }
     try {
-      return ResponseJson.encode(response);
+      byte[] json = ResponseJson.encode(response);
+      return () -> console.send(json, json.length);
     } catch (AbreastException tooLarge) {
-      return ResponseJson.encode(new Response.Refused(response.id(), tooLarge.failure()));
+      return sender(new Response.Refused(response.id(), tooLarge.failure()));
     }
   }
 }
