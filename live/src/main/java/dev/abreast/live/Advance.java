@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * One view on its way to one revision. It can stop when a budget is spent, and go on later on
  * another thread.
  *
- * <p>If the view's time threshold has passed, it takes two steps: the clock, and then the data.
+ * <p>If the view's time threshold has passed, it takes two steps: the data, and then the clock.
  * That tells a change by time alone, which a group hears of only once a second, from one by a
  * write.
  */
 final class Advance {
   private enum Step {
     NEW,
-    CLOCK,
-    DATA,
+    DATA_ALONE,
+    LAST,
     ENDED
   }
 
@@ -34,11 +34,9 @@ final class Advance {
 
   private final Runner runner;
   private final @Nullable Touches touches;
-  private final List<Result> partsBefore;
   private final @Nullable Version before;
-  private final boolean clockDue;
   private Step step = Step.NEW;
-  private @Nullable Result afterClock;
+  private boolean sameData;
 
   /** The outcome: a version, a failure, or neither if the view was dropped meanwhile. */
   @Nullable Version version;
@@ -48,8 +46,11 @@ final class Advance {
   long work;
   long memoryBytes;
 
-  /** Changes after {@link #to} that a new watch came too late for. See {@link MissedChanges}. */
+  /** Changes after {@link #to} that a new watch came too late for. See {@link Reconciler}. */
   @Nullable Touches missed;
+
+  /** The revision up to which those have been looked for. */
+  long checkedThrough;
 
   /** Whether those changes had left history, or were too many to keep. */
   boolean lostTrack;
@@ -66,9 +67,9 @@ final class Advance {
     this.touches = touches;
     this.parts = parts;
     runner = shared.runner;
-    partsBefore = shared.partResults;
+    checkedThrough = to.revision();
     before = shared.version;
-    clockDue = shared.thresholdMillis <= to.timeMillis();
+    thresholdMillis = shared.thresholdMillis;
   }
 
   int touchCount() {
@@ -82,11 +83,25 @@ final class Advance {
     }
   }
 
-  /** Ends the recording, and gives its keys and masks in turn. */
-  @Nullable LongArrayList takeNewWatches() {
-    LongArrayList recorded = runner.newWatches;
+  /** The keys and masks that were recorded, in turn. */
+  @Nullable LongArrayList newWatches() {
+    return runner.newWatches;
+  }
+
+  void forgetNewWatches() {
     runner.newWatches = null;
-    return recorded;
+  }
+
+  /** Adds to {@link #missed}, unless that holds {@code limit} changes already. */
+  void miss(long key, long mask, long detail, long revision, int limit) {
+    if (missed == null) {
+      missed = new Touches();
+    }
+    if (missed.size() < limit) {
+      missed.add(key, mask, detail, revision);
+    } else {
+      lostTrack = true;
+    }
   }
 
   /** Works for about {@code budget} units, and says whether the advance has ended. */
@@ -124,31 +139,24 @@ final class Advance {
   }
 
   private void begin(View view) {
-    if (from != null && clockDue) {
-      view.begin(from, from, to.timeMillis(), partsBefore);
-      step = Step.CLOCK;
-    } else {
-      beginData(view);
-    }
-  }
-
-  private void beginData(View view) {
     if (touches != null) {
       touches.tell(view);
     }
-    view.begin(from, to, to.timeMillis(), parts);
-    step = Step.DATA;
+    boolean twoSteps = from != null && thresholdMillis <= to.timeMillis();
+    view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
+    step = twoSteps ? Step.DATA_ALONE : Step.LAST;
   }
 
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
   private void endStep(View view) {
     Result result = view.result();
-    if (step == Step.CLOCK) {
-      afterClock = result;
-      beginData(view);
+    if (step == Step.DATA_ALONE) {
+      sameData = before != null && result == before.result;
+      view.begin(to, to, to.timeMillis(), parts);
+      step = Step.LAST;
     } else {
-      version = before == null ? new Version(result) : before.next(result, result == afterClock);
-      thresholdMillis = view.nextThresholdMillis();
+      version = before == null ? new Version(result) : before.next(result, sameData);
+      thresholdMillis = Math.max(view.nextThresholdMillis(), to.timeMillis() + 1);
       step = Step.ENDED;
     }
   }

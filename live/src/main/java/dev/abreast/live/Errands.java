@@ -83,7 +83,6 @@ final class Errands {
 
   private void finish(List<Advance> ended) {
     ended.forEach(Advance::encodeAhead);
-    MissedChanges.find(context, ended);
     handBack.accept(ended);
   }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Only the coordinator uses it.
  *
  * <p>A cut is opened at the node's revision, and takes at once the version of every view that is
- * current. It keeps those while the others catch up to that very revision, and closes when no
- * slot is empty. Each version enters through {@link SharedView#versionAt}, so a cut cannot tear.
+ * current. It keeps those while the others catch up to that very revision, and closes when no slot
+ * is empty. Each version enters through {@link SharedView#versionAt}, so a cut cannot tear.
  *
  * <p>Between two turns of the coordinator, a group with no open cut has only current views.
  */
@@ -125,7 +125,7 @@ final class Group {
     for (int slot = 0; slot < views.length; slot++) {
       // A view that is behind may yet be known here. Waiting for it keeps a cut open while it is.
       SharedView view = views[slot];
-      slots[slot] = view.isCurrent() ? view.versionAt(openRevision, openTimeMillis) : null;
+      slots[slot] = view.isCurrentWithParts() ? view.versionAt(openRevision, openTimeMillis) : null;
       if (slots[slot] == null) {
         emptySlots++;
         await.accept(view);

@@ -33,12 +33,10 @@ final class Inboxes {
     return true;
   }
 
-  /** Adds those of some changes that are no later than {@code upTo}. */
-  void addUpTo(SharedView view, Touches changes, long upTo) {
-    if (changes.oldestRevision() <= upTo) {
-      Touches inbox = takeAll(view);
-      put(view, (inbox == null ? new Touches() : inbox).addBetween(changes, -1, upTo));
-    }
+  /** Adds changes that are no more than one inbox may hold. */
+  void addAll(SharedView view, Touches changes) {
+    Touches inbox = takeAll(view);
+    put(view, inbox == null ? changes : inbox.addBetween(changes, -1, Long.MAX_VALUE));
   }
 
   /** Takes out the changes up to a revision, if there are any. */

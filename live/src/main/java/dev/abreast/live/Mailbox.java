@@ -21,10 +21,10 @@ final class Mailbox {
   private volatile @Nullable Failure failure;
   private volatile long behindSinceMillis;
 
-  Mailbox(Lane lane, Subscription subscription, long nowMillis) {
+  Mailbox(Lane lane, Subscription subscription, long behindSinceMillis) {
     this.lane = lane;
     this.subscription = subscription;
-    behindSinceMillis = nowMillis;
+    this.behindSinceMillis = behindSinceMillis;
   }
 
   /**

@@ -40,6 +40,7 @@ final class Scheduler implements KeyVisitor {
   private final Frontier frontier;
   private final Views views;
   private final Inboxes inboxes;
+  private final Reconciler reconciler;
   private final Errands toWorkers;
   private final Errands toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
@@ -70,6 +71,7 @@ final class Scheduler implements KeyVisitor {
     this.fail = fail;
     pacing = context.options.pacing();
     inboxes = new Inboxes(context.options);
+    reconciler = new Reconciler(context, frontier, handBack);
     toWorkers = new Errands(context, context.host.workers(), handBack);
     toSlowLane = new Errands(context, context.slowLane, handBack);
     cutter = new Cutter(context, frontier, this::await);
@@ -78,6 +80,7 @@ final class Scheduler implements KeyVisitor {
 
   @Override
   public void touched(long key, long mask, long detail, long revision) {
+    reconciler.recent.add(key, mask, detail, revision);
     watchers.clear();
     context.watches.collect(key, mask, watchers);
     for (int i = 0; i < watchers.size(); i++) {
@@ -113,10 +116,14 @@ final class Scheduler implements KeyVisitor {
       toWorkers.flush();
     } while (admit() || cutter.review());
     toSlowLane.flush();
+    reconciler.flush();
   }
 
   /** Takes back a view that another thread has advanced. */
   void takeBack(Advance advance) {
+    if (!advance.shared.dropped && !reconciler.reconcile(advance)) {
+      return;
+    }
     advance.shared.away = false;
     context.counters.viewsAway.decrementAndGet();
     if (advance.shared.dropped) {
@@ -251,27 +258,29 @@ final class Scheduler implements KeyVisitor {
   }
 
   private void runHere(Advance advance, long budget) {
-    boolean late = advance.to.revision() < frontier.revision();
-    if (late) {
+    if (advance.to.revision() < frontier.revision()) {
       advance.recordNewWatches();
     }
     boolean done = advance.run(budget);
     workInTurn += advance.work + WORK_TO_START;
     if (!done) {
       sendAway(advance, toWorkers);
-      return;
+    } else if (reconciler.reconcile(advance)) {
+      settle(advance, false);
+    } else {
+      markAway(advance.shared);
     }
-    if (late) {
-      MissedChanges.find(context, List.of(advance));
-    }
-    settle(advance, false);
   }
 
   private void sendAway(Advance advance, Errands errands) {
-    advance.shared.away = true;
-    context.counters.viewsAway.incrementAndGet();
-    leaveFastPath(advance.shared);
+    markAway(advance.shared);
     errands.add(advance);
+  }
+
+  private void markAway(SharedView view) {
+    view.away = true;
+    context.counters.viewsAway.incrementAndGet();
+    leaveFastPath(view);
   }
 
   private void leaveFastPath(SharedView view) {
@@ -315,7 +324,7 @@ final class Scheduler implements KeyVisitor {
     if (advance.lostTrack) {
       loseFooting(view);
     } else if (advance.missed != null && view.footing == Footing.SOUND) {
-      inboxes.addUpTo(view, advance.missed, frontier.revision());
+      inboxes.addAll(view, advance.missed);
     }
     view.version = version;
     view.partResults = advance.parts;

@@ -97,6 +97,16 @@ final class SharedView {
     return knownThrough == CURRENT;
   }
 
+  /** A part that is touched tells its dependents only once it has changed or gone away. */
+  boolean isCurrentWithParts() {
+    for (int i = 0; i < parts.size(); i++) {
+      if (!parts.get(i).isCurrent()) {
+        return false;
+      }
+    }
+    return isCurrent();
+  }
+
   /** The version at a revision that has been routed and has this time, if that is known. */
   @Nullable Version versionAt(long revision, long timeMillis) {
     boolean holds =

@@ -81,10 +81,15 @@ final class Subscription {
     nextModify();
   }
 
-  /** Opens the new group before it closes the old one, so that no shared view loses its user. */
+  /**
+   * Opens the new group before it closes the old one, so that no shared view loses its user. Its
+   * lag counts from the {@code subscribe}, or goes on from the old group's.
+   */
   private void openGroup(Cursor at) {
     Mailbox old = mailbox;
-    mailbox = new Mailbox(lane, this, context.nowMillis());
+    long nowMillis = context.nowMillis();
+    long behindMillis = old == null ? nowMillis - pushedMillis : old.behindMillis(nowMillis);
+    mailbox = new Mailbox(lane, this, nowMillis - behindMillis);
     coordinator.open(at.roster(), mailbox);
     if (old != null) {
       coordinator.close(old);
