@@ -1,0 +1,94 @@
+package dev.abreast.live;
+
+import static dev.abreast.live.Freight.fuelOf;
+import static dev.abreast.live.Freight.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Member;
+import dev.abreast.protocol.Response;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class ClockTest {
+  private static final Member LATE =
+      new Member("MATCH (l:Load) WHERE l.due < timestamp() RETURN l.id AS id");
+  private static final Member NOW = new Member("RETURN timestamp() AS now");
+
+  @AutoClose private final TestNode node = new TestNode();
+  private final Screen screen = node.connect();
+
+  @Test
+  void aLoadTurnsLateWithNoWriteAndTheClusterCommitsOnlyForThat() {
+    node.commit(due(1, 3000));
+    screen.subscribe(1, Map.of("late", LATE));
+    node.pass(2900);
+    assertThat(node.revision()).isEqualTo(1);
+
+    node.pass(1000);
+    assertThat(screen.rows(1, "late")).containsExactly(List.of(1L));
+    node.pass(10_000);
+    assertThat(node.revision()).isEqualTo(2);
+  }
+
+  @Test
+  void timeAlonePushesOnceASecondHoweverOftenOthersCommit() {
+    var age = new Member("MATCH (t:Truck {id:1}) WHERE t.fuel > 0 RETURN timestamp() AS now");
+    node.commit(truck(1, 1));
+    screen.subscribe(1, Map.of("now", NOW, "age", age));
+    node.settle();
+    screen.read();
+
+    for (int fuel = 2; fuel < 52; fuel++) {
+      node.pass(100);
+      node.commit(truck(1, fuel));
+    }
+
+    assertThat(screen.read()).hasSizeBetween(4, 5).hasOnlyElementsOfType(Response.Delta.class);
+  }
+
+  @Test
+  void aPushForAWriteBringsTheClockAlongAndOtherGroupsHearOfItLater() {
+    Screen other = node.connect();
+    screen.subscribe(1, Map.of("now", NOW, "fuel", fuelOf(1)));
+    other.subscribe(1, Map.of("now", NOW));
+    node.pass(1100);
+    other.read();
+
+    for (int fuel = 0; fuel < 20; fuel++) {
+      node.pass(100);
+      node.commit(truck(1, fuel));
+      assertThat(screen.rows(1, "now")).containsExactly(List.of(node.wallMillis));
+    }
+
+    assertThat(other.read()).hasSize(2);
+  }
+
+  @Test
+  void aWriteThatMakesALoadLateIsPushedAtOnce() {
+    node.commit(due(1, 500), due(2, 60_000));
+    screen.subscribe(1, Map.of("late", LATE));
+    node.pass(1200);
+
+    node.commit(due(2, -1));
+
+    assertThat(screen.rows(1, "late")).containsExactly(List.of(1L), List.of(2L));
+  }
+
+  @Test
+  void aViewWithNoGroupAsksForNoCommit() {
+    screen.subscribe(1, Map.of("now", NOW));
+    node.settle();
+    screen.close();
+    long revision = node.revision();
+
+    node.pass(5000);
+
+    assertThat(node.revision()).isEqualTo(revision);
+  }
+
+  private String due(int load, long inMillis) {
+    return "{'put':['Load',%d],'set':{'due':%d}}".formatted(load, node.wallMillis + inMillis);
+  }
+}

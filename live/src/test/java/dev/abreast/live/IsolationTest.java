@@ -1,0 +1,180 @@
+package dev.abreast.live;
+
+import static dev.abreast.live.Freight.PAIRS;
+import static dev.abreast.live.Freight.TRUCKS;
+import static dev.abreast.live.Freight.fuelOf;
+import static dev.abreast.live.Freight.load;
+import static dev.abreast.live.Freight.loads;
+import static dev.abreast.live.Freight.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.Response.Delta;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What one expensive member, stalled console or flood does to the others. */
+final class IsolationTest {
+  private static final LiveOptions TIGHT =
+      TestNode.OPTIONS.withPacing(new LiveOptions.Pacing(30, 20_000, 50, 4, 1000));
+
+  @Test
+  void anExpensiveMemberDelaysOnlyItsOwnGroupsWhichSaySo() {
+    try (var node = loaded(TIGHT)) {
+      Screen heavy = watch(node, Map.of("pairs", PAIRS, "fuel", fuelOf(1)));
+      Screen light = watch(node, Map.of("fuel", fuelOf(1)));
+
+      node.workers.paused = true;
+      node.commit(truck(1, 7), load(100, 100, 1));
+      assertThat(light.rows(1, "fuel")).containsExactly(List.of(7L));
+      node.pass(1500);
+      assertThat(heavy.read()).hasExactlyElementsOfTypes(Response.Lagging.class);
+      assertThat(light.read()).hasExactlyElementsOfTypes(Delta.class);
+
+      node.workers.paused = false;
+      node.settle();
+      assertThat(heavy.readOnly(Delta.class).members()).containsOnlyKeys("pairs", "fuel");
+    }
+  }
+
+  @Test
+  void aGroupWithTwoExpensiveMembersKeepsMovingWhileCommitsKeepHittingBoth() {
+    try (var node = loaded(TIGHT)) {
+      var heavier = new Member(PAIRS.query().replace("count(*)", "sum(a.kg + b.kg)"));
+      Screen screen = watch(node, Map.of("pairs", PAIRS, "heavier", heavier));
+
+      for (int i = 0; i < 300; i++) {
+        node.apply(load(i % 3, 1000 + i, 1));
+        node.threads.run(3);
+      }
+
+      assertThat(screen.read()).hasSizeGreaterThan(3);
+      assertThat(node.engine.stats().slowAdvances()).isGreaterThan(6);
+    }
+  }
+
+  @Test
+  void aChangeMadeDuringAFirstEvaluationIsNotMissed() {
+    try (var node = loaded(TIGHT)) {
+      Screen screen = node.connect();
+      screen.subscribe(1, Map.of("fuel", fuelOf(1)));
+      while (node.engine.stats().viewsAway() == 0) {
+        node.threads.step();
+      }
+
+      node.slowLane.paused = true;
+      node.commit(truck(1, 7));
+      node.slowLane.paused = false;
+      node.settle();
+
+      assertThat(screen.rows(1, "fuel")).containsExactly(List.of(7L));
+    }
+  }
+
+  @Test
+  void aStalledConsoleGetsOneDeltaForAllThatItMissedEvenPastHistory() {
+    try (var node = loaded(TestNode.OPTIONS)) {
+      Screen screen = watch(node, Map.of("trucks", TRUCKS));
+      long base = node.revision();
+
+      screen.setWritable(false);
+      for (int fuel = 0; fuel < 100; fuel++) {
+        node.commit(truck(1, fuel));
+        node.pass(1000);
+      }
+      assertThat(screen.read()).isEmpty();
+      screen.setWritable(true);
+      node.settle();
+
+      Delta delta = screen.readOnly(Delta.class);
+      assertThat(List.of(delta.base(), delta.first(), delta.revision()))
+          .containsExactly(base, base + 1, base + 100);
+    }
+  }
+
+  @Test
+  void aRunawayQueryEndsItsGroupOrReadAndNothingElse() {
+    var options = new LiveOptions(10, 1 << 30, 1 << 30, 500, TIGHT.pacing());
+    try (var node = loaded(options)) {
+      Screen screen = watch(node, Map.of("fuel", fuelOf(1)));
+
+      screen.subscribe(2, Map.of("fuel", fuelOf(1), "pairs", PAIRS));
+      screen.send(new Request.Query(3, Map.of("pairs", PAIRS), new Freshness.Latest(), 0));
+      node.settle();
+      assertThat(refusals(screen))
+          .hasSize(2)
+          .allMatch(f -> f.code() == ErrorCode.TOO_EXPENSIVE && f.message().contains("\"pairs\""));
+
+      node.commit(truck(1, 7));
+      assertThat(screen.readOnly(Delta.class).id()).isEqualTo(1);
+      assertThat(node.engine.stats().views()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aFullNodeRefusesNewGroupsAndTakesThemAgainWhenItHasRoom() {
+    try (var node = loaded(TestNode.OPTIONS.withMaxGroups(1))) {
+      Screen screen = watch(node, Map.of("fuel", fuelOf(1)));
+
+      screen.subscribe(2, Map.of("trucks", TRUCKS));
+      assertThat(refusals(screen)).singleElement().matches(IsolationTest::saysWhenToRetry);
+
+      screen.send(new Request.Unsubscribe(1));
+      screen.subscribe(2, Map.of("trucks", TRUCKS));
+      node.settle();
+      assertThat(screen.state(2)).isNotNull();
+    }
+  }
+
+  @Test
+  void aFloodOfDistinctViewsStopsAtTheMemoryLimitWhileEarlierGroupsGoOn() {
+    long limit = 1 << 20;
+    try (var node = loaded(new LiveOptions(9999, limit, limit, 1 << 20, TIGHT.pacing()))) {
+      Screen screen = watch(node, Map.of("fuel", fuelOf(1)));
+      Screen flood = node.connect();
+
+      for (long id = 0; id < 2000; id++) {
+        var member = new Member("MATCH (l:Load) RETURN l.kg + $n AS kg", Map.of("n", id));
+        flood.subscribe(id, Map.of("m", member));
+      }
+      node.settle();
+      node.commit(truck(1, 7));
+
+      assertThat(refusals(flood)).isNotEmpty().allMatch(IsolationTest::saysWhenToRetry);
+      assertThat(node.engine.stats().memoryBytes()).isLessThan(limit * 3 / 2);
+      assertThat(screen.rows(1, "fuel")).containsExactly(List.of(7L));
+    }
+  }
+
+  private static boolean saysWhenToRetry(Failure failure) {
+    return failure.code() == ErrorCode.OVERLOADED && failure.retryAfterMillis() > 0;
+  }
+
+  private static List<Failure> refusals(Screen screen) {
+    return screen.read().stream()
+        .filter(Response.Refused.class::isInstance)
+        .map(refused -> ((Response.Refused) refused).failure())
+        .toList();
+  }
+
+  private static TestNode loaded(LiveOptions options) {
+    var node = new TestNode(options);
+    node.commit(truck(1, 500));
+    node.commit(loads(0, 60, 1));
+    return node;
+  }
+
+  private static Screen watch(TestNode node, Map<String, Member> members) {
+    Screen screen = node.connect();
+    screen.subscribe(1, members);
+    node.settle();
+    assertThat(screen.read()).hasSize(2);
+    return screen;
+  }
+}

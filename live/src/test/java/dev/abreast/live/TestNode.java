@@ -1,0 +1,135 @@
+package dev.abreast.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Outcome;
+import dev.abreast.protocol.RequestJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** A real graph and engine, with threads and clocks that a test steps. */
+final class TestNode implements AutoCloseable {
+  static final LiveOptions OPTIONS = LiveOptions.forHeap(1L << 30);
+  static final long START_MILLIS = 1_800_000_000_000L;
+
+  private record Entry(long timeMillis, Commit commit) {}
+
+  final Threads threads;
+  final Threads.Pool coordinator;
+  final Threads.Pool workers;
+  final Threads.Pool slowLane;
+  final FakeCluster cluster = new FakeCluster(this::revision);
+  final LiveEngine engine;
+  final History history = new History();
+  private final GraphOptions graphOptions;
+  private final List<Entry> log = new ArrayList<>();
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Screen> screens = new ArrayList<>();
+  private Graph graph;
+  long wallMillis = START_MILLIS;
+
+  TestNode() {
+    this(OPTIONS);
+  }
+
+  TestNode(LiveOptions options) {
+    this(new Random(1), options, GraphOptions.DEFAULT);
+  }
+
+  TestNode(Random random, LiveOptions options, GraphOptions graphOptions) {
+    this.graphOptions = graphOptions;
+    graph = new Graph(graphOptions);
+    threads = new Threads(random);
+    coordinator = threads.pool(1);
+    workers = threads.pool(3);
+    slowLane = threads.pool(2);
+    var host =
+        new Host(
+            coordinator, workers, slowLane, 2, () -> wallMillis - START_MILLIS, () -> wallMillis);
+    engine = new LiveEngine(graph, options, host, cluster);
+    lanes.add(engine.lane(threads.pool(1)));
+    lanes.add(engine.lane(threads.pool(1)));
+  }
+
+  long revision() {
+    return graph.revision();
+  }
+
+  Screen connect() {
+    screens.add(new Screen(lanes.get(screens.size() % lanes.size()), Runnable::run));
+    return screens.getLast();
+  }
+
+  /** Applies a commit, and runs nothing of the engine. */
+  void apply(Commit commit) {
+    log.add(new Entry(wallMillis, commit));
+    Outcome outcome = graph.apply(wallMillis, commit);
+    if (outcome instanceof Committed committed) {
+      history.add(commit, committed);
+      engine.onRevision();
+    }
+  }
+
+  /** Applies changes written as JSON with single quotes, and runs nothing of the engine. */
+  void apply(String... changes) {
+    byte[] json =
+        ("{\"do\":[" + String.join(",", changes) + "]}").replace('\'', '"').getBytes(UTF_8);
+    apply(RequestJson.decodeCommit(json, 0, json.length, "test"));
+  }
+
+  /** Applies changes, and lets the engine come to rest. */
+  void commit(String... changes) {
+    apply(changes);
+    settle();
+  }
+
+  /** Runs the engine until it rests, making the empty commits that it asks for. */
+  void settle() {
+    threads.runUntilIdle();
+    while (commitIfAsked()) {
+      threads.runUntilIdle();
+    }
+  }
+
+  boolean commitIfAsked() {
+    boolean asked = cluster.commitsAsked.getAndSet(0) > 0;
+    if (asked) {
+      apply(Commit.of());
+    }
+    return asked;
+  }
+
+  void tick() {
+    wallMillis += LiveEngine.TIMER_MILLIS;
+    engine.onTimer();
+  }
+
+  void pass(long millis) {
+    for (long passed = 0; passed < millis; passed += LiveEngine.TIMER_MILLIS) {
+      tick();
+      settle();
+    }
+  }
+
+  /** Catches up by checkpoint: a new graph has these commits too, and the old one is closed. */
+  void replaceGraph(List<Commit> missed) {
+    Graph old = graph;
+    graph = new Graph(graphOptions);
+    log.forEach(entry -> graph.apply(entry.timeMillis, entry.commit));
+    missed.forEach(this::apply);
+    engine.replaceGraph(graph);
+    old.close();
+  }
+
+  /** Checks everything that any console was sent against the oracle. */
+  @Override
+  public void close() {
+    graph.close();
+    screens.forEach(screen -> screen.verify(history));
+  }
+}

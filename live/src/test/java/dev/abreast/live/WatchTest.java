@@ -1,0 +1,217 @@
+package dev.abreast.live;
+
+import static dev.abreast.live.Freight.BROKEN;
+import static dev.abreast.live.Freight.LOADS;
+import static dev.abreast.live.Freight.TRUCKS;
+import static dev.abreast.live.Freight.fuelOf;
+import static dev.abreast.live.Freight.load;
+import static dev.abreast.live.Freight.truck;
+import static dev.abreast.protocol.Protocol.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.MemberUpdate;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.Response.Delta;
+import dev.abreast.protocol.Response.Refused;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The life of a group. Closing the node checks every push against the oracle as well. */
+final class WatchTest {
+  @AutoClose private final TestNode node = new TestNode();
+  private final Screen screen = node.connect();
+
+  @BeforeEach
+  void watchTrucksAndLoads() {
+    node.commit(truck(1, 50), truck(2, 60));
+    screen.subscribe(7, Map.of("trucks", TRUCKS, "loads", LOADS));
+    node.settle();
+    assertThat(screen.read())
+        .hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Snapshot.class);
+  }
+
+  @Test
+  void aDeltaEditsOnlyTheMembersThatChanged() {
+    node.commit(truck(2, 61));
+
+    var edit = new MemberUpdate.Insert(1, List.of(2L, 61L));
+    assertThat(screen.readOnly(Delta.class).members())
+        .isEqualTo(Map.of("trucks", new MemberUpdate.Edit(List.of(1), List.of(edit), 2)));
+  }
+
+  @Test
+  void firstNamesTheCommitThatChangedTheGroupEvenInsideABatch() {
+    node.apply("{'put':['Depot',1]}");
+    node.apply(truck(1, 51));
+    node.commit(load(1, 10, 1));
+
+    Delta delta = screen.readOnly(Delta.class);
+    assertThat(List.of(delta.base(), delta.first(), delta.revision())).containsExactly(1L, 3L, 4L);
+  }
+
+  @Test
+  void aWriteThatNoViewReadsAdvancesNone() {
+    long advances = node.engine.stats().advances();
+
+    node.commit("{'put':['Truck',1],'set':{'position':3}}", "{'put':['Depot',1]}");
+
+    assertThat(screen.read()).isEmpty();
+    assertThat(node.engine.stats().advances()).isEqualTo(advances);
+  }
+
+  @Test
+  void anUntouchedGroupGetsAnEmptyDeltaWithinFiveSecondsOnlyIfRevisionsAdvance() {
+    node.commit("{'put':['Depot',1]}");
+    node.pass(5000);
+    assertThat(screen.readOnly(Delta.class).members()).isEmpty();
+
+    node.pass(20_000);
+    assertThat(screen.read()).isEmpty();
+  }
+
+  @Test
+  void eachSyncIsAnsweredAsSoonAsItsRevisionComes() {
+    List.of(1L, 4L, 3L).forEach(min -> screen.send(new Request.Sync(7, min)));
+    node.commit();
+    assertThat(screen.read()).isEmpty();
+
+    node.commit();
+    assertThat(screen.readOnly(Delta.class).revision()).isEqualTo(3);
+    node.commit();
+    assertThat(screen.readOnly(Delta.class).revision()).isEqualTo(4);
+  }
+
+  @Test
+  void aMemberThatFailsOnTheDataComesBackWhileTheOthersGoOn() {
+    var range = new Member("MATCH (t:Truck {id:1}) RETURN 100 / t.fuel AS range");
+    screen.subscribe(8, Map.of("range", range, "fuel", fuelOf(1)));
+    node.settle();
+
+    node.commit(truck(1, 0));
+    assertThat(screen.state(8).results().get("range")).isInstanceOf(Failure.class);
+    assertThat(screen.rows(8, "fuel")).containsExactly(List.of(0L));
+    node.commit(truck(1, 4));
+    assertThat(screen.rows(8, "range")).containsExactly(List.of(25L));
+  }
+
+  @Test
+  void aModifyOnAQuietClusterHasItCommitAndTakesEffectInOnePush() {
+    String fingerprint = screen.state(7).fingerprint();
+
+    screen.send(new Request.Modify(7, Map.of("fuel", fuelOf(2)), List.of("loads")));
+    node.settle();
+
+    Delta delta = screen.readOnly(Delta.class);
+    assertThat(delta.version()).isEqualTo(1);
+    assertThat(delta.members()).containsOnlyKeys("fuel");
+    assertThat(delta.fingerprint()).isNotEqualTo(fingerprint);
+    node.commit(truck(2, 1));
+    assertThat(screen.readOnly(Delta.class).version()).isEqualTo(NONE);
+  }
+
+  @Test
+  void aFaultyModifyLeavesTheGroupAsItWas() {
+    screen.send(new Request.Modify(7, Map.of("faulty", BROKEN), List.of()));
+    screen.send(new Request.Modify(7, Map.of(), List.of("faulty")));
+    node.settle();
+    assertThat(screen.read())
+        .map(Refused.class::cast)
+        .allMatch(Refused::isModify)
+        .map(refused -> refused.failure().code())
+        .containsExactly(ErrorCode.BAD_QUERY, ErrorCode.BAD_REQUEST);
+
+    node.commit(truck(1, 2));
+    assertThat(screen.readOnly(Delta.class).version()).isEqualTo(NONE);
+  }
+
+  @Test
+  void aBadQueryIsRefusedByItsMembersName() {
+    screen.subscribe(8, Map.of("fine", TRUCKS, "typo", BROKEN));
+    node.settle();
+
+    Failure failure = screen.readOnly(Refused.class).failure();
+    assertThat(failure.code()).isEqualTo(ErrorCode.BAD_QUERY);
+    assertThat(failure.message()).contains("\"typo\"");
+    assertThat(node.engine.stats().groups()).isEqualTo(1);
+  }
+
+  @Test
+  void nothingFollowsUnsubscribed() {
+    node.apply(truck(1, 2));
+    screen.send(new Request.Unsubscribe(7));
+    node.commit(truck(1, 3));
+
+    assertThat(screen.read()).containsExactly(new Response.Unsubscribed(7));
+  }
+
+  @Test
+  void anErrorWithAGroupsIdEndsIt() {
+    screen.subscribe(7, Map.of("trucks", TRUCKS));
+    node.commit(truck(1, 3));
+
+    assertThat(screen.readOnly(Refused.class).failure().code()).isEqualTo(ErrorCode.BAD_REQUEST);
+    assertThat(node.engine.stats().groups()).isZero();
+  }
+
+  @Test
+  void aSubscriptionWaitsForItsMinimumAndThenSaysBehind() {
+    screen.send(new Request.Subscribe(8, Map.of("fuel", fuelOf(9)), 2, NONE, null, 500));
+    screen.send(new Request.Subscribe(9, Map.of("fuel", fuelOf(9)), 3, NONE, null, 500));
+    node.pass(400);
+    assertThat(screen.read()).isEmpty();
+
+    node.commit();
+    assertThat(screen.state(8).revision()).isEqualTo(2);
+    screen.read();
+    node.pass(200);
+    assertThat(screen.readOnly(Refused.class).failure().code()).isEqualTo(ErrorCode.BEHIND);
+  }
+
+  @Test
+  void aLaggingNodeSaysSoEachSecondAndACutOffOneEndsItsGroups() {
+    node.cluster.lagMillis = 1500;
+    node.pass(2000);
+    assertThat(screen.read()).hasSize(2).containsOnly(new Response.Lagging(7, 1500));
+
+    node.cluster.silenceMillis = 3000;
+    node.pass(100);
+    assertThat(screen.readOnly(Refused.class).failure().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    screen.send(new Request.Subscribe(8, Map.of("trucks", TRUCKS), 0, NONE, null, 0));
+    assertThat(screen.readOnly(Refused.class).failure().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void groupsGoOnAfterTheNodeCatchesUpByCheckpoint() {
+    node.apply(truck(1, 2));
+    node.replaceGraph(List.of(Commit.of()));
+    node.settle();
+    assertThat(screen.rows(7, "trucks")).contains(List.of(1L, 2L));
+
+    node.commit(truck(1, 3));
+    assertThat(screen.rows(7, "trucks")).contains(List.of(1L, 3L));
+  }
+
+  @Test
+  void equalMembersShareAViewThatOutlivesThemByThirtySeconds() {
+    Screen other = node.connect();
+    other.subscribe(1, Map.of("a", TRUCKS, "b", TRUCKS));
+    node.settle();
+    assertThat(node.engine.stats().views()).isEqualTo(2);
+
+    other.close();
+    screen.close();
+    node.pass(29_000);
+    assertThat(node.engine.stats().views()).isEqualTo(2);
+    node.pass(2000);
+    LiveStats stats = node.engine.stats();
+    assertThat(List.of(stats.views(), stats.watches(), stats.memoryBytes())).containsOnly(0L);
+  }
+}
