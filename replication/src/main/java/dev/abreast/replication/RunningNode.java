@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 final class RunningNode implements Replication {
   private static final long MAX_RING_BYTES = 1L << 30;
+
+  /** Each batch wakes three threads, which a single core would spend much of its time on. */
+  private static final long ONE_CORE_BATCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   private static final long HAND_OVER_MILLIS = 5_000;
 
   /** How long a stopping node waits for its children to move and its commits to be answered. */
@@ -235,6 +239,7 @@ final class RunningNode implements Replication {
         FeedOptions.VOTER_FAN_OUT,
         FeedOptions.REPLICA_FAN_OUT,
         Math.min(machine.maxMemory() / 8, MAX_RING_BYTES),
-        Math.min(machine.availableProcessors(), 3));
+        Math.min(machine.availableProcessors(), 3),
+        machine.availableProcessors() == 1 ? ONE_CORE_BATCH_GAP_NANOS : 0);
   }
 }

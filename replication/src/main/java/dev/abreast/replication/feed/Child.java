@@ -5,17 +5,25 @@ import dev.abreast.replication.feed.Message.Blocks;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Forward;
 import dev.abreast.replication.feed.Message.Outcomes;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Report;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The link from a node further from the leader: a replica, or on the leader a follower. */
 final class Child implements Connection.Handler {
   private static final int MESSAGE_BYTES = 256 << 10;
+
+  /**
+   * Under load, the pause between batches grows with the children. That holds a node to 5,000
+   * socket writes a second, whatever the fan-out and the rate of blocks.
+   */
+  private static final long GAP_FOR_EACH_CHILD = 200 * Timing.MICROSECOND;
 
   enum Kind {
     /** A replica with a place in the tree. */
@@ -29,18 +37,21 @@ final class Child implements Connection.Handler {
   private final Feed feed;
   private final Connection connection;
   private final Kind kind;
-  private final Address address;
+  private final @Nullable Follow follow;
+  private final Pacer relay;
   private long sentRevision;
   private long creditBytes;
   private @Nullable Report report;
   private @Nullable Place placeSent;
 
-  Child(Feed feed, Connection connection, Kind kind, Address address, long revision) {
+  /** Takes the link over. A follower has sent no {@code follow}. */
+  Child(Feed feed, Connection connection, Kind kind, @Nullable Follow follow) {
     this.feed = feed;
     this.connection = connection;
     this.kind = kind;
-    this.address = address;
-    sentRevision = revision;
+    this.follow = follow;
+    relay = new Pacer(feed.environment, this::relay);
+    sentRevision = follow == null ? 0 : follow.head().revision();
     connection.handWith(this);
   }
 
@@ -49,7 +60,7 @@ final class Child implements Connection.Handler {
   }
 
   Address address() {
-    return address;
+    return Objects.requireNonNull(follow).node();
   }
 
   Connection connection() {
@@ -74,8 +85,15 @@ final class Child implements Connection.Handler {
     return report == null ? 0 : report.opening();
   }
 
+  /** The ring has grown. */
+  void onBlocks() {
+    if (follow != null) {
+      relay.request(Math.max(follow.gapNanos(), feed.downstream.replicas() * GAP_FOR_EACH_CHILD));
+    }
+  }
+
   /** Sends what the child lacks, as far as its credit goes. */
-  void relay() {
+  private void relay() {
     if (kind == Kind.FOLLOWER) {
       return;
     }
@@ -114,7 +132,7 @@ final class Child implements Connection.Handler {
       }
       case Confirm(long id, boolean urgent) -> {
         if (isServed()) {
-          feed.freshness.ask(urgent, revision -> answer(id, revision));
+          feed.freshness.ask(urgent, revision -> answer(id, urgent, revision));
         }
       }
       case Credit credit -> {
@@ -131,10 +149,12 @@ final class Child implements Connection.Handler {
     feed.downstream.remove(this);
   }
 
-  private void answer(long id, long revision) {
+  private void answer(long id, boolean urgent, long revision) {
     if (revision != Freshness.UNCONFIRMED) {
-      // The read is waiting for these blocks too, so they must not sit out the relay's pause.
-      relay();
+      if (urgent) { // A read waits for these blocks too, so they must not sit out the relay's
+        // pause.
+        relay();
+      }
       connection.send(new Confirmed(id, revision));
     }
   }

@@ -19,14 +19,8 @@ final class Downstream {
 
   private static final int MAX_GUESTS = 4;
 
-  /**
-   * Under load the relay waits this long for each child between rounds. That holds it to 5,000
-   * socket writes a second, whatever the fan-out and the rate of blocks.
-   */
-  private static final long RELAY_GAP_FOR_EACH_CHILD = 200 * Timing.MICROSECOND;
-
   private final Feed feed;
-  private final Pacer relay;
+
   private final List<CopyOut> copies = new ArrayList<>();
   private long copiesServed;
 
@@ -35,9 +29,8 @@ final class Downstream {
 
   private volatile int replicas;
 
-  Downstream(Feed feed, Environment environment) {
+  Downstream(Feed feed) {
     this.feed = feed;
-    relay = new Pacer(environment, () -> children.forEach(Child::relay));
   }
 
   /** Waits for a new link's first message, which says what the other end wants. */
@@ -49,8 +42,7 @@ final class Downstream {
             switch (message) {
               case Follow follow -> onFollow(connection, follow);
               case Copy _ -> onCopy(connection);
-              case Attach _ ->
-                  add(new Child(feed, connection, Child.Kind.FOLLOWER, feed.options.self(), 0));
+              case Attach _ -> add(new Child(feed, connection, Child.Kind.FOLLOWER, null));
               default -> connection.close("it opened with " + message.getClass().getSimpleName());
             }
           }
@@ -62,9 +54,7 @@ final class Downstream {
 
   /** The ring has grown. */
   void onBlocks() {
-    if (replicas > 0) {
-      relay.request(replicas * RELAY_GAP_FOR_EACH_CHILD);
-    }
+    children.forEach(Child::onBlocks);
   }
 
   void onTick() {
@@ -152,7 +142,7 @@ final class Downstream {
     } else if (hasPlace || (follow.asGuest() && count(Child.Kind.GUEST) < MAX_GUESTS)) {
       connection.send(new Accept(!hasPlace));
       Child.Kind kind = hasPlace ? Child.Kind.PLACED : Child.Kind.GUEST;
-      add(new Child(feed, connection, kind, follow.node(), follow.head().revision()));
+      add(new Child(feed, connection, kind, follow));
     } else {
       connection.send(new Refuse(Reason.FULL, leads(follow)));
     }

@@ -64,7 +64,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     forwarder = new Forwarder(environment);
     freshness = new Freshness(environment, host, ring);
     census = new Census(environment, options);
-    downstream = new Downstream(this, environment);
+    downstream = new Downstream(this);
   }
 
   /** Starts the node's timer. */

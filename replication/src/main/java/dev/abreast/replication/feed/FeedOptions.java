@@ -11,6 +11,8 @@ import java.util.List;
  * @param replicaFanOut the most that a replica feeds; the same on all nodes
  * @param ringBytes the memory for recent blocks, which decides how far behind a child may resume
  * @param copies the most checkpoints that the node streams at once
+ * @param batchGapNanos the least time between batches of blocks that a replica asks of its parent.
+ *     A block that comes after a longer pause is not held.
  */
 public record FeedOptions(
     String name,
@@ -20,7 +22,8 @@ public record FeedOptions(
     int voterFanOut,
     int replicaFanOut,
     long ringBytes,
-    int copies) {
+    int copies,
+    long batchGapNanos) {
   /** With three voters, 12 replicas fit at depth 1, 132 within depth 2, and 1,332 within 3. */
   public static final int VOTER_FAN_OUT = 4;
 

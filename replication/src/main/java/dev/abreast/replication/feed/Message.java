@@ -14,8 +14,10 @@ sealed interface Message {
    * @param verified whether a parent has already found this history to be the cluster's
    * @param asGuest whether it will take blocks, to catch up, from a node with no place for it
    * @param maxDepth the deepest place that it wants
+   * @param gapNanos the least time that it wants between batches of blocks
    */
-  record Follow(Address node, Head head, boolean verified, boolean asGuest, int maxDepth)
+  record Follow(
+      Address node, Head head, boolean verified, boolean asGuest, int maxDepth, long gapNanos)
       implements Message {}
 
   /** A replica asks for a checkpoint. */

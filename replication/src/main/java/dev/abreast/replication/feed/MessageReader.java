@@ -57,7 +57,7 @@ final class MessageReader {
   private Message message() {
     byte tag = in.get();
     return switch (tag) {
-      case 'F' -> new Follow(address(), head(), flag(), flag(), integer());
+      case 'F' -> new Follow(address(), head(), flag(), flag(), integer(), number());
       case 'C' -> new Copy();
       case 'A' -> new Attach();
       case 'W' -> new Forward(number(), list(this::bytes));

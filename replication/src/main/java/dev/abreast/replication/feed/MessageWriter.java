@@ -45,7 +45,7 @@ final class MessageWriter {
     switch (message) {
       case Follow m -> {
         tag('F').address(m.node()).head(m.head());
-        flag(m.verified()).flag(m.asGuest()).number(m.maxDepth());
+        flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
       }
       case Copy _ -> tag('C');
       case Attach _ -> tag('A');

@@ -240,7 +240,13 @@ public final class ReplicaFeed extends Feed {
         () ->
             asked == Want.COPY
                 ? new Copy()
-                : new Follow(options.self(), ring.head(), accepted, asked == Want.BLOCKS, maxDepth);
+                : new Follow(
+                    options.self(),
+                    ring.head(),
+                    accepted,
+                    asked == Want.BLOCKS,
+                    maxDepth,
+                    options.batchGapNanos());
 
     search =
         new Search(

@@ -143,7 +143,15 @@ final class SimCluster implements AutoCloseable {
 
   private FeedOptions options(Address self) {
     return new FeedOptions(
-        self.host(), "http://" + self, self, voters, voterFanOut, replicaFanOut, ringBytes, 1);
+        self.host(),
+        "http://" + self,
+        self,
+        voters,
+        voterFanOut,
+        replicaFanOut,
+        ringBytes,
+        1,
+        network.random.nextInt(2) * 4L * MILLISECOND);
   }
 
   private static Address address(int number) {
