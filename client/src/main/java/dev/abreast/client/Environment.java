@@ -50,6 +50,9 @@ public interface Environment {
     /** A part of a long message has arrived, so the connection is not silent. */
     void onProgress();
 
+    /** The next message may have waited this long, over a second, for the client to read it. */
+    default void onBacklog(long millis) {}
+
     void onMessage(byte[] message);
 
     /** The socket has closed, or failed to open. */

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts the JDK's WebSocket, whose events come on its own threads, to the client's thread. */
@@ -24,6 +26,9 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
   /** Frees a socket that the client gave up on while it was still opening. */
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final long BACKLOG_MILLIS = 1000;
+
+  private final AtomicInteger unhandled = new AtomicInteger();
   private final Executor clientThread;
   private final Environment.SocketListener listener;
   private final CompletableFuture<WebSocket> opened = new CompletableFuture<>();
@@ -33,6 +38,9 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
 
   /** The start of an unfinished message. The JDK calls its listener one event at a time. */
   private @Nullable StringBuilder parts;
+
+  /** When reading last kept up. No message read since can have arrived much earlier. */
+  private long keptUpAtNanos;
 
   private JdkSocket(Executor clientThread, Environment.SocketListener listener) {
     this.clientThread = clientThread;
@@ -80,8 +88,17 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
   }
 
   private void deliver(WebSocket socket, Runnable event) {
+    if (unhandled.incrementAndGet() < READ_AHEAD / 2) {
+      keptUpAtNanos = System.nanoTime();
+    }
+    long arrivedNanos = keptUpAtNanos;
     clientThread.execute(() -> {
+      unhandled.decrementAndGet();
       socket.request(1);
+      long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
+      if (waitedMillis > BACKLOG_MILLIS) {
+        listener.onBacklog(waitedMillis);
+      }
       event.run();
     });
   }

@@ -28,6 +28,9 @@ final class Link {
 
     void onResponse(Response response);
 
+    /** Messages wait this long for the client's own thread. */
+    void onBacklog(long millis);
+
     void onDisconnected(String reason);
 
     /** The nodes turn this client away, and waiting will not help. */
@@ -272,6 +275,13 @@ final class Link {
     @Override
     public void onProgress() {
       heardAtMillis = environment.monotonicMillis();
+    }
+
+    @Override
+    public void onBacklog(long millis) {
+      if (this == current) {
+        listener.onBacklog(millis);
+      }
     }
 
     @Override

@@ -189,6 +189,16 @@ final class Session implements Link.Listener {
     operation.retry = environment.schedule(delayMillis, operation::start);
   }
 
+  /** A node cannot warn of this in time: its notice would wait behind the old pushes. */
+  @Override
+  public void onBacklog(long millis) {
+    for (Subscription subscription : subscriptions) {
+      if (subscription instanceof Watch watch) {
+        watch.receive(new Response.Lagging(watch.id, millis));
+      }
+    }
+  }
+
   @Override
   public void onDisconnected(String reason) {
     attempts.clear();

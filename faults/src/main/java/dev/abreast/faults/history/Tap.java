@@ -85,6 +85,11 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
     }
 
     @Override
+    public void onBacklog(long millis) {
+      listener.onBacklog(millis);
+    }
+
+    @Override
     public void onMessage(byte[] message) {
       if (!closed) {
         recorder.add(Event.Kind.RECEIVED, client, message);
