@@ -64,15 +64,14 @@ final class GroupState {
         if (isEmpty() || delta.base() != revision) {
           throw violation(push, "has base " + delta.base());
         }
-        if (!names.containsAll(delta.members().keySet())) {
-          throw violation(push, "has the members " + delta.members().keySet());
-        }
         if (!delta.members().isEmpty()) {
           checkFirst(push);
         }
-        delta
-            .members()
-            .forEach((name, update) -> members.put(name, update.applyTo(members.get(name))));
+        for (var update : delta.members().entrySet()) {
+ if (members.computeIfPresent(update.getKey(), (_, old) -> update.getValue().applyTo(old)) == null) {
+ throw violation(push, "has the unknown member " + update.getKey());
+ }
+}
       }
     }
     revision = push.revision();

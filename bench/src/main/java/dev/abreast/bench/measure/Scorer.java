@@ -34,6 +34,7 @@ public final class Scorer {
   private final Ledger ledger;
   private final Findings violations;
   private final Findings losses = new Findings();
+  private final Findings moves = new Findings();
   private final Cohort plain = new Cohort();
   private final Cohort slow = new Cohort();
   private final Cohort expensive = new Cohort();
@@ -97,6 +98,8 @@ public final class Scorer {
         if (seat.downSinceNanos == NEVER) {
           seat.downSinceNanos = nanos;
           seat.cohort.reconnects++;
+ String when = nanos < window.from() ? "before" : nanos > window.to() ? "after" : "in";
+ moves.add("console %d, %s the window: %s".formatted(console, when, reason));
           if (seat.plain) {
             outages.onDropped(nanos, 1, reason);
           }
@@ -209,6 +212,7 @@ public final class Scorer {
         hostVitals.plus(coordinatorVitals),
         violations.examples(),
         losses.examples(),
+moves.examples(),
         timeline(commits.series()));
   }
 
