@@ -68,10 +68,11 @@ final class GroupState {
           checkFirst(push);
         }
         for (var update : delta.members().entrySet()) {
- if (members.computeIfPresent(update.getKey(), (_, old) -> update.getValue().applyTo(old)) == null) {
- throw violation(push, "has the unknown member " + update.getKey());
- }
-}
+          if (members.computeIfPresent(update.getKey(), (_, old) -> update.getValue().applyTo(old))
+              == null) {
+            throw violation(push, "has the unknown member " + update.getKey());
+          }
+        }
       }
     }
     revision = push.revision();

@@ -37,7 +37,7 @@ public record Report(
     Vitals.Reading generator,
     List<String> violationExamples,
     List<String> lostExamples,
-List<String> reconnectExamples,
+    List<String> reconnectExamples,
     List<Second> timeline) {
   private static final double LEAST_SHARE_OF_RATE = 0.99;
 

@@ -98,8 +98,8 @@ public final class Scorer {
         if (seat.downSinceNanos == NEVER) {
           seat.downSinceNanos = nanos;
           seat.cohort.reconnects++;
- String when = nanos < window.from() ? "before" : nanos > window.to() ? "after" : "in";
- moves.add("console %d, %s the window: %s".formatted(console, when, reason));
+          String when = nanos < window.from() ? "before" : nanos > window.to() ? "after" : "in";
+          moves.add("console %d, %s the window: %s".formatted(console, when, reason));
           if (seat.plain) {
             outages.onDropped(nanos, 1, reason);
           }
@@ -212,7 +212,7 @@ public final class Scorer {
         hostVitals.plus(coordinatorVitals),
         violations.examples(),
         losses.examples(),
-moves.examples(),
+        moves.examples(),
         timeline(commits.series()));
   }
 
