@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * it here, so a row costs no allocation until one of them has to keep it.
  */
 public class Frame implements GraphReader {
-  private final @Nullable Object[] slots;
+  private static final @Nullable Object[] NO_VALUES = {};
+
+private final @Nullable Object[] slots;
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
   private final long workLimit;
@@ -43,7 +45,7 @@ public class Frame implements GraphReader {
 
   /** Copies these slots out. */
   public final @Nullable Object[] capture(int[] which) {
-    @Nullable Object[] values = new Object[which.length];
+    @Nullable Object[] values = which.length == 0 ? NO_VALUES : new Object[which.length];
     for (int i = 0; i < which.length; i++) {
       values[i] = slots[which[i]];
     }

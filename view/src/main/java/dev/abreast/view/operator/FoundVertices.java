@@ -24,7 +24,7 @@ final class FoundVertices {
 
   private static final int VERY_MANY = 100_000;
   private static final int LABEL_SHARE = 4;
-  private static final int VERTEX_BYTES = 64;
+  private static final int VERTEX_BYTES = 24;
 
   /** An entry's bits: how often it is found, whether it is watched, and the XOR of its sources. */
   private static final int COUNT_SHIFT = 33;

@@ -1,4 +1,5 @@
 package dev.abreast.view.operator;
+import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
@@ -81,64 +82,78 @@ final class Hop extends Lookup {
   }
 
   @Override
-  void follow(Run run, long key, long mask, long detail) {
+  boolean mayConcern(long key, long mask, long detail) {
+    return Keys.concernsEdges(key)
+        ? (mask & sourceMask) != 0
+        : (mask & vertexMask) != 0
+            && found != null
+            && found.soleSource((int) detail) != FoundVertices.NONE;
+  }
+
+  @Override
+  void follow(Run run, long key, long detail, Suspects suspects) {
     if (Keys.concernsEdges(key)) {
-      if ((mask & sourceMask) != 0) {
-        followEdge(run, detail);
-      }
-    } else if ((mask & vertexMask) != 0 && found != null) {
-      followVertex(run, (int) detail, found.soleSource((int) detail));
+      followEdge(run.graph(), detail, suspects);
+    } else if (suspects.isNew((int) detail)) {
+      followVertex(run, (int) detail, suspects);
     }
   }
 
-  private void followEdge(Run run, long edge) {
-    Snapshot graph = run.graph();
+  private void followEdge(Snapshot graph, long edge, Suspects suspects) {
     if (step.edges.hasTypeOf(edge, graph)) {
       int from = graph.from(edge);
       int to = graph.to(edge);
-      if (step.edges.has(Direction.OUT)) {
-        suspectEdge(run, from, to, edge);
+      boolean outwards = step.edges.has(Direction.OUT);
+      if (outwards) {
+        suspectEdge(graph, from, to, edge, suspects);
       }
-      if (step.edges.has(Direction.IN)) {
-        suspectEdge(run, to, from, edge);
+      if (step.edges.has(Direction.IN) && !(outwards && from == to)) {
+        suspectEdge(graph, to, from, edge, suspects);
       }
     }
   }
 
-  private void suspectEdge(Run run, int near, int far, long edge) {
+  private void suspectEdge(Snapshot graph, int near, int far, long edge, Suspects suspects) {
     Object source = step.closes ? new Ends(near, far) : Integer.valueOf(near);
-    if (sources().contains(source) && step.admits(run.graph(), far)) {
-      suspect(run, source, far, edge);
+    if (sources.get(source) != null && step.admits(graph, far)) {
+      suspects.anyEdge = true;
+      suspect(new Candidate(source, far, edge, false), suspects);
     }
   }
 
   /**
    * Finds the edges from the sources to a vertex whose properties changed, from whichever side has
-   * fewer to look at. Edges that came or went meanwhile have touches of their own.
+   * fewer to look at. Edges that came or went meanwhile have had touches of their own.
    */
-  private void followVertex(Run run, int vertex, int soleSource) {
+  private void followVertex(Run run, int vertex, Suspects suspects) {
     Snapshot graph = run.graph();
-    if (soleSource == FoundVertices.NONE || !step.admits(graph, vertex) || !isNew(vertex)) {
+    int soleSource = requireNonNull(found).soleSource(vertex);
+    if (soleSource != FoundVertices.UNKNOWN && !suspects.anyEdge && !step.readsEdge()) {
+      suspects.candidates.add(new Candidate(soleSource, vertex, NO_EDGE, true));
       return;
     }
-    Walk walk = new Walk();
+    if (!step.admits(graph, vertex)) {
+      return;
+    }
+    Walk walk = Walk.take();
     if (soleSource != FoundVertices.UNKNOWN) {
-      suspectEdgesBetween(run, walk, soleSource, vertex);
-    } else if (step.backwards.estimateDegree(vertex, graph)
-        > (long) EDGES_PER_PROBE * sources().size()) {
-      sources().forEach(source -> suspectEdgesBetween(run, walk, (Integer) source, vertex));
+      suspectEdgesBetween(run, walk, soleSource, vertex, suspects);
+    } else if (step.backwards.estimateDegree(vertex, graph) > (long) EDGES_PER_PROBE * sources.size()) {
+      sources.forEach(source -> suspectEdgesBetween(run, walk, (Integer) source, vertex, suspects));
     } else {
       while (step.backwards.advance(walk, vertex, Snapshot.NONE, graph)) {
-        suspect(run, walk.vertex, vertex, walk.edge);
+        run.charge(1);
+        suspect(new Candidate(walk.vertex, vertex, walk.edge, true), suspects);
       }
     }
+    walk.giveBack();
   }
 
-  private void suspectEdgesBetween(Run run, Walk walk, int source, int vertex) {
+  private void suspectEdgesBetween(Run run, Walk walk, int source, int vertex, Suspects suspects) {
     run.charge(1);
     walk.reset();
     while (step.edges.advance(walk, source, vertex, run.graph())) {
-      suspect(run, source, vertex, walk.edge);
+      suspect(new Candidate(source, vertex, walk.edge, true), suspects);
     }
   }
 }

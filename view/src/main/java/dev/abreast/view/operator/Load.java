@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the property, or the label or type to test for; else null
  */
 public record Load(Kind kind, @Nullable Name name) {
-  /** What is read. */
+  /** What is read. Those of an edge come last. */
   public enum Kind {
     /** The graph's own number, as an {@code Integer}. */
     VERTEX_HANDLE,
@@ -29,7 +29,9 @@ public record Load(Kind kind, @Nullable Name name) {
     EDGE_PROPERTY
   }
 
-  @Nullable Object read(Snapshot graph, int vertex, long edge) {
+  boolean isOfEdge() { return kind.compareTo(Kind.EDGE_HANDLE) >= 0; }
+
+@Nullable Object read(Snapshot graph, int vertex, long edge) {
     return switch (kind) {
       case VERTEX_HANDLE -> Integer.valueOf(vertex);
       case VERTEX -> VertexRef.of(graph, vertex);

@@ -8,11 +8,7 @@ import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBag;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +19,9 @@ import org.jspecify.annotations.Nullable;
 abstract class Lookup extends Operator {
   static final long NO_EDGE = -1;
 
-  private static final int SOURCE_BYTES = 96;
-  private static final int ROW_BYTES = 16;
+  private static final int SOURCE_BYTES = 48;
 
-  /** A vertex, or an edge and its far end, that a source may lead to. */
-  record Candidate(Object source, int vertex, long edge) {}
-
-  private record Input(Object source, Row row) {}
-
-  private final LookupStep step;
-  private final Object2ObjectOpenHashMap<Object, RowBag> inputs = new Object2ObjectOpenHashMap<>(1);
+  final Sources sources = new Sources();
 
   /** The aspects that are watched: of vertices found, and of what sources lead to. */
   long vertexMask;
@@ -42,23 +31,32 @@ abstract class Lookup extends Operator {
   /** Null while no property of a vertex is read. */
   @Nullable FoundVertices found;
 
-  private @Nullable Agenda agenda;
+  private final LookupStep step;
 
-  /** The work of one advance. Touches come first, then the input. */
-  private static final class Agenda {
-    int nextTouch;
-    int touchCount;
-    final ArrayDeque<Candidate> candidates = new ArrayDeque<>(1);
-    @Nullable Set<Object> seen;
-    List<Row> rows = List.of();
-    int nextRow;
+  /** The work that is left, if any: first the touches, then the input. */
+  private @Nullable Suspects suspects;
 
-    final ArrayDeque<Input> queue = new ArrayDeque<>(1);
+  private @Nullable ArrayDeque<Input> queue;
+
+  /** Whether this advance has given it any work. */
+  private boolean worked;
+
+  private static final class Input {
+    final Object source;
+    final @Nullable Object[] values;
+    final long weight;
+
+    /** Null until its turn comes. */
     @Nullable Walk walk;
-    boolean walking;
 
-    /** 1 if the walk's source is new, -1 if its last row has gone, else 0. */
+    /** 1 if it is the first row of its source, -1 if it was the last, else 0. */
     int sourceChange;
+
+    Input(Object source, @Nullable Object[] values, long weight) {
+      this.source = source;
+      this.values = values;
+      this.weight = weight;
+    }
   }
 
   Lookup(LookupStep step) {
@@ -80,8 +78,11 @@ abstract class Lookup extends Operator {
   /** Whether a vertex that the walk has come to is one that the source leads to. */
   abstract boolean admits(Object source, int vertex, Snapshot graph);
 
-  /** Calls {@link #suspect} with every candidate that a touch may concern. */
-  abstract void follow(Run run, long key, long mask, long detail);
+  /** Whether a touch could matter here, as far as can be told without reading the graph. */
+  abstract boolean mayConcern(long key, long mask, long detail);
+
+  /** Calls {@link #suspect} with every candidate that a touch which may matter names. */
+  abstract void follow(Run run, long key, long detail, Suspects suspects);
 
   /** Whether the source leads to it at this revision. */
   abstract boolean exists(Candidate candidate, Snapshot graph);
@@ -99,86 +100,69 @@ abstract class Lookup extends Operator {
     }
   }
 
-  final Set<Object> sources() {
-    return inputs.keySet();
-  }
-
-  /** Notes a candidate whose rows may have changed. */
-  final void suspect(Run run, Object source, int vertex, long edge) {
-    run.charge(1);
-    if (inputs.containsKey(source)) {
-      Candidate candidate = new Candidate(source, vertex, edge);
-      if (isNew(candidate)) {
-        agenda().candidates.add(candidate);
-      }
+  /** Notes a candidate whose rows may have changed, if its source is one of this lookup's. */
+  final void suspect(Candidate candidate, Suspects work) {
+    if (sources.get(candidate.source()) != null && work.isNew(candidate)) {
+      work.candidates.add(candidate);
     }
-  }
-
-  /** Whether this is the first time that the advance asks about this thing. */
-  final boolean isNew(Object thing) {
-    Agenda work = agenda();
-    if (work.seen == null) {
-      work.seen = new ObjectOpenHashSet<>(2);
-    }
-    return work.seen.add(thing);
   }
 
   /** Sets the masks, and moves the watches if they have narrowed since the graph met a name. */
   final void updateMasks(Run run) {
-    if (run.watches == null) {
+    Watches watches = run.watches;
+    if (watches == null) {
       return;
     }
     long oldSourceMask = sourceMask;
     vertexMask = step.mask(Load.Kind.VERTEX_PROPERTY, run.graph());
     sourceMask = sourceMask(run.graph());
     if (sourceMask != oldSourceMask) {
-      for (Object source : sources()) {
-        watch(source, sourceMask, true, run.watches);
-        watch(source, oldSourceMask, false, run.watches);
-      }
+      sources.forEach(source -> watch(source, sourceMask, true, watches));
+      sources.forEach(source -> watch(source, oldSourceMask, false, watches));
     }
     if (found != null) {
-      found.setMask(vertexMask, run.watches);
+      found.setMask(vertexMask, watches);
     }
   }
 
   @Override
   void begin(Run run) {
-    if (run.touches.size() > 0 && !inputs.isEmpty()) {
-      agenda().touchCount = run.touches.size();
-      busy = true;
+    Touches touches = run.touches;
+    for (int i = 0; i < touches.size() && !busy; i++) {
+      busy = mayConcern(touches.key(i), touches.mask(i), touches.detail(i));
     }
+    suspects = busy ? new Suspects(touches) : null;
   }
 
   @Override
   final void accept(Run run, long weight) {
     Object source = step.source.scalar().eval(run);
     if (source != null) {
-      agenda().queue.add(new Input(source, new Row(run.capture(step.input), weight)));
+      queue = queue == null ? new ArrayDeque<>(4) : queue;
+      queue.add(new Input(source, run.capture(step.input), weight));
       busy = true;
     }
   }
 
   @Override
   final void work(Run run) {
-    Agenda work = agenda();
-    if (!work.candidates.isEmpty()) {
-      revisit(run, work);
-    } else if (work.nextTouch < work.touchCount) {
-      int touch = work.nextTouch++;
-      follow(run, run.touches.key(touch), run.touches.mask(touch), run.touches.detail(touch));
+    worked = true;
+    if (suspects != null) {
+      followTouches(run, suspects);
+      suspects = suspects.candidates.isEmpty() && !suspects.hasTouch() ? null : suspects;
     } else {
-      expand(run, work);
+      expand(run, requireNonNull(queue));
     }
-    busy = !work.candidates.isEmpty() || work.nextTouch < work.touchCount || !work.queue.isEmpty();
+    busy = suspects != null || (queue != null && !queue.isEmpty());
   }
 
   @Override
   final void end(Run run) {
-    if (agenda == null) {
+    if (!worked) {
       return;
     }
-    agenda = null;
+    worked = false;
+    queue = null;
     if (found != null) {
       found.settle(run);
     }
@@ -189,37 +173,43 @@ abstract class Lookup extends Operator {
 
   @Override
   final void release(Watches watches) {
-    sources().forEach(source -> watch(source, sourceMask, false, watches));
+    sources.forEach(source -> watch(source, sourceMask, false, watches));
     if (found != null) {
       found.release(watches);
     }
   }
 
-  private Agenda agenda() {
-    if (agenda == null) {
-      agenda = new Agenda();
+  private void followTouches(Run run, Suspects work) {
+    if (work.candidates.isEmpty()) {
+      Touches touches = run.touches;
+      int touch = work.takeTouch();
+      if (mayConcern(touches.key(touch), touches.mask(touch), touches.detail(touch))) {
+        follow(run, touches.key(touch), touches.detail(touch), work);
+      }
     }
-    return agenda;
+    if (!work.candidates.isEmpty()) {
+      revisit(run, work.candidates.getFirst(), work);
+    }
   }
 
-  /** Joins the first candidate with a slice of its source's rows, at both revisions. */
-  private void revisit(Run run, Agenda work) {
-    Candidate candidate = work.candidates.getFirst();
-    boolean existed = exists(candidate, run.before);
-    boolean exists = exists(candidate, run.graph());
+  /** Joins a candidate with a slice of its source's rows, at both revisions. */
+  private void revisit(Run run, Candidate candidate, Suspects work) {
+    int vertex = candidate.vertex();
+    boolean existed = candidate.lasts() || exists(candidate, run.before);
+    boolean exists = candidate.lasts() || exists(candidate, run.graph());
     if (work.nextRow == 0) {
-      work.rows = requireNonNull(inputs.get(candidate.source)).rows();
+      work.rows = requireNonNull(sources.get(candidate.source())).rows();
       if (existed != exists) {
-        countFound(run, candidate.source, candidate.vertex, exists ? 1 : -1);
+        countFound(run, candidate.source(), vertex, exists ? 1 : -1);
       }
     }
     for (int end = Math.min(work.rows.size(), work.nextRow + run.slice); work.nextRow < end; ) {
       Row row = work.rows.get(work.nextRow++);
       run.charge(2);
       run.restore(step.input, row.values());
-      boolean matched = existed && step.bind(run, run.before, candidate.vertex, candidate.edge);
+      boolean matched = existed && step.bind(run, run.before, vertex, candidate.edge());
       @Nullable Object[] old = matched ? run.capture(step.output) : null;
-      if (exists && step.bind(run, run.graph(), candidate.vertex, candidate.edge)) {
+      if (exists && step.bind(run, run.graph(), vertex, candidate.edge())) {
         if (old != null && run.holds(step.output, old)) {
           continue;
         }
@@ -237,57 +227,47 @@ abstract class Lookup extends Operator {
   }
 
   /** Joins the first input row with a slice of what its source leads to. */
-  private void expand(Run run, Agenda work) {
-    Input input = work.queue.getFirst();
-    if (work.walk == null) {
-      work.walk = new Walk();
+  private void expand(Run run, ArrayDeque<Input> inputs) {
+    Input input = inputs.getFirst();
+    if (input.walk == null) {
+      input.walk = Walk.take();
+      input.sourceChange = run.watches == null || !canChange() ? 0 : keep(run, input, run.watches);
     }
-    Walk walk = work.walk;
-    if (!work.walking) {
-      work.walking = true;
-      work.sourceChange = run.watches == null || !canChange() ? 0 : keep(run, input, run.watches);
-      walk.reset();
-    }
+    Walk walk = input.walk;
     Snapshot graph = run.graph();
-    run.restore(step.input, input.row.values());
+    run.restore(step.input, input.values);
     int visited = 0;
     for (; visited < run.slice && advance(walk, input.source, graph); visited++) {
       if (admits(input.source, walk.vertex, graph)) {
-        if (work.sourceChange != 0) {
-          countFound(run, input.source, walk.vertex, work.sourceChange);
+        if (input.sourceChange != 0) {
+          countFound(run, input.source, walk.vertex, input.sourceChange);
         }
         if (step.bind(run, graph, walk.vertex, walk.edge)) {
-          step.emit(run, input.row.weight());
+          step.emit(run, input.weight);
         }
       }
     }
     run.charge(visited);
     if (visited < run.slice) {
-      work.walking = false;
-      work.queue.removeFirst();
+      walk.giveBack();
+      inputs.removeFirst();
     }
   }
 
-  /** Adds the row to the state, and returns {@link Agenda#sourceChange}. */
+  /** Adds the row to the state, and returns {@link Input#sourceChange}. */
   private int keep(Run run, Input input, Watches watches) {
-    int sourceChange = 0;
-    RowBag rows = inputs.get(input.source);
-    if (rows == null) {
-      rows = new RowBag();
-      inputs.put(input.source, rows);
-      sourceChange = 1;
-    }
-    int rowChange = rows.add(input.row.values(), input.row.weight());
+    RowBag rows = sources.get(input.source);
+    int sourceChange = rows == null ? 1 : 0;
+    rows = rows == null ? sources.add(input.source) : rows;
+    int rowChange = rows.add(input.values, input.weight);
     if (rows.isEmpty()) {
-      inputs.remove(input.source);
+      sources.remove(input.source);
       sourceChange = -1;
     }
     if (sourceChange != 0) {
       watch(input.source, sourceMask, sourceChange > 0, watches);
     }
-    run.hold(
-        rowChange * (ROW_BYTES + Sizes.ofRow(input.row.values()))
-            + (long) sourceChange * SOURCE_BYTES);
+    run.hold(rowChange * Sizes.ofRow(input.values) + (long) sourceChange * SOURCE_BYTES);
     return sourceChange;
   }
 

@@ -35,6 +35,7 @@ public abstract class LookupStep extends StatefulStep {
 
   private int[] slots = NO_SLOTS;
   private int loadsBeforeTest;
+private boolean readsEdge;
 
   LookupStep(Code source, @Nullable Name label) {
     this.source = source;
@@ -66,7 +67,8 @@ public abstract class LookupStep extends StatefulStep {
     });
     loads = needed.toArray(Load[]::new);
     slots = needed.stream().mapToInt(load -> offered.getOrDefault(load, -1)).toArray();
-    output = written.stream().filter(later::get).toArray();
+    readsEdge = needed.stream().anyMatch(Load::isOfEdge);
+output = written.stream().filter(later::get).toArray();
     later.or(tested);
     later.andNot(written);
     later.or(source.reads());
@@ -86,6 +88,9 @@ public abstract class LookupStep extends StatefulStep {
     }
     return true;
   }
+
+  /** Whether it matters by which edge a vertex was found. */
+  final boolean readsEdge() { return readsEdge; }
 
   final boolean admits(Snapshot graph, int vertex) {
     return label == null || label.equals(graph.label(vertex));

@@ -1,4 +1,5 @@
 package dev.abreast.view.operator;
+import java.util.Objects;
 
 import static java.util.Objects.requireNonNull;
 
@@ -98,26 +99,30 @@ final class Seek extends Lookup {
 
   @Override
   boolean exists(Candidate candidate, Snapshot graph) {
-    return step.mode == Mode.VISIT
-        || (graph.hasVertex(candidate.vertex())
-            && (step.mode != Mode.PROPERTY
-                || leadsTo(candidate.source(), candidate.vertex(), graph)));
+    return graph.hasVertex(candidate.vertex()) && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
   }
 
   @Override
-  void follow(Run run, long key, long mask, long detail) {
+  boolean mayConcern(long key, long mask, long detail) {
+    return !Keys.concernsEdges(key) && (mask & sourceMask) != 0;
+  }
+
+  @Override
+  void follow(Run run, long key, long detail, Suspects suspects) {
     int vertex = (int) detail;
-    if (Keys.concernsEdges(key) || (mask & sourceMask) == 0 || !step.admits(run.graph(), vertex)) {
+    if (!step.admits(run.graph(), vertex)) {
       return;
     }
-    suspect(run, SeekStep.EVERY, vertex, NO_EDGE);
+    suspect(SeekStep.EVERY, vertex, suspects);
     switch (step.mode) {
       case SCAN -> {}
-      case VISIT -> suspect(run, vertex, vertex, NO_EDGE);
-      case ID -> suspect(run, run.graph().id(vertex), vertex, NO_EDGE);
+      case VISIT -> suspect(vertex, vertex, suspects);
+      case ID -> suspect(run.graph().id(vertex), vertex, suspects);
       case PROPERTY -> {
-        suspectByValue(run, vertex, run.before);
-        suspectByValue(run, vertex, run.graph());
+        Object old = sourceOf(vertex, run.before);
+        Object now = sourceOf(vertex, run.graph());
+        suspect(old, vertex, suspects);
+        suspect(Objects.equals(old, now) ? null : now, vertex, suspects);
       }
     }
   }
@@ -132,10 +137,9 @@ final class Seek extends Lookup {
     return walk.vertex != Snapshot.NONE;
   }
 
-  private void suspectByValue(Run run, int vertex, Snapshot graph) {
-    Object source = sourceOf(vertex, graph);
+  private void suspect(@Nullable Object source, int vertex, Suspects suspects) {
     if (source != null) {
-      suspect(run, source, vertex, NO_EDGE);
+      suspect(new Candidate(source, vertex, NO_EDGE, step.mode == Mode.VISIT), suspects);
     }
   }
 

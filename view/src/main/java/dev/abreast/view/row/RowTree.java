@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * keep the order, to stay small: the caller passes the same one every time.
  */
 public final class RowTree {
-  public static final RowTree EMPTY = new RowTree(new Object[0], 0);
+  public static final RowTree EMPTY = of(new Object[0], 0);
 
   private static final int MAX_ITEMS = 32;
   private static final int MIN_ITEMS = 8;
@@ -28,17 +28,16 @@ public final class RowTree {
   private final long size;
   private final int entries;
 
-  private RowTree(Object[] items, int height) {
-    this.items = items;
-    this.height = height;
-    long total = 0;
+  private RowTree(Object[] items, int height, long size, int entries) {
+this.items = items; this.height = height; this.size = size; this.entries = entries; }
+
+private static RowTree of(Object[] items, int height) { long total = 0;
     int count = 0;
     for (Object item : items) {
       total = Math.addExact(total, sizeOf(item));
       count += item instanceof RowTree child ? child.entries : 1;
     }
-    this.size = total;
-    this.entries = count;
+    return new RowTree(items, height, total, count);
   }
 
   /** The sum of the weights. */
@@ -86,14 +85,16 @@ public final class RowTree {
     if (count == 0) {
       return this;
     }
-    List<Object> level = itemsWith(changes.subList(0, count), order);
+    List<Row> net = changes.subList(0, count);
+List<Object> level = itemsWith(net, order);
+if (height == 0 && level.size() <= MAX_ITEMS) { return leafWith(level, net).shortened(); }
     int levelHeight = height;
     while (level.size() > MAX_ITEMS) {
       List<Object> parents = new ArrayList<>();
       pack(level, levelHeight++, parents);
       level = parents;
     }
-    return new RowTree(level.toArray(), levelHeight).shortened();
+    return of(level.toArray(), levelHeight).shortened();
   }
 
   /** The rows at positions {@code from} up to but not including {@code to}, where there are any. */
@@ -124,7 +125,10 @@ public final class RowTree {
     return size;
   }
 
-  static long sizeOf(Object item) {
+  /** The weight of one item. Mostly it is known without fetching the row. */
+long sizeAt(int index) { return height == 0 && size == entries ? 1 : sizeOf(items[index]); }
+
+private static long sizeOf(Object item) {
     return item instanceof Row row ? row.weight() : ((RowTree) item).size;
   }
 
@@ -132,7 +136,10 @@ public final class RowTree {
     if (from <= 0 && to >= size) {
       return this;
     }
-    List<Object> kept = new ArrayList<>();
+    if (height == 0 && size == entries) {
+ int first = Math.clamp(from, 0, entries); int count = Math.clamp(to, first, entries) - first;
+ return new RowTree(Arrays.copyOfRange(items, first, first + count), 0, count, count); }
+List<Object> kept = new ArrayList<>();
     long start = 0;
     for (int i = 0; i < items.length && start < to; i++) {
       long end = start + sizeOf(items[i]);
@@ -145,7 +152,7 @@ public final class RowTree {
       }
       start = end;
     }
-    return new RowTree(kept.toArray(), height);
+    return of(kept.toArray(), height);
   }
 
   private RowTree shortened() {
@@ -186,7 +193,11 @@ public final class RowTree {
     return net.rows().stream().filter(row -> row.weight() > 0).findFirst().orElse(null);
   }
 
-  /** This node's items after the changes. There may be any number of them. */
+  /** A leaf of the rows that these changes left, sized without fetching each of them. */
+private RowTree leafWith(List<Object> rows, List<Row> changes) { long total = size; for (Row change : changes) { total = Math.addExact(total, change.weight()); }
+return new RowTree(rows.toArray(), 0, total, rows.size()); }
+
+/** This node's items after the changes. There may be any number of them. */
   private List<Object> itemsWith(List<Row> changes, Comparator<Row> order) {
     return height == 0 ? rowsWith(changes, order) : childrenWith(changes, order);
   }
@@ -195,11 +206,7 @@ public final class RowTree {
     List<Object> merged = new ArrayList<>(items.length + changes.size());
     int next = 0;
     for (Row change : changes) {
-      for (int end = firstAfter(change, next, order); next < end; next++) {
-        merged.add(items[next]);
-      }
-      Row row = change;
-      if (!merged.isEmpty() && next > 0 && order.compare((Row) merged.getLast(), change) == 0) {
+      int from = next; for (int end = firstAfter(change, next, order); next < end; next++) { merged.add(items[next]); } Row row = change; if (next > from && order.compare((Row) merged.getLast(), change) == 0) {
         Row old = (Row) merged.removeLast();
         row = change.withWeight(Math.addExact(old.weight(), change.weight()));
       }
@@ -224,12 +231,14 @@ public final class RowTree {
         end++;
       }
       children.addAll(Arrays.asList(items).subList(next, child));
-      List<Object> changed = ((RowTree) items[child]).itemsWith(changes.subList(start, end), order);
+      RowTree old = (RowTree) items[child];
+List<Object> changed = old.itemsWith(changes.subList(start, end), order);
+next = child + 1;
+if (height == 1 && changed.size() >= MIN_ITEMS && changed.size() <= MAX_ITEMS) { children.add(old.leafWith(changed, changes.subList(start, end))); continue; }
       if (!changed.isEmpty() && changed.size() < MIN_ITEMS && !children.isEmpty()) {
         changed.addAll(0, Arrays.asList(((RowTree) children.removeLast()).items));
       }
       pack(changed, height - 1, children);
-      next = child + 1;
     }
     children.addAll(Arrays.asList(items).subList(next, items.length));
     return children;
@@ -259,7 +268,7 @@ public final class RowTree {
     for (long i = 0; i < count; i++) {
       int from = (int) (i * items.size() / count);
       int to = (int) ((i + 1) * items.size() / count);
-      nodes.add(new RowTree(items.subList(from, to).toArray(), height));
+      nodes.add(of(items.subList(from, to).toArray(), height));
     }
   }
 }

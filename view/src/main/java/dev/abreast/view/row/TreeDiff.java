@@ -1,10 +1,9 @@
 package dev.abreast.view.row;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 
 /** Walks two trees of one order side by side, and steps over every node that they share. */
+@SuppressWarnings("ReferenceEquality") // Only what both trees share is skipped unseen.
 public final class TreeDiff {
   /** Hears of the differences, in ascending order. */
   public interface Visitor {
@@ -20,26 +19,27 @@ public final class TreeDiff {
   private TreeDiff() {}
 
   /** Whether the trees differ at all. */
-  @SuppressWarnings("ReferenceEquality") // The same tree needs no walk.
   public static boolean any(RowTree old, RowTree now, Comparator<Row> order) {
     boolean[] found = {old.size() != now.size()};
-    if (old != now && !found[0]) {
+    if (!found[0]) {
       between(old, now, order, (_, _, _) -> found[0] = true);
     }
     return found[0];
   }
 
-  @SuppressWarnings("ReferenceEquality") // Only a node that both trees share is skipped.
   public static void between(RowTree old, RowTree now, Comparator<Row> order, Visitor visitor) {
+    if (old == now) {
+      return;
+    }
     Cursor before = new Cursor(old, -1, visitor);
     Cursor after = new Cursor(now, 1, visitor);
     while (before.hasMore() && after.hasMore()) {
       if (before.peek() == after.peek()) {
         before.skip();
         after.skip();
-      } else if (before.height() >= Math.max(0, after.height())) {
+      } else if (before.level >= Math.max(1, after.level)) {
         before.descend();
-      } else if (after.height() >= 0) {
+      } else if (after.level > 0) {
         after.descend();
       } else {
         compareRows(before, after, order);
@@ -63,9 +63,12 @@ public final class TreeDiff {
     }
   }
 
-  /** What is left of one tree, as a stack of subtrees and rows. */
+  /** A path from the root to the next item, which is a row at level 0 and a subtree above. */
   private static final class Cursor {
-    private final List<Object> stack = new ArrayList<>();
+    int level;
+
+    private final RowTree[] nodes;
+    private final int[] next;
     private final int sign;
     private final Visitor visitor;
     private long position;
@@ -73,31 +76,32 @@ public final class TreeDiff {
     Cursor(RowTree tree, int sign, Visitor visitor) {
       this.sign = sign;
       this.visitor = visitor;
-      stack.add(tree);
+      level = tree.height;
+      nodes = new RowTree[level + 1];
+      next = new int[level + 1];
+      nodes[level] = tree;
     }
 
     boolean hasMore() {
-      return !stack.isEmpty();
+      while (next[level] == nodes[level].items.length && level + 1 < nodes.length) {
+        level++;
+      }
+      return next[level] < nodes[level].items.length;
     }
 
     Object peek() {
-      return stack.getLast();
-    }
-
-    /** Of what comes next; -1 for a row. */
-    int height() {
-      return peek() instanceof RowTree tree ? tree.height : -1;
+      return nodes[level].items[next[level]];
     }
 
     void skip() {
-      position += RowTree.sizeOf(stack.removeLast());
+      position += nodes[level].sizeAt(next[level]++);
     }
 
     void descend() {
-      Object[] items = ((RowTree) stack.removeLast()).items;
-      for (int i = items.length - 1; i >= 0; i--) {
-        stack.add(items[i]);
-      }
+      RowTree child = (RowTree) peek();
+      next[level--]++;
+      nodes[level] = child;
+      next[level] = 0;
     }
 
     /** Passes the next row, of which the other tree holds {@code common} copies. */
@@ -111,7 +115,7 @@ public final class TreeDiff {
 
     void reportRest() {
       while (hasMore()) {
-        if (height() >= 0) {
+        if (level > 0) {
           descend();
         } else {
           report(0);
