@@ -22,6 +22,18 @@ public final class Planner {
   private final Tuning tuning;
   private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
 
+  /** The parser gives the same tree again for a recent text, which spares hashing all of it. */
+  private final Map<Instance, Shape> shapesByInstance = new ConcurrentHashMap<>();
+
+  private record Instance(Block tree) {
+    @Override
+    @SuppressWarnings("ReferenceEquality") // That is the point.
+    public boolean equals(@Nullable Object other) { return other instanceof Instance that && tree == that.tree; }
+
+    @Override
+    public int hashCode() { return System.identityHashCode(tree); }
+  }
+
   public Planner(ViewLimits limits) {
     this(limits, Tuning.DEFAULT);
   }
@@ -38,11 +50,7 @@ public final class Planner {
    */
   public ViewKey key(Member member) {
     Query query = Cypher.parse(member.query());
-    if (shapes.size() > MAX_SHAPES) {
-      shapes.clear();
-    }
-    Shape shape = shapes.computeIfAbsent(query.shape(), tree -> new Shape(tree, false));
-    return new ShapeKey(shape, query.columns(), query.arguments(member.params()).toArray());
+    return new ShapeKey(shapeOf(query.shape()), query.columns(), query.arguments(member.params()).toArray());
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -69,6 +77,17 @@ public final class Planner {
       text.append('$').append(i).append(" = ").append(shown).append('\n');
     }
     return text.toString();
+  }
+
+  private Shape shapeOf(Block tree) {
+    Shape shape = shapesByInstance.get(new Instance(tree));
+    if (shape == null) {
+      if (shapesByInstance.size() >= MAX_SHAPES) { shapesByInstance.clear(); }
+      if (shapes.size() >= MAX_SHAPES) { shapes.clear(); }
+      shape = shapes.computeIfAbsent(tree, _ -> new Shape(tree, false));
+      shapesByInstance.put(new Instance(tree), shape);
+    }
+    return shape;
   }
 
   private Shape.Planning plans(ViewKey key, Snapshot statistics) {

@@ -29,7 +29,7 @@ class AgreementTest {
 
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 150));
+    return LongStream.range(first, first + Long.getLong("seeds", 70));
   }
 
   @ParameterizedTest

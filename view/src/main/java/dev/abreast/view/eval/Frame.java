@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public class Frame implements GraphReader {
   private static final @Nullable Object[] NO_VALUES = {};
+private static final int CHARS_PER_UNIT = 32;
+private static final int BYTES_PER_UNIT = 128;
 
 private final @Nullable Object[] slots;
   private final @Nullable Object[] arguments;
@@ -43,11 +45,11 @@ private final @Nullable Object[] slots;
     slots[slot] = value;
   }
 
-  /** Copies these slots out. */
+  /** Copies these slots out. Whoever does goes on to hash, compare or measure them, which is work. */
   public final @Nullable Object[] capture(int[] which) {
     @Nullable Object[] values = which.length == 0 ? NO_VALUES : new Object[which.length];
     for (int i = 0; i < which.length; i++) {
-      values[i] = slots[which[i]];
+      values[i] = chargeFor(slots[which[i]]);
     }
     return values;
   }
@@ -101,6 +103,16 @@ private final @Nullable Object[] slots;
               + workLimit
               + " steps; start it from an id or a selective property, or shorten its paths");
     }
+  }
+
+  /** Counts a long value as work, so that no loop over long values escapes the limit. */
+  public final @Nullable Object chargeFor(@Nullable Object value) {
+    if (value instanceof String text) {
+      charge(text.length() / CHARS_PER_UNIT);
+    } else if (value != null && !(value instanceof Number) && !(value instanceof Boolean)) {
+      charge(Sizes.of(value) / BYTES_PER_UNIT);
+    }
+    return value;
   }
 
   /** Where reads of the graph and the clock are being recorded, if anywhere. */

@@ -1,4 +1,6 @@
 package dev.abreast.view.eval;
+import java.util.Set;
+import java.util.EnumSet;
 
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
@@ -20,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the scalar for each kind of expression, as {@code dev.abreast.cypher.ast.Expr} says. */
 public final class Scalars {
-  private static final int CHARS_PER_UNIT = 64;
+  private static final int REGEX_STEPS_PER_UNIT = 2;
+
+  /** The functions that cost the same however long their list is. */
+  private static final Set<ScalarFunction> PEEKING = EnumSet.of(ScalarFunction.SIZE, ScalarFunction.IS_EMPTY, ScalarFunction.INDEX, ScalarFunction.HEAD, ScalarFunction.LAST);
 
   private Scalars() {}
 
@@ -38,6 +43,11 @@ public final class Scalars {
   }
 
   public static Scalar binary(BinaryOperator operator, Scalar left, Scalar right) {
+    if (operator == BinaryOperator.MATCHES) {
+      return frame -> { Object text = left.eval(frame); Object pattern = right.eval(frame);
+        if (text instanceof String a && pattern instanceof String b) { frame.charge((long) a.length() * b.length() / REGEX_STEPS_PER_UNIT); }
+        return operator.apply(text, pattern); };
+    }
     return frame -> operator.apply(paidFor(left, frame), paidFor(right, frame));
   }
 
@@ -51,7 +61,15 @@ public final class Scalars {
   }
 
   public static Scalar call(ScalarFunction function, Scalar[] arguments) {
-    return frame -> paidFor(function.apply(all(arguments, frame), frame), frame);
+    if (!PEEKING.contains(function)) {
+      return frame -> frame.chargeFor(function.apply(all(arguments, frame), frame));
+    }
+    return frame -> {
+      @Nullable Object[] values = new Object[arguments.length];
+      for (int i = 0; i < values.length; i++) { values[i] = arguments[i].eval(frame); }
+      frame.chargeFor(values[0] instanceof String text ? text : null);
+      return function.apply(values, frame);
+    };
   }
 
   /** AND if {@code decisive} is false, OR if it is true. */
@@ -124,7 +142,7 @@ public final class Scalars {
 
   public static Scalar comprehension(int element, Scalar list, Scalar filter, Scalar result) {
     return frame -> {
-      List<?> values = Lists.orNull(paidFor(list, frame));
+      List<?> values = elementsOf(list, frame);
       if (values == null) {
         return null;
       }
@@ -149,7 +167,7 @@ public final class Scalars {
 
   public static Scalar quantified(Quantifier quantifier, int element, Scalar list, Scalar test) {
     return frame -> {
-      List<?> values = Lists.orNull(paidFor(list, frame));
+      List<?> values = elementsOf(list, frame);
       if (values == null) {
         return null;
       }
@@ -170,7 +188,7 @@ public final class Scalars {
       int accumulator, Scalar initial, int element, Scalar list, Scalar step) {
     return frame -> {
       Object result = initial.eval(frame);
-      List<?> values = Lists.orNull(paidFor(list, frame));
+      List<?> values = elementsOf(list, frame);
       if (values == null) {
         return null;
       }
@@ -193,6 +211,12 @@ public final class Scalars {
     };
   }
 
+  private static @Nullable List<?> elementsOf(Scalar list, Frame frame) {
+    List<?> values = Lists.orNull(list.eval(frame));
+    frame.charge(values == null ? 0 : values.size());
+    return values;
+  }
+
   private static @Nullable Object[] all(Scalar[] scalars, Frame frame) {
     @Nullable Object[] values = new Object[scalars.length];
     for (int i = 0; i < values.length; i++) {
@@ -202,16 +226,6 @@ public final class Scalars {
   }
 
   private static @Nullable Object paidFor(Scalar scalar, Frame frame) {
-    return paidFor(scalar.eval(frame), frame);
-  }
-
-  /** Counts a long value as work, so that no loop over long values escapes the limit. */
-  private static @Nullable Object paidFor(@Nullable Object value, Frame frame) {
-    if (value instanceof String text) {
-      frame.charge(text.length() / CHARS_PER_UNIT);
-    } else if (!(value instanceof Number) && value instanceof List<?> list) {
-      frame.charge(list.size());
-    }
-    return value;
+    return frame.chargeFor(scalar.eval(frame));
   }
 }

@@ -56,7 +56,7 @@ final class Reduce extends Operator {
     Group group = count(run, weight);
     for (int i = 0; i < step.aggregators.length; i++) {
       int argument = step.aggregators[i].argument();
-      Object value = argument == Aggregator.EVERY_ROW ? group : run.get(argument);
+      Object value = argument == Aggregator.EVERY_ROW ? group : run.chargeFor(run.get(argument));
       if (value != null) {
         group.accumulators[i].add(run, value, weight);
       }
@@ -68,7 +68,7 @@ final class Reduce extends Operator {
   Group count(Run run, long weight) {
     boolean plain = true;
     for (int i = 0; i < probe.length; i++) {
-      Object value = run.get(step.group[i]);
+      Object value = run.chargeFor(run.get(step.group[i]));
       probe[i] = i < step.keyCount ? Equality.groupKey(value) : value;
       plain &= probe[i] == value;
     }

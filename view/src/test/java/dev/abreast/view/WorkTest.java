@@ -1,0 +1,229 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.SITE;
+import static dev.abreast.view.Warehouse.bin;
+import static dev.abreast.view.Warehouse.item;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Change;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What views do and keep, so that a slide into recomputation or into hoarding fails. */
+class WorkTest {
+  private static final int ITEMS = 10_000;
+
+  @AutoClose private final Warehouse warehouse = new Warehouse(ITEMS);
+
+  @ParameterizedTest
+  @EnumSource
+  void aSmallChangeCostsTheSameOnAHundredTimesTheInput(OperatorCase operator) {
+    try (Warehouse small = new Warehouse(ITEMS / 100)) {
+      long few = workOfSmallChanges(operator, small);
+      assertThat(few).isPositive();
+      assertThat(workOfSmallChanges(operator, warehouse)).isLessThan(2 * few);
+    }
+  }
+
+  private static long workOfSmallChanges(OperatorCase operator, Warehouse place) {
+    Watched watched = place.watch(operator.query);
+    long before = watched.workWithParts();
+    for (int i = 0; i < 120; i++) {
+      place.changeALittle();
+      watched.catchUp();
+    }
+    assertThat(watched.view.result().toMemberResult())
+        .isEqualTo(place.read(operator.query).toMemberResult());
+    watched.close();
+    return watched.workWithParts() - before;
+  }
+
+  @Test
+  void aWriteWakesOnlyViewsThatReadThatPropertyOfThatVertex() {
+    Watched prices = warehouse.watch("MATCH (:Bin {id: 0})<-[:IN]-(i:Item) RETURN i.price");
+    Watched kinds = warehouse.watch("MATCH (:Bin {id: 0})<-[:IN]-(i:Item) RETURN i.kind");
+    Watched others = warehouse.watch("MATCH (:Bin {id: 1})<-[:IN]-(i:Item) RETURN i.price");
+    Watched scan = warehouse.watch("MATCH (i:Item) RETURN max(i.due)");
+
+    warehouse.commit(put(item(0), Map.of("price", 77L)));
+    List.of(prices, kinds, others, scan).forEach(Watched::catchUp);
+
+    assertThat(List.of(prices, kinds, others, scan)).map(w -> w.advances).containsExactly(2, 1, 1, 1);
+  }
+
+  @Test
+  void aViewOfAPropertyThatNobodyHadSetNarrowsItsWatchOnceOneIs() {
+    Watched watched = warehouse.watch("MATCH (i:Item {id: 0}) RETURN i.note");
+    warehouse.commit(put(item(0), Map.of("note", "fragile")));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of("fragile"));
+
+    warehouse.commit(put(item(0), Map.of("price", 77L)));
+    watched.catchUp();
+
+    assertThat(watched.advances).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (s:Site)-[:HAS]->(i:Item)-[:IN]->(b:Bin {id: 7}) RETURN s.name, i.id",
+        "MATCH (b:Bin)<-[:IN]-(i:Item)<-[:HAS]-(s:Site) WHERE 7 = b.id RETURN s.name, i.id",
+        "MATCH (s)-[:HAS]->(i), (i)-[:IN]->(b:Bin) WHERE b.id IN [7, 7.0, 'x'] RETURN s.name, i.id",
+        "MATCH (b:Bin)<-[:IN]-(i:Item {bin: 7}) RETURN b.size, i.id",
+        "MATCH (s:Site {id: 1})-[:HAS]->(i)-[:IN]->(b:Bin {id: 7}) RETURN s.name, i.id",
+        "MATCH (i:Item)-[:IN]->(b {id: 7}) RETURN b.size, i.id",
+      })
+  void aPatternStartsFromItsCheapestAnchorHoweverItIsWritten(String query) {
+    Watched watched = warehouse.watch(query);
+
+    assertThat(watched.view.result().rowCount()).isEqualTo(4);
+    assertThat(watched.view.work()).isLessThan(100);
+  }
+
+  @Test
+  void aViewThatBeganWithoutItsIndexTakesItUp() {
+    ViewKey key = warehouse.key("MATCH (i:Item {bin: 7}) RETURN i.price");
+    Watched watched = new Watched(warehouse.planner, key, warehouse.graph);
+    assertThat(watched.catchUp().rowCount()).isEqualTo(4);
+    watched.buildIndexes();
+    warehouse.commit(put(item(0), Map.of("bin", 7.0)));
+    assertThat(watched.catchUp().rowCount()).isEqualTo(5);
+
+    warehouse.commit(put(item(100), Map.of("price", 1L)));
+    watched.catchUp();
+
+    assertThat(watched.advances).isEqualTo(2);
+  }
+
+  @Test
+  void aRankingKeepsNeitherItsPathsNorAWatchForEach() {
+    Watched watched = warehouse.watch(OperatorCase.TOP_K.query.replace("(i)", "(i:Item)"));
+
+    assertThat(watched.view.memoryBytes()).isLessThan(ITEMS * 2);
+    assertThat(watched.watchCount()).isEqualTo(3);
+  }
+
+  @Test
+  void aRankingWhoseTopKeepsLeavingStartsOverOnlyAFewTimes() {
+    Watched watched = warehouse.watch("MATCH (i:Item) RETURN i.id ORDER BY i.price LIMIT 1");
+    long firstWork = watched.view.work();
+
+    for (int i = 0; i < 2000; i++) {
+      assertThat(watched.catchUp().rows()).containsExactly(List.of((long) i));
+      warehouse.commit(new Change.Delete(item(i)));
+    }
+
+    assertThat(watched.view.work()).isLessThan(8 * firstWork);
+  }
+
+  @Test
+  void viewsThatFilterOneAggregateShareItAndKeepNothingOfIt() {
+    String query = "MATCH (i:Item)-[:IN]->(b) WITH b, sum(i.price) AS worth WHERE worth > b.size + ";
+    Watched some = warehouse.watch(query + "39950 RETURN b.id, worth");
+    Watched none = warehouse.watch(query + "50000 RETURN b.id, worth");
+
+    assertThat(some.view.key().parts()).hasSize(1).isEqualTo(none.view.key().parts());
+    assertThat(some.view.result().rowCount()).isEqualTo(3);
+    assertThat(some.view.memoryBytes()).isLessThan(2_000);
+    assertThat(some.watchCount()).isZero();
+  }
+
+  @Test
+  void anOuterRowThatChangesDoesNotRunItsSubqueryAgain() {
+    Watched watched = warehouse.watch("MATCH (s:Site) RETURN s.name, COUNT { (s)-[:HAS]->() }");
+    long before = watched.view.work();
+
+    warehouse.commit(put(SITE, Map.of("name", "south")));
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of("south", (long) ITEMS));
+    assertThat(watched.view.work() - before).isLessThan(50);
+  }
+
+  @Test
+  void aPropertyReadAfterAnAggregationDoesNotRedoItsGroup() {
+    Watched watched =
+        warehouse.watch("MATCH (s:Site {id: 1})-[:HAS]->() WITH s, count(*) AS n RETURN s.name, n");
+    long before = watched.view.work();
+
+    warehouse.commit(put(SITE, Map.of("name", "south")));
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of("south", (long) ITEMS));
+    assertThat(watched.view.work() - before).isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (i:Item) WHERE i.due < timestamp() RETURN count(*)",
+        "MATCH (i:Item) WHERE timestamp() - i.due >= 1 RETURN count(*)",
+        "MATCH (i:Item) WHERE (timestamp() - i.due) / 1000.0 > 0 RETURN count(*)",
+        "WITH timestamp() AS now MATCH (i:Item) WHERE now > i.due RETURN count(*)",
+        "MATCH (i:Item) WITH i.due - timestamp() AS slack WHERE slack < 0 RETURN count(*)",
+      })
+  void timeWakesAViewAtItsThresholdAndCostsOnlyTheRowsThatPassIt(String query) {
+    Watched watched = warehouse.watch(query);
+    long firstDue = Warehouse.START_MILLIS + 1_000_000;
+    assertThat(watched.view.nextThresholdMillis()).isEqualTo(firstDue + 1);
+    long before = watched.view.work();
+
+    warehouse.timeMillis = firstDue + 15;
+    warehouse.commit();
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(2L));
+    assertThat(watched.view.nextThresholdMillis()).isEqualTo(firstDue + 21);
+    assertThat(watched.view.work() - before).isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFirstEvaluationStopsWhenItsBudgetIsSpent(OperatorCase operator) {
+    Snapshot snapshot = warehouse.graph.pinNewest();
+    View view = warehouse.planner.read(warehouse.key(operator.query), snapshot);
+    view.begin(null, snapshot, snapshot.timeMillis(), List.of());
+
+    assertThat(view.proceed(500)).isFalse();
+    assertThat(view.work()).isBetween(500L, 2_000L);
+  }
+
+  @Test
+  void stateThatComesAndGoesLeavesNoMemoryAndNoWatchBehind() {
+    for (OperatorCase operator : OperatorCase.values()) {
+      try (Warehouse small = new Warehouse(40)) {
+        Watched watched = small.watch(operator.query);
+        for (int i = 0; i < 60; i++) {
+          small.changeALittle();
+          watched.catchUp();
+        }
+        for (int i = 0; i < 40; i++) {
+          small.commit(new Change.Delete(item(i)), new Change.Delete(bin(i / 4)));
+          watched.catchUp();
+        }
+        Watched fresh = small.watch(operator.query);
+        assertThat(watched.view.memoryBytes()).as("%s", operator).isEqualTo(fresh.view.memoryBytes());
+        assertThat(watched.watchCount()).as("%s", operator).isEqualTo(fresh.watchCount());
+      }
+    }
+  }
+
+  @Test
+  void aChangeToAllTheInputCostsNoMoreThanAFewEvaluations() {
+    Watched watched = warehouse.watch(OperatorCase.TWO_HOPS.query);
+    long firstWork = watched.view.work();
+
+    for (long price = 0; price < 20; price++) {
+      Map<String, Object> change = Map.of("price", -price);
+      warehouse.commit(IntStream.range(0, ITEMS).mapToObj(i -> put(item(i), change)).toArray(Change[]::new));
+    }
+
+    assertThat(watched.catchUp().rows()).hasSize(ITEMS).containsOnly(List.of(-19L, 4L));
+    assertThat(watched.view.work()).isLessThan(3 * firstWork);
+  }
+}
