@@ -28,10 +28,14 @@ public final class Planner {
   private record Instance(Block tree) {
     @Override
     @SuppressWarnings("ReferenceEquality") // That is the point.
-    public boolean equals(@Nullable Object other) { return other instanceof Instance that && tree == that.tree; }
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Instance that && tree == that.tree;
+    }
 
     @Override
-    public int hashCode() { return System.identityHashCode(tree); }
+    public int hashCode() {
+      return System.identityHashCode(tree);
+    }
   }
 
   public Planner(ViewLimits limits) {
@@ -50,7 +54,8 @@ public final class Planner {
    */
   public ViewKey key(Member member) {
     Query query = Cypher.parse(member.query());
-    return new ShapeKey(shapeOf(query.shape()), query.columns(), query.arguments(member.params()).toArray());
+    return new ShapeKey(
+        shapeOf(query.shape()), query.columns(), query.arguments(member.params()).toArray());
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -82,8 +87,12 @@ public final class Planner {
   private Shape shapeOf(Block tree) {
     Shape shape = shapesByInstance.get(new Instance(tree));
     if (shape == null) {
-      if (shapesByInstance.size() >= MAX_SHAPES) { shapesByInstance.clear(); }
-      if (shapes.size() >= MAX_SHAPES) { shapes.clear(); }
+      if (shapesByInstance.size() >= MAX_SHAPES) {
+        shapesByInstance.clear();
+      }
+      if (shapes.size() >= MAX_SHAPES) {
+        shapes.clear();
+      }
       shape = shapes.computeIfAbsent(tree, _ -> new Shape(tree, false));
       shapesByInstance.put(new Instance(tree), shape);
     }

@@ -32,7 +32,8 @@ class ViewTest {
   void oneCommitThatChangesBothHopsCountsThePathOnce() {
     Watched paths = warehouse.watch("MATCH (:Site {id: 1})-[:HAS]->(i)-[:IN]->() RETURN count(*)");
 
-    warehouse.commit(put(item(9), Map.of()), link(SITE, "HAS", item(9)), link(item(9), "IN", bin(0)));
+    warehouse.commit(
+        put(item(9), Map.of()), link(SITE, "HAS", item(9)), link(item(9), "IN", bin(0)));
     assertThat(paths.catchUp().rows()).containsExactly(List.of(9L));
 
     warehouse.commit(unlink(SITE, "HAS", item(9)), unlink(item(9), "IN", bin(0)));
@@ -118,7 +119,8 @@ class ViewTest {
 
   @Test
   void anErrorInAConditionCountsOnlyForARowThatThePatternKeeps() {
-    Watched watched = warehouse.watch("MATCH (i:Item)-[:SOLD]->() WHERE 6 / i.price > 0 RETURN i.id");
+    Watched watched =
+        warehouse.watch("MATCH (i:Item)-[:SOLD]->() WHERE 6 / i.price > 0 RETURN i.id");
     assertThat(watched.view.result().failure()).isNull();
 
     warehouse.commit(link(item(0), "SOLD", SITE));
@@ -128,7 +130,8 @@ class ViewTest {
 
   @Test
   void aResultComesBackFromTooManyRows() {
-    Watched watched = warehouse.watch("MATCH (i:Item) UNWIND range(1, i.price * 50) AS x RETURN i.id, x");
+    Watched watched =
+        warehouse.watch("MATCH (i:Item) UNWIND range(1, i.price * 50) AS x RETURN i.id, x");
     assertThat(watched.view.result().failure().code()).isEqualTo(ErrorCode.TOO_MANY_ROWS);
 
     for (int i = 1; i < 8; i++) {
@@ -214,7 +217,22 @@ class ViewTest {
     assertThat(warehouse.planner.explain(key, warehouse.graph.pinNewest()))
         .isEqualTo(
             """
-            x
+            shared by every view that begins this way:
+              seek (i:Item) by kind = $0
+                  watches that value in the index of Item.kind; price of each Item found
+              expand (i)-[_1:IN]->(b:Bin)
+                  watches outgoing IN edges
+              aggregate sum(i.price) by b
+              compute b.size
+                  watches the properties and times that each row reads
+              share the rows
+            take sum(i.price), b, b.size from the shared part
+                watches the shared part
+            filter sum(i.price) > $1
+            sort by size DESC limit $2
+            $0 = "k1"
+            $1 = 5
+            $2 = 3
             """);
   }
 }

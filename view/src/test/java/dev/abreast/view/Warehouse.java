@@ -48,7 +48,8 @@ final class Warehouse implements AutoCloseable {
     for (int i = 0; i < items; i++) {
       long due = START_MILLIS + 1_000_000 + 10L * i;
       batch.add(put(bin(i / 4), Map.of("size", 4L)));
-      batch.add(put(item(i), Map.of("price", (long) i, "kind", "k" + i % 3, "bin", i / 4L, "due", due)));
+      batch.add(
+          put(item(i), Map.of("price", (long) i, "kind", "k" + i % 3, "bin", i / 4L, "due", due)));
       batch.add(stock(i));
       batch.add(link(item(i), "IN", bin(i / 4)));
       if (batch.size() > 10_000 || i + 1 == items) {

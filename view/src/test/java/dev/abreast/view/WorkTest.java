@@ -27,23 +27,27 @@ class WorkTest {
   @EnumSource
   void aSmallChangeCostsTheSameOnAHundredTimesTheInput(OperatorCase operator) {
     try (Warehouse small = new Warehouse(ITEMS / 100)) {
-      long few = workOfSmallChanges(operator, small);
+      double few = workOfSmallChanges(operator, small);
       assertThat(few).isPositive();
-      assertThat(workOfSmallChanges(operator, warehouse)).isLessThan(2 * few);
+      assertThat(workOfSmallChanges(operator, warehouse)).isLessThan(1.5 * few);
     }
   }
 
-  private static long workOfSmallChanges(OperatorCase operator, Warehouse place) {
+  /** The mean, over the changes that reach the view. */
+  private static double workOfSmallChanges(OperatorCase operator, Warehouse place) {
     Watched watched = place.watch(operator.query);
     long before = watched.workWithParts();
+    int reached = 0;
     for (int i = 0; i < 120; i++) {
+      long work = watched.workWithParts();
       place.changeALittle();
       watched.catchUp();
+      reached += watched.workWithParts() > work ? 1 : 0;
     }
     assertThat(watched.view.result().toMemberResult())
         .isEqualTo(place.read(operator.query).toMemberResult());
     watched.close();
-    return watched.workWithParts() - before;
+    return (double) (watched.workWithParts() - before) / reached;
   }
 
   @Test
@@ -56,7 +60,9 @@ class WorkTest {
     warehouse.commit(put(item(0), Map.of("price", 77L)));
     List.of(prices, kinds, others, scan).forEach(Watched::catchUp);
 
-    assertThat(List.of(prices, kinds, others, scan)).map(w -> w.advances).containsExactly(2, 1, 1, 1);
+    assertThat(List.of(prices, kinds, others, scan))
+        .map(w -> w.advances)
+        .containsExactly(2, 1, 1, 1);
   }
 
   @Test
@@ -126,7 +132,8 @@ class WorkTest {
 
   @Test
   void viewsThatFilterOneAggregateShareItAndKeepNothingOfIt() {
-    String query = "MATCH (i:Item)-[:IN]->(b) WITH b, sum(i.price) AS worth WHERE worth > b.size + ";
+    String query =
+        "MATCH (i:Item)-[:IN]->(b) WITH b, sum(i.price) AS worth WHERE worth > b.size + ";
     Watched some = warehouse.watch(query + "39950 RETURN b.id, worth");
     Watched none = warehouse.watch(query + "50000 RETURN b.id, worth");
 
@@ -207,7 +214,9 @@ class WorkTest {
           watched.catchUp();
         }
         Watched fresh = small.watch(operator.query);
-        assertThat(watched.view.memoryBytes()).as("%s", operator).isEqualTo(fresh.view.memoryBytes());
+        assertThat(watched.view.memoryBytes())
+            .as("%s", operator)
+            .isEqualTo(fresh.view.memoryBytes());
         assertThat(watched.watchCount()).as("%s", operator).isEqualTo(fresh.watchCount());
       }
     }
@@ -220,7 +229,8 @@ class WorkTest {
 
     for (long price = 0; price < 20; price++) {
       Map<String, Object> change = Map.of("price", -price);
-      warehouse.commit(IntStream.range(0, ITEMS).mapToObj(i -> put(item(i), change)).toArray(Change[]::new));
+      warehouse.commit(
+          IntStream.range(0, ITEMS).mapToObj(i -> put(item(i), change)).toArray(Change[]::new));
     }
 
     assertThat(watched.catchUp().rows()).hasSize(ITEMS).containsOnly(List.of(-19L, 4L));

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public class Frame implements GraphReader {
   private static final @Nullable Object[] NO_VALUES = {};
-private static final int CHARS_PER_UNIT = 32;
-private static final int BYTES_PER_UNIT = 128;
+  private static final int CHARS_PER_UNIT = 32;
+  private static final int BYTES_PER_UNIT = 128;
 
-private final @Nullable Object[] slots;
+  private final @Nullable Object[] slots;
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
   private final long workLimit;
@@ -45,7 +45,9 @@ private final @Nullable Object[] slots;
     slots[slot] = value;
   }
 
-  /** Copies these slots out. Whoever does goes on to hash, compare or measure them, which is work. */
+  /**
+   * Copies these slots out. Whoever does goes on to hash, compare or measure them, which is work.
+   */
   public final @Nullable Object[] capture(int[] which) {
     @Nullable Object[] values = which.length == 0 ? NO_VALUES : new Object[which.length];
     for (int i = 0; i < which.length; i++) {

@@ -1,6 +1,4 @@
 package dev.abreast.view.eval;
-import java.util.Set;
-import java.util.EnumSet;
 
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
@@ -15,9 +13,11 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.graph.Name;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the scalar for each kind of expression, as {@code dev.abreast.cypher.ast.Expr} says. */
@@ -25,7 +25,13 @@ public final class Scalars {
   private static final int REGEX_STEPS_PER_UNIT = 2;
 
   /** The functions that cost the same however long their list is. */
-  private static final Set<ScalarFunction> PEEKING = EnumSet.of(ScalarFunction.SIZE, ScalarFunction.IS_EMPTY, ScalarFunction.INDEX, ScalarFunction.HEAD, ScalarFunction.LAST);
+  private static final Set<ScalarFunction> PEEKING =
+      EnumSet.of(
+          ScalarFunction.SIZE,
+          ScalarFunction.IS_EMPTY,
+          ScalarFunction.INDEX,
+          ScalarFunction.HEAD,
+          ScalarFunction.LAST);
 
   private Scalars() {}
 
@@ -44,9 +50,14 @@ public final class Scalars {
 
   public static Scalar binary(BinaryOperator operator, Scalar left, Scalar right) {
     if (operator == BinaryOperator.MATCHES) {
-      return frame -> { Object text = left.eval(frame); Object pattern = right.eval(frame);
-        if (text instanceof String a && pattern instanceof String b) { frame.charge((long) a.length() * b.length() / REGEX_STEPS_PER_UNIT); }
-        return operator.apply(text, pattern); };
+      return frame -> {
+        Object text = left.eval(frame);
+        Object pattern = right.eval(frame);
+        if (text instanceof String a && pattern instanceof String b) {
+          frame.charge((long) a.length() * b.length() / REGEX_STEPS_PER_UNIT);
+        }
+        return operator.apply(text, pattern);
+      };
     }
     return frame -> operator.apply(paidFor(left, frame), paidFor(right, frame));
   }
@@ -66,7 +77,9 @@ public final class Scalars {
     }
     return frame -> {
       @Nullable Object[] values = new Object[arguments.length];
-      for (int i = 0; i < values.length; i++) { values[i] = arguments[i].eval(frame); }
+      for (int i = 0; i < values.length; i++) {
+        values[i] = arguments[i].eval(frame);
+      }
       frame.chargeFor(values[0] instanceof String text ? text : null);
       return function.apply(values, frame);
     };

@@ -61,6 +61,9 @@ public final class Edges {
       int segment = walk.segments++;
       if (far == Snapshot.NONE) {
         graph.edges(near, type(segment), direction(segment), walk.cursor);
+        if (walk.prefetches) {
+          walk.cursor.prefetchVertices();
+        }
       } else if (direction(segment) == Direction.OUT) {
         graph.edgesBetween(near, type(segment), far, walk.cursor);
       } else {

@@ -1,4 +1,5 @@
 package dev.abreast.view.operator;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Direction;
@@ -66,6 +67,7 @@ final class Hop extends Lookup {
 
   @Override
   boolean advance(Walk walk, Object source, Snapshot graph) {
+    walk.prefetches = step.label != null || step.readsVertex();
     return source instanceof Ends(int near, int far)
         ? step.edges.advance(walk, near, far, graph)
         : step.edges.advance(walk, (Integer) source, Snapshot.NONE, graph);
@@ -138,7 +140,8 @@ final class Hop extends Lookup {
     Walk walk = Walk.take();
     if (soleSource != FoundVertices.UNKNOWN) {
       suspectEdgesBetween(run, walk, soleSource, vertex, suspects);
-    } else if (step.backwards.estimateDegree(vertex, graph) > (long) EDGES_PER_PROBE * sources.size()) {
+    } else if (step.backwards.estimateDegree(vertex, graph)
+        > (long) EDGES_PER_PROBE * sources.size()) {
       sources.forEach(source -> suspectEdgesBetween(run, walk, (Integer) source, vertex, suspects));
     } else {
       while (step.backwards.advance(walk, vertex, Snapshot.NONE, graph)) {

@@ -2,6 +2,7 @@ package dev.abreast.view.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.EdgeRef;
@@ -29,9 +30,12 @@ public record Load(Kind kind, @Nullable Name name) {
     EDGE_PROPERTY
   }
 
-  boolean isOfEdge() { return kind.compareTo(Kind.EDGE_HANDLE) >= 0; }
+  boolean isOfEdge() {
+    return kind.compareTo(Kind.EDGE_HANDLE) >= 0;
+  }
 
-@Nullable Object read(Snapshot graph, int vertex, long edge) {
+  /** With a cursor that stands on the edge, if there is one, the edge needn't be found again. */
+  @Nullable Object read(Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
     return switch (kind) {
       case VERTEX_HANDLE -> Integer.valueOf(vertex);
       case VERTEX -> VertexRef.of(graph, vertex);
@@ -41,7 +45,10 @@ public record Load(Kind kind, @Nullable Name name) {
       case EDGE_HANDLE -> Long.valueOf(edge);
       case EDGE -> EdgeRef.of(graph, edge);
       case EDGE_HAS_TYPE -> graph.type(edge).equals(name);
-      case EDGE_PROPERTY -> graph.edgeProperty(edge, requireNonNull(name));
+      case EDGE_PROPERTY ->
+          cursor != null
+              ? cursor.edgeProperty(requireNonNull(name))
+              : graph.edgeProperty(edge, requireNonNull(name));
     };
   }
 }

@@ -207,9 +207,9 @@ abstract class Lookup extends Operator {
       Row row = work.rows.get(work.nextRow++);
       run.charge(2);
       run.restore(step.input, row.values());
-      boolean matched = existed && step.bind(run, run.before, vertex, candidate.edge());
+      boolean matched = existed && step.bind(run, run.before, vertex, candidate.edge(), null);
       @Nullable Object[] old = matched ? run.capture(step.output) : null;
-      if (exists && step.bind(run, run.graph(), vertex, candidate.edge())) {
+      if (exists && step.bind(run, run.graph(), vertex, candidate.edge(), null)) {
         if (old != null && run.holds(step.output, old)) {
           continue;
         }
@@ -242,7 +242,7 @@ abstract class Lookup extends Operator {
         if (input.sourceChange != 0) {
           countFound(run, input.source, walk.vertex, input.sourceChange);
         }
-        if (step.bind(run, graph, walk.vertex, walk.edge)) {
+        if (step.bind(run, graph, walk.vertex, walk.edge, walk.cursor)) {
           step.emit(run, input.weight);
         }
       }

@@ -1,5 +1,6 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
@@ -35,7 +36,8 @@ public abstract class LookupStep extends StatefulStep {
 
   private int[] slots = NO_SLOTS;
   private int loadsBeforeTest;
-private boolean readsEdge;
+  private boolean readsEdge;
+  private boolean readsVertex;
 
   LookupStep(Code source, @Nullable Name label) {
     this.source = source;
@@ -68,7 +70,10 @@ private boolean readsEdge;
     loads = needed.toArray(Load[]::new);
     slots = needed.stream().mapToInt(load -> offered.getOrDefault(load, -1)).toArray();
     readsEdge = needed.stream().anyMatch(Load::isOfEdge);
-output = written.stream().filter(later::get).toArray();
+    readsVertex =
+        needed.stream()
+            .anyMatch(load -> !load.isOfEdge() && load.kind() != Load.Kind.VERTEX_HANDLE);
+    output = written.stream().filter(later::get).toArray();
     later.or(tested);
     later.andNot(written);
     later.or(source.reads());
@@ -76,21 +81,28 @@ output = written.stream().filter(later::get).toArray();
   }
 
   /** Extends the frame's row by one vertex or edge, and says whether the conditions accept it. */
-  final boolean bind(Run run, Snapshot graph, int vertex, long edge) {
+  final boolean bind(Run run, Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
     for (int i = 0; i < loadsBeforeTest; i++) {
-      run.set(slots[i], loads[i].read(graph, vertex, edge));
+      run.set(slots[i], loads[i].read(graph, vertex, edge, cursor));
     }
     if (!conditions.apply(run)) {
       return false;
     }
     for (int i = loadsBeforeTest; i < loads.length; i++) {
-      run.set(slots[i], loads[i].read(graph, vertex, edge));
+      run.set(slots[i], loads[i].read(graph, vertex, edge, cursor));
     }
     return true;
   }
 
   /** Whether it matters by which edge a vertex was found. */
-  final boolean readsEdge() { return readsEdge; }
+  final boolean readsEdge() {
+    return readsEdge;
+  }
+
+  /** Whether the record of each vertex found is read. */
+  final boolean readsVertex() {
+    return readsVertex;
+  }
 
   final boolean admits(Snapshot graph, int vertex) {
     return label == null || label.equals(graph.label(vertex));

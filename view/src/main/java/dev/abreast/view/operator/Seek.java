@@ -1,5 +1,4 @@
 package dev.abreast.view.operator;
-import java.util.Objects;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import dev.abreast.view.Watches;
 import dev.abreast.view.operator.SeekStep.Mode;
 import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +80,9 @@ final class Seek extends Lookup {
     }
     if (first && scans(source)) {
       graph.vertices(step.label, walk.cursor);
+      if (lacksIndex || step.readsVertex()) {
+        walk.cursor.prefetchVertices();
+      }
     } else if (first) {
       graph.verticesWith(label(), property(), source, walk.cursor);
     }
@@ -99,7 +102,8 @@ final class Seek extends Lookup {
 
   @Override
   boolean exists(Candidate candidate, Snapshot graph) {
-    return graph.hasVertex(candidate.vertex()) && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
+    return graph.hasVertex(candidate.vertex())
+        && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
   }
 
   @Override

@@ -122,7 +122,8 @@ final class Sort extends Operator {
   private boolean isAfter(Run run, Row row) {
     RowOrder order = step.order;
     for (int key = 0; key < order.keys(); key++) {
-      int comparison = order.compareKey(key, run.chargeFor(run.get(step.layout[order.position(key)])), row);
+      int comparison =
+          order.compareKey(key, run.chargeFor(run.get(step.layout[order.position(key)])), row);
       if (comparison != 0) {
         return comparison > 0;
       }

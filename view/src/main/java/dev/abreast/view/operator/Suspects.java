@@ -60,6 +60,7 @@ final class Suspects {
     do {
       position++;
     } while (hasTouch()
-        && Keys.concernsEdges(touches.key(position % touches.size())) != (position < touches.size()));
+        && Keys.concernsEdges(touches.key(position % touches.size()))
+            != (position < touches.size()));
   }
 }

@@ -17,6 +17,9 @@ final class Walk {
   /** How many segments have been opened. */
   int segments;
 
+  /** Whether the records of the vertices will be read, and so are best fetched many at a time. */
+  boolean prefetches;
+
   int vertex;
   long edge;
 
@@ -30,6 +33,7 @@ final class Walk {
 
   Walk reset() {
     segments = 0;
+    prefetches = false;
     edge = Lookup.NO_EDGE;
     return this;
   }

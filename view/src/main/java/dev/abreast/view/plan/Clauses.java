@@ -87,6 +87,8 @@ final class Clauses {
     for (Clause.Binding binding : let.bindings()) {
       Variable variable = binding.variable();
       Expr value = binding.value();
+      String text = Text.of(value);
+      boolean isShownAsValue = flow.draft.showAs(variable, text) || variable.name().equals(text);
       if (value instanceof Variable other) {
         flow.bind(variable, flow.binding(other));
       } else if (Clock.moves(value, flow)) {
@@ -103,14 +105,14 @@ final class Clauses {
         if (slot == Typed.COMPUTED) {
           slot = flow.newSlot();
           assignments.add(new Assignment(slot, typed.code()));
-          shown.add(Text.of(variable) + " = " + Text.of(value));
+          shown.add(isShownAsValue ? text : Text.of(variable) + " = " + text);
         }
         flow.bind(variable, new Binding.Stored(slot, typed.kind()));
       }
     }
     if (!assignments.isEmpty()) {
       flow.assign(
-          let.stage(), assignments, shown.isEmpty() ? "" : "let " + String.join(", ", shown));
+          let.stage(), assignments, shown.isEmpty() ? "" : "compute " + String.join(", ", shown));
     }
   }
 
@@ -159,6 +161,7 @@ final class Clauses {
         }
       }
     }
+    flow.draft.showAs(aggregation.result(), Text.of(aggregation));
     int result = flow.newSlot();
     flow.bind(aggregation.result(), new Binding.Stored(result, resultKind));
     return new Aggregator(kind, slot, aggregation.distinct(), listing, result);
@@ -170,11 +173,7 @@ final class Clauses {
       return "distinct " + keys;
     }
     return aggregate.aggregations().stream()
-        .map(each ->
-            Text.lower(each.kind())
-                + (each.distinct() ? "(DISTINCT " : "(")
-                + (each.argument() == null ? "*" : Text.of(each.argument()))
-                + ")")
+        .map(Text::of)
         .collect(Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys));
   }
 

@@ -1,21 +1,53 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A plan while it is being made: its steps so far, and a line of text for most of them. */
 final class Draft {
+  /** How the parser names a variable that the query doesn't. */
+  private static final Pattern UNNAMED = Pattern.compile("\\b_\\d+\\b");
+
+  private static final int MAX_MEANING_CHARS = 80;
+
   private record Line(int depth, String text, Step step) {}
 
   final Statistics statistics;
 
   private final List<Line> lines = new ArrayList<>();
+  private final Map<String, String> meanings;
   private int slots;
 
   Draft(Statistics statistics) {
+    this(statistics, new HashMap<>());
+  }
+
+  private Draft(Statistics statistics, Map<String, String> meanings) {
     this.statistics = statistics;
+    this.meanings = meanings;
+  }
+
+  /** A draft for another piece of the same query. */
+  Draft sibling() {
+    return new Draft(statistics, meanings);
+  }
+
+  /** Shows a variable that the query didn't name as what it stands for, and says if it is one. */
+  boolean showAs(Variable variable, String text) {
+    boolean unnamed = UNNAMED.matcher(variable.name()).matches();
+    if (unnamed && text.length() <= MAX_MEANING_CHARS) {
+      String meaning = spelledOut(text);
+      meanings.put(variable.name(), meaning.length() <= MAX_MEANING_CHARS ? meaning : text);
+      return true;
+    }
+    return false;
   }
 
   int newSlot() {
@@ -37,7 +69,7 @@ final class Draft {
     for (Line line : lines) {
       String indent = "  ".repeat(line.depth);
       if (!line.text.isEmpty()) {
-        text.append(indent).append(line.text).append('\n');
+        text.append(indent).append(spelledOut(line.text)).append('\n');
       }
       if (!line.step.watches().isEmpty()) {
         text.append(indent).append("    watches ");
@@ -45,5 +77,12 @@ final class Draft {
       }
     }
     return text.toString();
+  }
+
+  private String spelledOut(String text) {
+    return UNNAMED
+        .matcher(text)
+        .replaceAll(
+            name -> Matcher.quoteReplacement(meanings.getOrDefault(name.group(), name.group())));
   }
 }

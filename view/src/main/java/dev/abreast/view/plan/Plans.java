@@ -43,7 +43,7 @@ public final class Plans {
   /** As {@link #ofQuery}, but starting from the rows of the shared part. */
   public static Planned ofRest(Split split, int rowLimit, Snapshot statistics) {
     Plans plans = new Plans(statistics);
-    plans.takePart(split, statistics);
+    plans.takePart(split);
     return plans.finish(split.rest(), rowLimit);
   }
 
@@ -51,8 +51,8 @@ public final class Plans {
     return Syntax.within(query).anyMatch(Expr.Timestamp.class::isInstance);
   }
 
-  private void takePart(Split split, Snapshot statistics) {
-    Flow part = new Plans(statistics).flow;
+  private void takePart(Split split) {
+    Flow part = new Flow(flow.draft.sibling());
     new Clauses(part).plan(split.part().clauses());
     List<Variable> columns = split.part().columns();
     int[] slots = columns.stream().mapToInt(_ -> flow.newSlot()).toArray();

@@ -78,7 +78,7 @@ final class Subqueries {
   private static Typed inLoop(Expr.Subquery subquery, Flow flow) {
     Block body = subquery.body();
     List<Typed> imports = body.imports().stream().map(new Expressions(flow)::compile).toList();
-    Flow inner = new Flow(new Draft(flow.draft.statistics));
+    Flow inner = new Flow(flow.draft.sibling());
     for (int i = 0; i < imports.size(); i++) {
       int fromEnd = imports.size() - i;
       Code argument = Code.pure(frame -> frame.arguments()[frame.arguments().length - fromEnd]);

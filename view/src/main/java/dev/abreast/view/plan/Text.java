@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
@@ -69,6 +70,14 @@ final class Text {
             .collect(Collectors.joining(", "));
   }
 
+  static String of(Aggregation aggregation) {
+    Expr argument = aggregation.argument();
+    return lower(aggregation.kind())
+        + (aggregation.distinct() ? "(DISTINCT " : "(")
+        + (argument == null ? "*" : of(argument))
+        + ")";
+  }
+
   static String of(Node node) {
     return "(" + of(node.variable()) + (node.label() == null ? "" : ":" + node.label()) + ")";
   }
@@ -88,7 +97,7 @@ final class Text {
     return (hop.direction() == Hop.Direction.LEFT_TO_RIGHT) == fromLeft ? body + ">" : "<" + body;
   }
 
-  static String lower(Enum<?> constant) {
+  private static String lower(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 

@@ -29,9 +29,14 @@ public final class RowTree {
   private final int entries;
 
   private RowTree(Object[] items, int height, long size, int entries) {
-this.items = items; this.height = height; this.size = size; this.entries = entries; }
+    this.items = items;
+    this.height = height;
+    this.size = size;
+    this.entries = entries;
+  }
 
-private static RowTree of(Object[] items, int height) { long total = 0;
+  private static RowTree of(Object[] items, int height) {
+    long total = 0;
     int count = 0;
     for (Object item : items) {
       total = Math.addExact(total, sizeOf(item));
@@ -86,8 +91,10 @@ private static RowTree of(Object[] items, int height) { long total = 0;
       return this;
     }
     List<Row> net = changes.subList(0, count);
-List<Object> level = itemsWith(net, order);
-if (height == 0 && level.size() <= MAX_ITEMS) { return leafWith(level, net).shortened(); }
+    List<Object> level = itemsWith(net, order);
+    if (height == 0 && level.size() <= MAX_ITEMS) {
+      return leafWith(level, net).shortened();
+    }
     int levelHeight = height;
     while (level.size() > MAX_ITEMS) {
       List<Object> parents = new ArrayList<>();
@@ -126,9 +133,11 @@ if (height == 0 && level.size() <= MAX_ITEMS) { return leafWith(level, net).shor
   }
 
   /** The weight of one item. Mostly it is known without fetching the row. */
-long sizeAt(int index) { return height == 0 && size == entries ? 1 : sizeOf(items[index]); }
+  long sizeAt(int index) {
+    return height == 0 && size == entries ? 1 : sizeOf(items[index]);
+  }
 
-private static long sizeOf(Object item) {
+  private static long sizeOf(Object item) {
     return item instanceof Row row ? row.weight() : ((RowTree) item).size;
   }
 
@@ -137,9 +146,11 @@ private static long sizeOf(Object item) {
       return this;
     }
     if (height == 0 && size == entries) {
- int first = Math.clamp(from, 0, entries); int count = Math.clamp(to, first, entries) - first;
- return new RowTree(Arrays.copyOfRange(items, first, first + count), 0, count, count); }
-List<Object> kept = new ArrayList<>();
+      int first = Math.clamp(from, 0, entries);
+      int count = Math.clamp(to, first, entries) - first;
+      return new RowTree(Arrays.copyOfRange(items, first, first + count), 0, count, count);
+    }
+    List<Object> kept = new ArrayList<>();
     long start = 0;
     for (int i = 0; i < items.length && start < to; i++) {
       long end = start + sizeOf(items[i]);
@@ -194,10 +205,15 @@ List<Object> kept = new ArrayList<>();
   }
 
   /** A leaf of the rows that these changes left, sized without fetching each of them. */
-private RowTree leafWith(List<Object> rows, List<Row> changes) { long total = size; for (Row change : changes) { total = Math.addExact(total, change.weight()); }
-return new RowTree(rows.toArray(), 0, total, rows.size()); }
+  private RowTree leafWith(List<Object> rows, List<Row> changes) {
+    long total = size;
+    for (Row change : changes) {
+      total = Math.addExact(total, change.weight());
+    }
+    return new RowTree(rows.toArray(), 0, total, rows.size());
+  }
 
-/** This node's items after the changes. There may be any number of them. */
+  /** This node's items after the changes. There may be any number of them. */
   private List<Object> itemsWith(List<Row> changes, Comparator<Row> order) {
     return height == 0 ? rowsWith(changes, order) : childrenWith(changes, order);
   }
@@ -206,7 +222,12 @@ return new RowTree(rows.toArray(), 0, total, rows.size()); }
     List<Object> merged = new ArrayList<>(items.length + changes.size());
     int next = 0;
     for (Row change : changes) {
-      int from = next; for (int end = firstAfter(change, next, order); next < end; next++) { merged.add(items[next]); } Row row = change; if (next > from && order.compare((Row) merged.getLast(), change) == 0) {
+      int from = next;
+      for (int end = firstAfter(change, next, order); next < end; next++) {
+        merged.add(items[next]);
+      }
+      Row row = change;
+      if (next > from && order.compare((Row) merged.getLast(), change) == 0) {
         Row old = (Row) merged.removeLast();
         row = change.withWeight(Math.addExact(old.weight(), change.weight()));
       }
@@ -232,9 +253,12 @@ return new RowTree(rows.toArray(), 0, total, rows.size()); }
       }
       children.addAll(Arrays.asList(items).subList(next, child));
       RowTree old = (RowTree) items[child];
-List<Object> changed = old.itemsWith(changes.subList(start, end), order);
-next = child + 1;
-if (height == 1 && changed.size() >= MIN_ITEMS && changed.size() <= MAX_ITEMS) { children.add(old.leafWith(changed, changes.subList(start, end))); continue; }
+      List<Object> changed = old.itemsWith(changes.subList(start, end), order);
+      next = child + 1;
+      if (height == 1 && changed.size() >= MIN_ITEMS && changed.size() <= MAX_ITEMS) {
+        children.add(old.leafWith(changed, changes.subList(start, end)));
+        continue;
+      }
       if (!changed.isEmpty() && changed.size() < MIN_ITEMS && !children.isEmpty()) {
         changed.addAll(0, Arrays.asList(((RowTree) children.removeLast()).items));
       }

@@ -60,7 +60,8 @@ class RowTreeTest {
           comparisons[0]++;
           return ORDER.compare(a, b);
         };
-    List<Row> rows = new ArrayList<>(LongStream.range(0, 100_000).mapToObj(i -> row(i, 1)).toList());
+    List<Row> rows =
+        new ArrayList<>(LongStream.range(0, 100_000).mapToObj(i -> row(i, 1)).toList());
     RowTree old = RowTree.EMPTY.plus(rows, ORDER);
     List<Long> positions = new ArrayList<>();
 
@@ -98,7 +99,8 @@ class RowTreeTest {
 
   private static List<Long> values(RowTree tree) {
     List<Long> values = new ArrayList<>();
-    tree.forEach(row -> values.addAll(Collections.nCopies((int) row.weight(), (Long) row.values()[0])));
+    tree.forEach(
+        row -> values.addAll(Collections.nCopies((int) row.weight(), (Long) row.values()[0])));
     assertThat(tree.size()).isEqualTo(values.size());
     return values;
   }
