@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   private static final long ROUND_GAP_MILLIS = 100;
-  private static final long ANSWER_TIMEOUT_MILLIS = 1_000;
+  private static final long ANSWER_TIMEOUT_MILLIS = 2_500;
   private static final long BARRIER_TIMEOUT_MILLIS = 5_000;
 
   private final RaftConfig config;

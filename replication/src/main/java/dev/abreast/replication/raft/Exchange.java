@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Exchange implements RpcPlugin.Outbox {
   static final String GROUP = "abreast";
 
+  private static final long VOTE_TIMEOUT_MILLIS = 10_000;
+
   private final Address self;
   private final NodeImpl node;
   private final RaftDisk disk;
@@ -64,6 +66,8 @@ final class Exchange implements RpcPlugin.Outbox {
         }
       }
       case InstallSnapshotRequest _ -> lane = Transport.Lane.BULK;
+      // The vote timer says when a vote is too late.
+      case RequestVoteRequest vote when !vote.getPreVote() -> timeoutMillis = VOTE_TIMEOUT_MILLIS;
       default -> {}
     }
     transport.call(to, lane, request, timeoutMillis, onAnswer);

@@ -33,7 +33,7 @@ public final class RaftNode implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final long TICK_MILLIS = 100;
-  private static final long FLUSH_MILLIS = 500;
+  private static final long FLUSH_MILLIS = 2_000;
   private static final long BRIEF_WAIT_NANOS = SECONDS.toNanos(1);
 
   private final RaftConfig config;
@@ -133,6 +133,11 @@ public final class RaftNode implements AutoCloseable {
   /** The time for a new entry: this machine's, unless most voters' clocks say otherwise. */
   public long clusterTimeMillis() {
     return clock.millis(voters());
+  }
+
+  /** Runs a short task after a delay, unless the node has closed by then. */
+  public void schedule(long delayNanos, Runnable task) {
+    transport.schedule(delayNanos, task);
   }
 
   public RaftStats stats() {
@@ -246,7 +251,8 @@ public final class RaftNode implements AutoCloseable {
 
   private void fail(Throwable cause) {
     if (end()) {
-      machine.onFatal(cause);
+      // This may be a thread of JRaft's, which holds locks and swallows whatever is thrown on it.
+      Threads.named("fatal").newThread(() -> machine.onFatal(cause)).start();
     }
   }
 

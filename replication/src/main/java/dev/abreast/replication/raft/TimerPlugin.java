@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
@@ -10,7 +11,6 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 
 /**
  * Gives JRaft timers that sleep until they are due, where its own tick every millisecond. It is
@@ -31,21 +31,51 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
    */
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return sooner(name, _ -> ThreadLocalRandom.current().nextLong(25, 200));
-  }
-
-  /** This timer ends a split vote. */
-  @Override
-  public Timer getVoteTimer(boolean shared, String name) {
-    return sooner(name, millis -> millis / 2);
-  }
-
-  private static Timer sooner(String name, UnaryOperator<Long> delayMillis) {
     return new DefaultTimer(1, name) {
       @Override
       public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
-        return super.newTimeout(task, delayMillis.apply(unit.toMillis(delay)), MILLISECONDS);
+        return super.newTimeout(task, ThreadLocalRandom.current().nextLong(25, 200), MILLISECONDS);
       }
     };
+  }
+
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    return new VoteTimer(name);
+  }
+
+  /**
+   * Ends a candidacy that has not won. The first gets half of JRaft's time, so a split vote is soon
+   * over. Each that follows gets twice as long: a vote takes three flushes, and on slow disks no
+   * fixed time would ever be enough.
+   */
+  private static final class VoteTimer extends DefaultTimer {
+    private static final int MAX_DOUBLINGS = 4;
+    private static final long FORGET_NANOS = SECONDS.toNanos(5);
+
+    private int failures;
+    private long failedAtNanos;
+
+    VoteTimer(String name) {
+      super(1, name);
+    }
+
+    @Override
+    public synchronized Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+      if (System.nanoTime() - failedAtNanos > FORGET_NANOS) {
+        failures = 0;
+      }
+      TimerTask noting =
+          timeout -> {
+            noteFailure();
+            task.run(timeout);
+          };
+      return super.newTimeout(noting, (delay / 2) << Math.min(failures, MAX_DOUBLINGS), unit);
+    }
+
+    private synchronized void noteFailure() {
+      failures++;
+      failedAtNanos = System.nanoTime();
+    }
   }
 }

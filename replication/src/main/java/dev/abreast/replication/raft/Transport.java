@@ -85,7 +85,11 @@ final class Transport implements AutoCloseable {
 
   /** Runs a task on the transport's thread. */
   void after(long millis, Runnable task) {
-    network.schedule(MILLISECONDS.toNanos(millis), task);
+    schedule(MILLISECONDS.toNanos(millis), task);
+  }
+
+  void schedule(long nanos, Runnable task) {
+    network.schedule(nanos, task);
   }
 
   /** From now on nothing is sent or served. Unlike closing, any thread may do this at once. */

@@ -1,5 +1,7 @@
 package dev.abreast.replication.voter;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -26,6 +28,13 @@ final class Batcher {
   /** An entry is published whole, so a long one would hold up the revisions at its start. */
   private static final int FULL_ENTRY_BYTES = 256 << 10;
 
+  /**
+   * Under load, entries that aren't full are at least this far apart. Each costs every voter a
+   * flush and several threads' wake-ups, and every node a round of its views, however few commits
+   * it holds.
+   */
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
+
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "commits arrive faster than the leader can log them")
           .retryAfter(100);
@@ -37,6 +46,9 @@ final class Batcher {
   private long queuedBytes;
   private long overloadedCommits;
   private int entriesInFlight;
+  private long lastEntryNanos = System.nanoTime();
+  private boolean lastEntryHadOne = true;
+  private boolean timerSet;
 
   private record Submission(List<byte[]> commits, int bytes, Consumer<List<Outcome>> done) {
     void fail(Failure failure) {
@@ -123,7 +135,7 @@ final class Batcher {
   private void flush() {
     List<Submission> refused = new ArrayList<>();
     synchronized (this) {
-      while (!queue.isEmpty() && entriesInFlight < maxEntriesInFlight) {
+      while (!queue.isEmpty() && entriesInFlight < maxEntriesInFlight && isDue()) {
         Batch batch = takeBatch();
         if (raft.propose(batch.entry.encode(), batch)) {
           entriesInFlight++;
@@ -133,6 +145,27 @@ final class Batcher {
       }
     }
     refused.forEach(submission -> submission.fail(RaftNode.NOT_LEADER));
+  }
+
+  /** Whether to send the next entry now. If not, a timer will ask again. */
+  private boolean isDue() {
+    long waitNanos = lastEntryNanos + GAP_NANOS - System.nanoTime();
+    boolean quiet = entriesInFlight == 0 && lastEntryHadOne && queue.size() == 1;
+    if (waitNanos <= 0 || quiet || queuedBytes >= FULL_ENTRY_BYTES) {
+      return true;
+    }
+    if (!timerSet) {
+      timerSet = true;
+      raft.schedule(waitNanos, this::onTimer);
+    }
+    return false;
+  }
+
+  private void onTimer() {
+    synchronized (this) {
+      timerSet = false;
+    }
+    flush();
   }
 
   private Batch takeBatch() {
@@ -147,6 +180,8 @@ final class Batcher {
     } while (!queue.isEmpty() && bytes + queue.element().bytes() <= FULL_ENTRY_BYTES);
     queuedCommits -= commits.size();
     queuedBytes -= bytes;
+    lastEntryNanos = System.nanoTime();
+    lastEntryHadOne = submissions.size() == 1;
     return new Batch(submissions, new Entry(raft.clusterTimeMillis(), commits));
   }
 }

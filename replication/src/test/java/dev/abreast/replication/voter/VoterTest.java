@@ -12,6 +12,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -99,6 +100,28 @@ class VoterTest extends VotersTestBase {
     voters.await("every answer", () -> accepted.get() + refused.get() == total);
     assertThat(leader.stats().overloadedCommits()).isEqualTo(refused.get());
     assertThat(voters.commit(1, 1)).isEqualTo(accepted.get() + 1);
+  }
+
+  @Test
+  void aVoterThatCannotWriteAcknowledgesNothingAndStops() throws IOException {
+    voters.start(1);
+    Node only = voters.leader();
+    voters.commit(1, 10);
+    // The files that are open still work, but the log can't make its next one.
+    Files.move(only.path.resolve("raft"), only.path.resolve("away"));
+
+    long acknowledged = 1;
+    while (Voters.submit(only.voter, voters.nextCommit(1 << 20)).join()
+        instanceof Committed committed) {
+      acknowledged = committed.revision();
+    }
+
+    voters.await("the voter to stop", () -> only.fatal != null);
+    assertThat(only.fatal).hasMessageContaining("Cannot write the log");
+    only.stop();
+    Files.move(only.path.resolve("away"), only.path.resolve("raft"));
+    only.start();
+    assertThat(voters.commit(1, 10)).isEqualTo(acknowledged + 1);
   }
 
   @Test
