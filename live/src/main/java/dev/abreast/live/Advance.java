@@ -35,6 +35,7 @@ final class Advance {
   private final Runner runner;
   private final @Nullable Touches touches;
   private final @Nullable Version before;
+  private final boolean hasConsoles;
   private Step step = Step.NEW;
   private boolean sameData;
 
@@ -69,6 +70,7 @@ final class Advance {
     runner = shared.runner;
     checkedThrough = to.revision();
     before = shared.version;
+    hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
   }
 
@@ -129,7 +131,7 @@ final class Advance {
 
   /** Makes the JSON that consoles will most likely need, to spare their socket threads. */
   void encodeAhead() {
-    if (version != null && failure == null) {
+    if (version != null && failure == null && hasConsoles) {
       try {
         var _ = version.jsonFrom(before);
       } catch (AbreastException tooLarge) {

@@ -146,10 +146,11 @@ final class Coordinator {
     if (newest == null || newest.revision() < frontier.revision()) {
       return false;
     }
+    long after = frontier.revision();
     frontier.graph = graph;
     frontier.newest = newest;
     context.counters.batches.increment();
-    if (replaced || !(views.isEmpty() || routeChanges(graph))) {
+    if (replaced || !(views.isEmpty() || scheduler.router.route(graph, after, newest.revision()))) {
       context.counters.resyncs.add(context.counters.groups.get());
       scheduler.startOver();
     }
@@ -161,15 +162,6 @@ final class Coordinator {
       return graph.pinNewest();
     } catch (AbreastException closed) {
       return null;
-    }
-  }
-
-  private boolean routeChanges(Graph graph) {
-    try {
-      graph.changes(frontier.previous.revision(), frontier.revision(), scheduler);
-      return true;
-    } catch (AbreastException compacted) {
-      return false;
     }
   }
 

@@ -133,11 +133,11 @@ final class Cutter {
 
   private void review(Group group) {
     Cut cut = null;
-    long sinceMillis = group.hasOpenCut() ? group.openedMillis : frontier.turnMillis;
-    if (!group.hasOpenCut()) {
+    boolean wasOpen = group.hasOpenCut();
+    long sinceMillis = wasOpen ? group.openedMillis : frontier.turnMillis;
+    if (!wasOpen) {
       group.noteSameSince(frontier);
     } else if (group.isComplete()) {
-      group.mailbox.behindSince(group.openedMillis);
       cut = close(group, null);
     } else {
       return;
@@ -146,8 +146,8 @@ final class Cutter {
     if (group.isComplete()) {
       group.mailbox.caughtUp();
       cut = close(group, cut);
-    } else if (!group.mailbox.isBehind()) {
-      group.mailbox.behindSince(frontier.turnMillis);
+    } else if (wasOpen || group.sentRevision() >= 0) {
+      group.mailbox.behindSince(sinceMillis);
     }
     if (cut != null && group.mailbox.put(cut, sinceMillis, context.counters)) {
       post(group.mailbox);

@@ -29,11 +29,19 @@ final class Group {
   /** Where each slot is in its view's list of groups. */
   private final int[] positions;
 
+  /** Copied from the roster, which would cost each cut two cache misses. */
+  private final int members;
+
+  private final boolean readsClock;
   private @Nullable Version @Nullable [] open;
   private int emptySlots;
   private long openRevision;
   private long openTimeMillis;
-  private @Nullable Cut lastSent;
+
+  /** The last cut that was sent. */
+  private Version @Nullable [] sent;
+
+  private long sentRevision = -1;
 
   /** The latest revision at which the group is known to be as last sent, time aside. */
   private long sameThrough = -1;
@@ -57,6 +65,8 @@ final class Group {
     this.serial = serial;
     this.roster = roster;
     this.mailbox = mailbox;
+    members = roster.size();
+    readsClock = roster.readsClock();
     this.views = views.toArray(SharedView[]::new);
     positions = new int[views.size()];
     for (int slot = 0; slot < positions.length; slot++) {
@@ -102,7 +112,7 @@ final class Group {
 
   /** The revision of the last cut that was sent, or -1. */
   long sentRevision() {
-    return lastSent == null ? -1 : lastSent.revision();
+    return sentRevision;
   }
 
   /** Finds where, in this turn's batch, the group that was current before it stops being known. */
@@ -176,23 +186,20 @@ final class Group {
     sameThrough = openRevision;
     boolean rung = openRevision >= rungAt;
     rungAt = rung ? NEVER : rungAt;
-    if (lastSent == null) {
-      lastSent = new Cut(openRevision, openTimeMillis, 0, versions);
-      return lastSent;
-    }
-    Version[] sent = lastSent.versions();
-    int members = roster.size();
-    boolean changed = !Arrays.equals(versions, 0, members, sent, 0, members);
-    boolean due = openRevision >= wantedAt || (changed && (rung || differInData(versions, sent)));
-    if (!due || openRevision == lastSent.revision()) {
+    boolean changed = sent == null || !Arrays.equals(versions, 0, members, sent, 0, members);
+    boolean byData = changed && (sent == null || !readsClock || differInData(versions, sent));
+    boolean due = byData || (changed && rung) || openRevision >= wantedAt;
+    if (!due || openRevision == sentRevision) {
       return null;
     }
-    lastSent = new Cut(openRevision, openTimeMillis, changed ? first : Cut.UNCHANGED, versions);
-    return lastSent;
+    long since = sent == null ? 0 : changed ? first : Cut.UNCHANGED;
+    sent = versions;
+    sentRevision = openRevision;
+    return new Cut(openRevision, openTimeMillis, since, versions);
   }
 
   private boolean differInData(Version[] versions, Version[] sent) {
-    for (int slot = 0; slot < roster.size(); slot++) {
+    for (int slot = 0; slot < members; slot++) {
       if (versions[slot] != sent[slot] && versions[slot].differsInDataFrom(sent[slot])) {
         return true;
       }

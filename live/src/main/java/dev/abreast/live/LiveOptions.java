@@ -38,6 +38,6 @@ public record LiveOptions(
    */
   public record Pacing(
       long viewWork, long batchWork, long sliceWork, int chunkViews, int inboxChanges) {
-    public static final Pacing DEFAULT = new Pacing(2_000, 20_000, 20_000, 16, 1 << 18);
+    public static final Pacing DEFAULT = new Pacing(500, 4_000, 5_000, 16, 1 << 18);
   }
 }

@@ -68,13 +68,9 @@ final class Mailbox {
   }
 
   void caughtUp() {
-    if (isBehind()) {
+    if (behindSinceMillis != NOT_BEHIND) {
       behindSinceMillis = NOT_BEHIND;
     }
-  }
-
-  boolean isBehind() {
-    return behindSinceMillis != NOT_BEHIND;
   }
 
   long behindMillis(long nowMillis) {

@@ -21,7 +21,7 @@ final class RecentChanges {
   private static final int DETAIL = 2;
   private static final int REVISION = 3;
   private static final int LINK = 4;
-  private static final int ENTRIES_A_BUCKET = 4;
+  private static final int ENTRIES_A_BUCKET = 16;
 
   private final int capacity;
   private final long[] ring;
@@ -53,6 +53,11 @@ final class RecentChanges {
     ring[at + REVISION] = revision;
     ring[at + LINK] = buckets[bucket];
     buckets[bucket] = newest;
+  }
+
+  /** Brings the bucket of a key into the processor's cache. The result means nothing. */
+  long readAhead(long key) {
+    return buckets[bucketOf(key)];
   }
 
   boolean reachBackTo(long revision) {

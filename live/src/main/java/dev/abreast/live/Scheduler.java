@@ -1,6 +1,5 @@
 package dev.abreast.live;
 
-import dev.abreast.graph.KeyVisitor;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.SharedView.Footing;
 import dev.abreast.model.AbreastException;
@@ -8,7 +7,6 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,15 +22,16 @@ import org.jspecify.annotations.Nullable;
  * comes in a large batch goes to the workers. A view that must be evaluated from nothing waits in
  * line for the slow lane, and takes its revision only when its turn comes.
  */
-final class Scheduler implements KeyVisitor {
+final class Scheduler {
   /** What an advance costs besides the work that the view reports. */
-  private static final int WORK_TO_START = 40;
+  private static final int WORK_TO_START = 50;
 
   /** What it costs to tell a group, or a dependent view, that a view has gone away. */
   private static final int WORK_TO_TELL = 4;
 
   private static final int MOST_SETBACKS = 3;
 
+  final Router router;
   final Cutter cutter;
   final Alarms alarms;
   private final Context context;
@@ -44,7 +43,6 @@ final class Scheduler implements KeyVisitor {
   private final Errands toWorkers;
   private final Errands toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
-  private final IntArrayList watchers = new IntArrayList();
 
   /** Parts go first, so that a dependent view never finds its part merely waiting for its turn. */
   private final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
@@ -72,24 +70,18 @@ final class Scheduler implements KeyVisitor {
     pacing = context.options.pacing();
     inboxes = new Inboxes(context.options);
     reconciler = new Reconciler(context, frontier, handBack);
+    router = new Router(context.watches, views, reconciler.recent, this::touch);
     toWorkers = new Errands(context, context.host.workers(), handBack);
     toSlowLane = new Errands(context, context.slowLane, handBack);
     cutter = new Cutter(context, frontier, this::await);
     alarms = new Alarms(context, frontier, cutter);
   }
 
-  @Override
-  public void touched(long key, long mask, long detail, long revision) {
-    reconciler.recent.add(key, mask, detail, revision);
-    watchers.clear();
-    context.watches.collect(key, mask, watchers);
-    for (int i = 0; i < watchers.size(); i++) {
-      SharedView view = views.byId(watchers.getInt(i));
-      if (view != null && (view.footing == Footing.SOUND || view.footing == Footing.ADMITTED)) {
-        putBehind(view, revision - 1);
-        if (!inboxes.add(view, key, mask, detail, revision)) {
-          loseFooting(view);
-        }
+  private void touch(SharedView view, long key, long mask, long detail, long revision) {
+    if (view.footing == Footing.SOUND || view.footing == Footing.ADMITTED) {
+      putBehind(view, revision - 1);
+      if (!inboxes.add(view, key, mask, detail, revision)) {
+        loseFooting(view);
       }
     }
   }
@@ -108,6 +100,7 @@ final class Scheduler implements KeyVisitor {
   void work() {
     boolean large = (long) queuedViews.size() * WORK_TO_START > pacing.batchWork();
     workInTurn = large ? pacing.batchWork() : 0;
+    toWorkers.startBatch(queuedViews.size());
     do {
       for (SharedView view; (view = nextQueued()) != null; ) {
         view.queued = false;

@@ -34,6 +34,14 @@ final class WatchIndex {
     shardOf(key).collect(key, mask, views);
   }
 
+  /**
+   * Brings the slot of a key into the processor's cache, with no lock. The result means nothing.
+   */
+  long readAhead(long key) {
+    long[] table = shardOf(key).table;
+    return table[((int) hash(key) & (table.length / Shard.STRIDE - 1)) * Shard.STRIDE + 2];
+  }
+
   private Shard shardOf(long key) {
     return shards[(int) (hash(key) >>> (Long.SIZE - SHARD_BITS))];
   }
