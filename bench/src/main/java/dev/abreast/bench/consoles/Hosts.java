@@ -4,6 +4,8 @@ import dev.abreast.bench.measure.Sample;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.io.UncheckedIOException;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,15 @@ public final class Hosts implements AutoCloseable {
     return (InetSocketAddress) listener.getLocalSocketAddress();
   }
 
+  /** Makes {@link #gather} fail now, if it still waits. Any thread may call it. */
+  public void onHostEnded() {
+    try {
+      listener.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Waits for one host for each share, then stops listening. */
   public void gather(int shares, int consoles, Consumer<List<Sample>> scorer) throws IOException {
     try (listener) {
@@ -41,11 +52,8 @@ public final class Hosts implements AutoCloseable {
         }
         host.receive(scorer);
       }
-    } catch (SocketTimeoutException e) {
-      throw new IOException(
-          "only %d of %d console hosts came within %d s"
-              .formatted(hosts.size(), shares, ARRIVAL_SECONDS),
-          e);
+    } catch (SocketTimeoutException | SocketException e) {
+ throw new IOException("only %d of %d console hosts came".formatted(hosts.size(), shares), e);
     }
   }
 

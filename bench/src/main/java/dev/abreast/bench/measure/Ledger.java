@@ -104,10 +104,12 @@ public final class Ledger {
   private void onAnswer(long number, long dueNanos, long nanos) {
     answered.set(Math.toIntExact(number));
     answers++;
+    if (window.contains(nanos)) {
+      series.at(nanos).events++;
+    }
     if (dueNanos >= window.from()) {
       latencies.record(nanos - dueNanos);
       series.at(dueNanos).latencies.record(nanos - dueNanos);
-      series.at(nanos).events++;
       if (nanos - GRACE_NANOS <= window.to()) {
         answersInTime++;
       }
