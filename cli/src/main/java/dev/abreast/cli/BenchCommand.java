@@ -139,7 +139,7 @@ final class BenchCommand implements Callable<Integer> {
       }
       for (int share = 1; listen == null && share <= shares; share++) {
         processes.add(options.hostProcess(share, shares, gathering.address()).start());
- var _ = processes.getLast().onExit().thenRun(gathering::onHostEnded);
+        var _ = processes.getLast().onExit().thenRun(gathering::onHostEnded);
       }
       return bench.run(gathering, shares);
     } finally {

@@ -48,7 +48,7 @@ final class BenchOptions {
   @Option(
       names = "--checks",
       paramLabel = "N",
-      description = "Pushes a second to compare with reads (default: 30).")
+      description = "Pushes a second to compare with reads, at most (default: 30).")
   private double checks = 30;
 
   static int defaultThreads() {

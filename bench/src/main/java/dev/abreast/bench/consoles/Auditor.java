@@ -1,5 +1,6 @@
 package dev.abreast.bench.consoles;
 
+import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.measure.Sample;
 import dev.abreast.bench.net.Lane;
 import dev.abreast.bench.net.Link;
@@ -24,12 +25,17 @@ final class Auditor implements Link.Owner {
   /** A check beyond this many is skipped, and counted. */
   private static final int MOST_WAITING = 512;
 
+  /** How many times longer it rests than it waited for reads. */
+  private static final int REST_FACTOR = 4;
+
   private record Check(String claim, long revision, Map<String, MemberResult> held) {}
 
   private final Link link;
   private final Consumer<Sample> samples;
   private final Map<Long, Check> waiting = new HashMap<>();
   private long nextId;
+  private long busySinceNanos;
+  private long restUntilNanos;
 
   Auditor(Lane lane, int place, Consumer<Sample> samples) {
     this.samples = samples;
@@ -42,6 +48,11 @@ final class Auditor implements Link.Owner {
 
   int waiting() {
     return waiting.size();
+  }
+
+  /** Whether to start more checks. Resting keeps costly reads from becoming the load measured. */
+  boolean isRested() {
+    return waiting.isEmpty() && Clock.nanos() >= restUntilNanos;
   }
 
   void checkPush(
@@ -72,6 +83,9 @@ final class Auditor implements Link.Owner {
       samples.accept(new Sample.Checked(false));
       return;
     }
+    if (waiting.isEmpty()) {
+      busySinceNanos = Clock.nanos();
+    }
     waiting.put(++nextId, check);
     Freshness at = new Freshness.Exactly(check.revision);
     link.send(
@@ -99,6 +113,7 @@ final class Auditor implements Link.Owner {
     if (check == null) {
       return;
     }
+    restUntilNanos = readNanos + REST_FACTOR * (readNanos - busySinceNanos);
     samples.accept(new Sample.Checked(response instanceof Response.Result));
     if (response instanceof Response.Result result) {
       String difference = difference(check, result);

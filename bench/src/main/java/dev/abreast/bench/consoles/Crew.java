@@ -159,7 +159,8 @@ final class Crew {
       joining.getLast().start(graphRevision);
     }
     // Drawing consoles, not pushes, keeps a few busy ones from taking all the checks.
-    for (checksOwed += checksPerTick; checksOwed >= 1 && !consoles.isEmpty(); checksOwed--) {
+    checksOwed = Math.min(checksOwed + checksPerTick, 1 + checksPerTick);
+    for (; checksOwed >= 1 && auditor.isRested() && !consoles.isEmpty(); checksOwed--) {
       consoles.get(ThreadLocalRandom.current().nextInt(consoles.size())).auditNextPush();
     }
     while (!unaudited.isEmpty()

@@ -2,9 +2,9 @@ package dev.abreast.bench.consoles;
 
 import dev.abreast.bench.measure.Sample;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ public final class Hosts implements AutoCloseable {
         host.receive(scorer);
       }
     } catch (SocketTimeoutException | SocketException e) {
- throw new IOException("only %d of %d console hosts came".formatted(hosts.size(), shares), e);
+      throw new IOException("only %d of %d console hosts came".formatted(hosts.size(), shares), e);
     }
   }
 
