@@ -21,6 +21,7 @@
     <module>replication</module>
     <module>server</module>
     <module>client</module>
+    <module>transfer</module>
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>dev.abreast</groupId>
         <artifactId>abreast-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.abreast</groupId>
+        <artifactId>abreast-transfer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
+      <artifactId>abreast-transfer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
       <artifactId>abreast-bench</artifactId>
     </dependency>
     <dependency>

@@ -33,15 +33,25 @@ class InstalledTest {
 
   @Test
   void theDemoRunsFromTheArchive() throws Exception {
-    String shown = shell.start(home.resolve("bin/abreast"), "demo", "--port", port, "--seconds", 5).result();
-    assertThat(shown).contains("Control room").containsPattern("revision +[\\d,]+  live   loads panel: +(\\d+) loads   trucks panel: +\\1 loads");
+    String shown =
+        shell.start(home.resolve("bin/abreast"), "demo", "--port", port, "--seconds", 5).result();
+    assertThat(shown)
+        .contains("Control room")
+        .containsPattern(
+            "revision +[\\d,]+  live   loads panel: +(\\d+) loads   trucks panel: +\\1 loads");
   }
 
   @Test
   void theControlRoomWorksInABrowser() throws Exception {
     requireJavaScriptTools();
     shell.start(home.resolve("bin/abreast"), "demo", "--port", port).awaitOutput("revision");
-    shell.start("node", JS.resolve("browser/control-room.js"), "http://127.0.0.1:" + (port + 9), "http://127.0.0.1:" + port).result();
+    shell
+        .start(
+            "node",
+            JS.resolve("browser/control-room.js"),
+            "http://127.0.0.1:" + (port + 9),
+            "http://127.0.0.1:" + port)
+        .result();
   }
 
   @Test
@@ -49,7 +59,8 @@ class InstalledTest {
     run("abreast cluster --dir data --voters 1").awaitOutput("ready");
     Document.read("docs/clients.md", port, pagePort).saveFiles(shell.folder);
     Path java = Path.of(System.getProperty("java.home"), "bin/java");
-    assertThat(shell.start(java, "-cp", home + "/client/*", "Busy.java").result()).contains("busy: [[9]]");
+    assertThat(shell.start(java, "-cp", home + "/client/*", "Busy.java").result())
+        .contains("busy: [[9]]");
   }
 
   @Test
@@ -58,7 +69,17 @@ class InstalledTest {
     run("abreast cluster --dir data --voters 1").awaitOutput("ready");
     Document.read("docs/clients.md", port, pagePort).saveFiles(shell.folder);
     assertThat(shell.start("node", "idle.mjs").result()).contains("idle: [{\"truck\":17}]");
-    shell.start(JS.resolve("node_modules/.bin/tsc"), "--noEmit", "--checkJs", "--allowJs", "--strict", "--module", "nodenext", "idle.mjs").result();
+    shell
+        .start(
+            JS.resolve("node_modules/.bin/tsc"),
+            "--noEmit",
+            "--checkJs",
+            "--allowJs",
+            "--strict",
+            "--module",
+            "nodenext",
+            "idle.mjs")
+        .result();
   }
 
   @Test
@@ -70,8 +91,22 @@ class InstalledTest {
   void theTutorialLeadsToALivePage() throws Exception {
     installPackage();
     follow(Document.read("docs/tutorial.md", port, pagePort));
-    shell.start(Path.of(System.getProperty("java.home"), "bin/jwebserver"), "-p", pagePort, "-d", shell.folder).awaitOutput("URL");
-    shell.start("node", JS.resolve("browser/shows.js"), "http://localhost:" + pagePort, "101: Harbour", "102: Old Town").result();
+    shell
+        .start(
+            Path.of(System.getProperty("java.home"), "bin/jwebserver"),
+            "-p",
+            pagePort,
+            "-d",
+            shell.folder)
+        .awaitOutput("URL");
+    shell
+        .start(
+            "node",
+            JS.resolve("browser/shows.js"),
+            "http://localhost:" + pagePort,
+            "101: Harbour",
+            "102: Old Town")
+        .result();
   }
 
   /** Runs each shell example. A text example is what the one before it must have printed. */
@@ -94,8 +129,16 @@ class InstalledTest {
   }
 
   private Shell.Program run(String commands) throws Exception {
-    String setUp = "set -e; export PATH='%s/bin':$PATH ABREAST_URL=http://127.0.0.1:%d\n".formatted(home, port);
-    return shell.start("bash", "-c", setUp + commands.replace("./abreast", "abreast").replace("abreast cluster", "abreast cluster --port " + port));
+    String setUp =
+        "set -e; export PATH='%s/bin':$PATH ABREAST_URL=http://127.0.0.1:%d\n"
+            .formatted(home, port);
+    return shell.start(
+        "bash",
+        "-c",
+        setUp
+            + commands
+                .replace("./abreast", "abreast")
+                .replace("abreast cluster", "abreast cluster --port " + port));
   }
 
   private void installPackage() throws Exception {
@@ -106,6 +149,8 @@ class InstalledTest {
   }
 
   private static void requireJavaScriptTools() {
-    assumeTrue(Boolean.getBoolean("abreast.javascript"), "needs Node and Chromium, which ./test looks for");
+    assumeTrue(
+        Boolean.getBoolean("abreast.javascript"),
+        "needs Node and Chromium, which ./test looks for");
   }
 }

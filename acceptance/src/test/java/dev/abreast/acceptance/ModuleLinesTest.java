@@ -26,6 +26,7 @@ class ModuleLinesTest {
           "replication",
           "server",
           "client",
+          "transfer",
           "bench",
           "cli");
   private static final String[] CORE =
@@ -47,6 +48,7 @@ class ModuleLinesTest {
     "replication, model graph",
     "server, model protocol graph live replication",
     "client, model protocol",
+    "transfer, model protocol graph client",
     "bench, model protocol client"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {

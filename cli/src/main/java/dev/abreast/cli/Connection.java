@@ -12,6 +12,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -86,17 +87,23 @@ final class Connection {
 
   /** The body of an HTTP answer, from the first node that can be reached. */
   byte[] get(String path) throws IOException, InterruptedException {
+    return readAll(download(path));
+  }
+
+  /** The same, for a body that is too long to hold. */
+  InputStream download(String path) throws IOException, InterruptedException {
     return exchange(
         HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds)), urls, path);
   }
 
   /** Like {@link #get}, but to one node, and for as long as that takes. */
   byte[] post(String url, String path, byte[] body) throws IOException, InterruptedException {
-    return exchange(
-        HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), List.of(url), path);
+    return readAll(
+        exchange(
+            HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), List.of(url), path));
   }
 
-  private byte[] exchange(HttpRequest.Builder request, List<String> nodes, String path)
+  private InputStream exchange(HttpRequest.Builder request, List<String> nodes, String path)
       throws IOException, InterruptedException {
     String bearer = token();
     if (bearer != null) {
@@ -110,26 +117,35 @@ final class Connection {
       builder.sslContext(trust(trusted));
     }
     List<String> problems = new ArrayList<>();
-    try (HttpClient http = builder.build()) {
+    HttpClient http = builder.build();
+    try {
       for (String url : nodes) {
         URI node = URI.create(withScheme(url).replaceFirst("/*$", path));
         try {
-          return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofByteArray()));
+          return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofInputStream()));
         } catch (IOException e) {
           problems.add(
               url + ": " + (e instanceof ConnectException ? "cannot connect" : e.getMessage()));
         }
       }
+    } finally {
+      http.shutdown(); // A body that is being read goes on.
     }
     throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
   }
 
-  private static byte[] bodyOf(HttpResponse<byte[]> answer) throws IOException {
+  private static byte[] readAll(InputStream body) throws IOException {
+    try (body) {
+      return body.readAllBytes();
+    }
+  }
+
+  private static InputStream bodyOf(HttpResponse<InputStream> answer) throws IOException {
     if (answer.statusCode() == 200) {
       return answer.body();
     }
     try {
-      if (ResponseJson.decodeBody(answer.body()) instanceof Response.Refused refused) {
+      if (ResponseJson.decodeBody(readAll(answer.body())) instanceof Response.Refused refused) {
         throw new AbreastException(refused.failure());
       }
       throw new IOException("HTTP status " + answer.statusCode());

@@ -45,10 +45,12 @@ final class Endpoints {
   }
 
   List<Route> routes() {
+    Backup backup = new Backup(backend);
     return List.of(
         new Route(POST, "/v1/commit", Role.WRITE, this::commit),
         new Route(POST, "/v1/query", Role.READ, this::query),
         new Route(GET, "/v1/status", Role.READ, _ -> completedFuture(status())),
+        new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
         new Route(
             POST, "/v1/voters/add", Role.ADMIN, body -> changeVoters(body, replication::addVoter)),

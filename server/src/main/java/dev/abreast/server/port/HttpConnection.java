@@ -7,6 +7,7 @@ import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -148,17 +149,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     }
     reply.with(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    Reply.Body longBody = reply.longBody();
+    if (longBody == null) {
+      afterReply(context, context.writeAndFlush(reply.response()), keepAlive);
+    } else {
+      Download.start(
+          context.channel(),
+          reply.response(),
+          longBody,
+          sent -> afterReply(context, sent, keepAlive),
+          refusal -> thread.execute(() -> send(context, refusal, origin, keepAlive)));
+    }
+  }
+
+  private void afterReply(ChannelHandlerContext context, ChannelFuture sent, boolean keepAlive) {
     var _ =
-        context
-            .writeAndFlush(reply.response())
-            .addListener(_ -> {
-              if (keepAlive) {
-                running = null;
-                next(context);
-              } else {
-                thread.linger(context.channel());
-              }
-            });
+        sent.addListener(_ -> {
+          if (keepAlive) {
+            running = null;
+            next(context);
+          } else {
+            thread.linger(context.channel());
+          }
+        });
   }
 
   private static String path(FullHttpRequest request) {

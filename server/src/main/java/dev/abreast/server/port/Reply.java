@@ -10,12 +10,22 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to an HTTP request. */
 public final class Reply {
   private static final String JSON = "application/json";
 
+  /** A body that is too long to hold. It gets a thread of its own, and may block. */
+  public interface Body {
+    /** An {@code AbreastException} before the first byte is sent as an error. */
+    void writeTo(WritableByteChannel out) throws IOException;
+  }
+
   private final FullHttpResponse response;
+  private @Nullable Body longBody;
 
   public Reply(int status, String contentType, byte[] body) {
     response =
@@ -27,6 +37,12 @@ public final class Reply {
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set("x-content-type-options", "nosniff");
+  }
+
+  public static Reply download(String contentType, Body body) {
+    Reply reply = new Reply(200, contentType, new byte[0]);
+    reply.longBody = body;
+    return reply;
   }
 
   public static Reply json(byte[] body) {
@@ -59,6 +75,10 @@ public final class Reply {
   Reply with(CharSequence header, Object value) {
     response.headers().set(header, value);
     return this;
+  }
+
+  @Nullable Body longBody() {
+    return longBody;
   }
 
   FullHttpResponse response() {

@@ -51,6 +51,7 @@ final class Session {
   private final Backend backend;
   private final SocketThread thread;
   private final Console console;
+  private final ChangeFeeds feeds;
   private final long openedNanos = System.nanoTime();
   private @Nullable Grant grant;
   private int openCommits;
@@ -65,6 +66,7 @@ final class Session {
     this.backend = backend;
     this.thread = thread;
     console = thread.lane().open(outlet);
+    feeds = new ChangeFeeds(outlet, backend, thread);
   }
 
   /** Greets a client whose handshake gave it a grant. Any other must send {@code auth} first. */
@@ -111,6 +113,9 @@ final class Session {
     if (commit != null) {
       allowed.require(Role.WRITE);
       commit(request.id(), commit);
+      return;
+    }
+    if (feeds.handle(request)) {
       return;
     }
     if (request instanceof Request.Query || request instanceof Request.Subscribe) {
@@ -227,6 +232,7 @@ final class Session {
     if (!ended) {
       ended = true;
       console.close();
+      feeds.close();
     }
   }
 

@@ -1,0 +1,217 @@
+package dev.abreast.acceptance;
+
+import static dev.abreast.acceptance.Wire.json;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.client.Client;
+import dev.abreast.client.CommitBuilder;
+import dev.abreast.model.VertexId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Import, export, backup, restore and the change feed, on real clusters. */
+class DataTest {
+  private static final int ACCOUNTS = 20_000;
+
+  private final int port = Shell.freePorts();
+  private final String url = "--url=http://127.0.0.1:" + port;
+  private Shell shell;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    shell = new Shell(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    shell.close();
+  }
+
+  @Test
+  void anImportAppliesEachLineOnceThroughItsOwnDeathAndALeaders() throws Exception {
+    shell.cluster(port);
+    int lines = 40_000;
+    write(
+        "counts.jsonl",
+        lines,
+        i ->
+            "{%s\"do\":[{\"put\":[\"Counter\",1],\"add\":{\"n\":1}}]}"
+                .formatted(
+                    i == 0
+                        ? ""
+                        : "\"if\":[{\"exists\":[\"Counter\",1],\"with\":{\"n\":" + i + "}}],"));
+    String all = url + ",127.0.0.1:" + (port + 3) + ",127.0.0.1:" + (port + 6);
+    var first = shell.abreast("import", all, "counts.jsonl");
+    Shell.await(() -> status(port).path("revision").asLong() > 500);
+    first.process().destroyForcibly().waitFor();
+    long stoppedAt = status(port).path("revision").asLong();
+
+    var second = shell.abreast("import", all, "--timeout", 60, "counts.jsonl");
+    Shell.await(() -> status(port).path("revision").asLong() > stoppedAt + 500);
+    int leader = 0;
+    while (!status(port + 3 * leader).path("role").asString().equals("leader")) {
+      leader++;
+    }
+    JsonNode nodes =
+        json(Files.readString(shell.folder.resolve("data/cluster.json"))).path("nodes");
+    ProcessHandle.of(nodes.get(leader).path("pid").asLong()).orElseThrow().destroyForcibly();
+
+    second.result();
+    assertThat(second.err()).contains("Going on");
+    assertThat(rows(port + 3 * ((leader + 1) % 3), "MATCH (v) RETURN v.n"))
+        .isEqualTo("[[" + lines + "]]");
+  }
+
+  @Test
+  void anImportStopsAtARefusedLineAndKeepsIdTypesApart() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    write("trucks.csv", 4, i -> i == 0 ? "id" : Integer.toString(i));
+    write("tows.csv", 4, i -> List.of("from,to", "1,2", "2,9", "2,3").get(i));
+    var refused = shell.abreast("import", url, "--nodes=Truck=trucks.csv", "--edges=TOWS=tows.csv");
+    assertThat(refused.exitCode()).isEqualTo(3);
+    assertThat(refused.err()).contains("tows.csv, line 3: [\"Truck\",9] does not exist");
+    assertThat(rows(port, "MATCH (v) OPTIONAL MATCH (v)-->(w) RETURN v.id, w.id"))
+        .isEqualTo("[[1,2],[2,null],[3,null]]");
+
+    shell.abreast("import", url, "--nodes=Van=trucks.csv", "--id-type=string").result();
+    var twins = shell.abreast("import", url, "--nodes=Van=trucks.csv");
+    assertThat(twins.exitCode()).isEqualTo(2);
+    assertThat(twins.err()).contains("--id-type Van=string");
+  }
+
+  @Test
+  void backupsAndExportsHoldOneRevisionAndAreRestored() throws Exception {
+    var cluster = shell.cluster(port, "--replicas", 1);
+    write("accounts.csv", ACCOUNTS + 1, i -> i == 0 ? "id,balance" : i + ",100");
+    write("knows.csv", ACCOUNTS, i -> i == 0 ? "from,to,w" : i + ",1," + i);
+    shell
+        .abreast("import", url, "--nodes=Account=accounts.csv", "--edges=KNOWS=knows.csv")
+        .result();
+    String oldCluster = status(port).path("cluster").asString();
+
+    AtomicBoolean transferring = new AtomicBoolean(true);
+    var transfers = CompletableFuture.runAsync(() -> transferWhile(transferring));
+    String saved = shell.abreast("backup", "--url=127.0.0.1:" + (port + 9), "saved").result();
+    shell.abreast("export", url, "graph.jsonl.gz").result();
+    transferring.set(false);
+    transfers.join();
+    assertThat(shell.abreast("restore", url, "saved").awaitOutput("empty").exitCode()).isEqualTo(2);
+    cluster.process().destroy();
+    cluster.exitCode();
+
+    byte[] bytes = Files.readAllBytes(shell.folder.resolve("saved"));
+    Files.write(shell.folder.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 1));
+    assertThat(shell.abreast("restore", "cut", "--data=x").awaitOutput("cut short").exitCode())
+        .isEqualTo(1);
+
+    shell.abreast("restore", "saved", "--data=restored/voter-1").result();
+    cluster = startCluster("restored", 3);
+    assertThat(saved).contains("revision " + status(port + 3).path("revision") + ",");
+    assertThat(status(port).path("cluster").asString()).isNotEqualTo(oldCluster);
+    assertBalanced(cluster);
+
+    for (String[] command : new String[][] {{"restore", "saved"}, {"import", "graph.jsonl.gz"}}) {
+      cluster = startCluster(command[0] + "-target", 1);
+      shell.abreast(command[0], url, command[1]).result();
+      assertBalanced(cluster);
+    }
+  }
+
+  @Test
+  void theChangeFeedGivesEveryRevisionAndResumesOnAnotherNode() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 1);
+    for (String changes :
+        List.of(
+            "{'put':['A',1],'set':{'x':1}},{'put':['A',2]},{'link':[['A',1],'R',['A',2]]}",
+            "{'put':['A',1],'replace':true,'add':{'n':5}},{'unlink':[null,'R',['A',2]]}",
+            "{'put':['A',2]}")) {
+      Wire.http(port, "/v1/commit", quoted("{'do':[" + changes + "]}"));
+    }
+    try (Wire consumer = new Wire(port + 3)) {
+      consumer.expect("hello");
+      consumer.send(quoted("{'op':'changes','id':1,'after':1}")).expect("subscribed");
+      Wire.http(port, "/v1/commit", quoted("{'do':[{'delete':['A',1]}]}"));
+      List<String> seen = new ArrayList<>();
+      while (seen.size() < 3) {
+        for (JsonNode revision : consumer.expect("changed").path("revisions")) {
+          seen.add(
+              revision.path("revision") + " " + revision.path("do").toString().replace('"', '\''));
+        }
+      }
+      assertThat(seen)
+          .containsExactly(
+              "2 [{'put':['A',1],'set':{'n':5,'x':null}},{'unlink':[['A',1],'R',['A',2],'']}]",
+              "3 []",
+              "4 [{'delete':['A',1]}]");
+      consumer.send(quoted("{'op':'unsubscribe','id':1}")).expect("unsubscribed");
+      JsonNode early = consumer.send(quoted("{'op':'changes','id':2,'after':99}")).expect("error");
+      assertThat(early.path("code").asString()).isEqualTo("behind");
+    }
+  }
+
+  private void transferWhile(AtomicBoolean transferring) {
+    try (Client client = Client.connect("http://127.0.0.1:" + port)) {
+      for (int i = 0; transferring.get(); i++) {
+        client
+            .commit(
+                new CommitBuilder()
+                    .put(new VertexId("Account", 1 + i % 100), a -> a.add("balance", -1))
+                    .put(new VertexId("Account", ACCOUNTS - i % 100), a -> a.add("balance", 1))
+                    .build())
+            .join();
+      }
+    }
+  }
+
+  private Shell.Program startCluster(String folder, int voters) throws Exception {
+    return shell
+        .abreast("cluster", "--dir", folder, "--port", port, "--voters", voters)
+        .awaitOutput("The cluster is ready");
+  }
+
+  /** Checks the accounts, and stops the cluster. */
+  private void assertBalanced(Shell.Program cluster) throws Exception {
+    assertThat(rows(port, "MATCH (a) RETURN count(a), sum(a.balance), min(a.balance) < 100"))
+        .isEqualTo("[[%d,%d,true]]".formatted(ACCOUNTS, ACCOUNTS * 100));
+    assertThat(rows(port, "MATCH (a)-[k:KNOWS]->({id: 1}) WHERE k.w = a.id RETURN count(k)"))
+        .isEqualTo("[[%d]]".formatted(ACCOUNTS - 1));
+    cluster.process().destroy();
+    cluster.exitCode();
+  }
+
+  private void write(String name, int lines, IntFunction<String> line) throws IOException {
+    Files.writeString(
+        shell.folder.resolve(name),
+        IntStream.range(0, lines).mapToObj(line).collect(joining("\n")));
+  }
+
+  private static JsonNode status(int port) throws Exception {
+    return json(Wire.http(port, "/v1/status", null).body());
+  }
+
+  private static String rows(int port, String query) throws Exception {
+    String body = "{\"members\":{\"q\":{\"query\":\"" + query + "\"}}}";
+    JsonNode answer = json(Wire.http(port, "/v1/query", body).body());
+    return answer.at("/members/q/rows").isMissingNode()
+        ? answer.toString()
+        : answer.at("/members/q/rows").toString();
+  }
+
+  private static String quoted(String json) {
+    return json.replace('\'', '"');
+  }
+}

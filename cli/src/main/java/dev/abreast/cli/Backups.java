@@ -1,0 +1,39 @@
+package dev.abreast.cli;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** Where the commands get a copy of a graph from. */
+final class Backups {
+  private Backups() {}
+
+  /** The bytes of a backup that holds every commit acknowledged so far. */
+  static InputStream download(Connection connection) throws IOException, InterruptedException {
+    return connection.download("/v1/backup");
+  }
+
+  /** The same, loaded into this process. */
+  static Graph fetch(Connection connection) throws IOException, InterruptedException {
+    try (InputStream in = download(connection)) {
+      return Graph.read(Channels.newChannel(in), GraphOptions.DEFAULT);
+    }
+  }
+
+  static Graph read(Path file) throws IOException {
+    FileChannel in = FileChannel.open(file);
+    try (in) {
+      return Graph.read(in, GraphOptions.DEFAULT);
+    } catch (IOException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static String describe(Graph graph) {
+    return "%,d vertices and %,d edges".formatted(graph.stats().vertices(), graph.stats().edges());
+  }
+}

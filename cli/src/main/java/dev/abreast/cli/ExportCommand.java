@@ -1,0 +1,63 @@
+package dev.abreast.cli;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.transfer.Export;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "export",
+    description = {
+      "Writes the graph at one revision as JSON Lines of commits, which 'abreast import' reads.",
+      "It holds a copy of the graph in this machine's memory meanwhile."
+    },
+    footer = {"  abreast export graph.jsonl.gz", "  abreast export --backup monday.abreast | head"})
+final class ExportCommand implements Callable<Integer> {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "Compressed if it ends in .gz (default: standard output).")
+  private @Nullable Path file;
+
+  @Option(names = "--backup", paramLabel = "FILE", description = "Read this, and not a cluster.")
+  private @Nullable Path backup;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (file == null || file.toString().equals("-")) {
+      export(new FileOutputStream(FileDescriptor.out));
+      return Exit.OK;
+    }
+    try (OutputFile output = new OutputFile(file)) {
+      OutputStream out = Channels.newOutputStream(output.channel());
+      export(file.toString().endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out);
+      output.publish();
+      return Exit.OK;
+    }
+  }
+
+  private void export(OutputStream target) throws IOException, InterruptedException {
+    try (Graph graph = backup != null ? Backups.read(backup) : Backups.fetch(connection)) {
+      try (OutputStream out = new BufferedOutputStream(target, BUFFER_BYTES)) {
+        new Export(graph, System.err::println).writeTo(out);
+      }
+      System.err.printf("Exported %s, at revision %d%n", Backups.describe(graph), graph.revision());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.abreast.cli;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** A file that appears whole and durable, or not at all. An older one stays until then. */
+final class OutputFile implements AutoCloseable {
+  private final Path file;
+  private final Path folder;
+  private final Path draft;
+  private final FileChannel channel;
+
+  /** The draft, and so the file, can be read only by its owner. */
+  OutputFile(Path file) throws IOException {
+    this.file = file;
+    folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException(file + " is not a regular file");
+    } else if (!Files.isDirectory(folder)) {
+      throw new NoSuchFileException(folder.toString());
+    }
+    draft = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
+    draft.toFile().deleteOnExit();
+    channel = FileChannel.open(draft, READ, WRITE);
+  }
+
+  FileChannel channel() {
+    return channel;
+  }
+
+  void publish() throws IOException {
+    try (FileChannel written = FileChannel.open(draft);
+        FileChannel directory = FileChannel.open(folder)) {
+      written.force(true);
+      Files.move(draft, file, ATOMIC_MOVE);
+      directory.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+    Files.deleteIfExists(draft);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.abreast.cli;
+
+import dev.abreast.client.Client;
+import dev.abreast.graph.Graph;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.NewCluster;
+import dev.abreast.transfer.Export;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description =
+        "Loads a backup into a running cluster that is empty, or starts a new cluster from it.",
+    footer = {
+      "  abreast restore monday.abreast --url http://127.0.0.1:7400",
+      "  abreast restore monday.abreast --data data/voter-1 && abreast cluster --dir data"
+    })
+final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "What 'abreast backup' wrote.")
+  private Path file;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Make this empty folder the first voter's, which is far faster than --url.")
+  private @Nullable Path data;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Graph graph = Backups.read(file)) {
+      if (data == null) {
+        try (Client client = connection.client()) {
+          long revision = new Export(graph, System.err::println).loadInto(client);
+          System.out.printf("Restored %s, up to revision %d%n", Backups.describe(graph), revision);
+        }
+      } else {
+        try (DataFolder folder = DataFolder.open(data)) {
+          NewCluster cluster = NewCluster.restore(folder, graph);
+          System.out.printf(
+              "%s now starts cluster %s, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
+              data, cluster.clusterId(), Backups.describe(graph), cluster.revision());
+        }
+      }
+      return Exit.OK;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.abreast.transfer;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * One commit of an import. The same input always gives the same batches.
+ *
+ * @param lines the line that each change came from, and at least one
+ * @param origin says where a line is, for a message
+ */
+record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
+  /** Small enough that a live commit queued behind one waits a millisecond or two. */
+  static final int MAX_CHANGES = 1000;
+
+  static final int MAX_CHARS = 1 << 20;
+
+  /** A commit that came from one line. */
+  static Batch of(Commit commit, long line, LongFunction<String> origin) {
+    return new Batch(commit, LongList.of(line), origin);
+  }
+
+  long lineOf(int change) {
+    return lines.getLong(Math.clamp(change, 0, lines.size() - 1));
+  }
+
+  /** Packs the changes of consecutive lines into batches. */
+  static final class Packer {
+    private final LongFunction<String> origin;
+    private final Consumer<Batch> out;
+    private List<Change> changes = new ArrayList<>();
+    private LongList lines = new LongArrayList();
+    private long chars;
+
+    Packer(LongFunction<String> origin, Consumer<Batch> out) {
+      this.origin = origin;
+      this.out = out;
+    }
+
+    /** A line's changes stay together. */
+    void add(long line, List<Change> lineChanges, int lineChars) {
+      if (changes.size() + lineChanges.size() > MAX_CHANGES || chars + lineChars > MAX_CHARS) {
+        flush();
+      }
+      for (Change change : lineChanges) {
+        changes.add(change);
+        lines.add(line);
+      }
+      chars += lineChars;
+    }
+
+    void flush() {
+      if (!changes.isEmpty()) {
+        out.accept(new Batch(new Commit(List.of(), changes), lines, origin));
+        changes = new ArrayList<>();
+        lines = new LongArrayList();
+      }
+      chars = 0;
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.abreast.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
+import dev.abreast.protocol.RequestJson;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** JSON Lines, with the body of a commit on each. Lines that have only changes share commits. */
+final class CommitFile implements Source {
+  private static final int CHUNK_CHARS = 256 << 10;
+
+  private record Line(long number, String text) {}
+
+  private record Parsed(long number, int chars, Commit commit) {}
+
+  private final TextFile file;
+  private long commits;
+  private long changes;
+
+  CommitFile(TextFile file) {
+    this.file = file;
+  }
+
+  @Override
+  public long check() throws IOException {
+    forEachLine(
+        line -> parse(line, true),
+        parsed -> {
+          commits++;
+          changes += parsed.commit().changes().size();
+        });
+    return changes;
+  }
+
+  @Override
+  public List<String> describe() {
+    return List.of("%s: %,d commits with %,d changes".formatted(file.path(), commits, changes));
+  }
+
+  @Override
+  public void read(Consumer<Batch> out) throws IOException {
+    var packer = new Batch.Packer(file::at, out);
+    forEachLine(
+        line -> parse(line, false),
+        line -> {
+          Commit commit = line.commit();
+          if (commit.equals(new Commit(List.of(), commit.changes()))) {
+            packer.add(line.number(), commit.changes(), line.chars());
+          } else {
+            packer.flush();
+            out.accept(Batch.of(commit, line.number(), file::at));
+          }
+        });
+    packer.flush();
+  }
+
+  private Parsed parse(Line line, boolean checkLimits) {
+    if (!line.text().stripLeading().startsWith("{")) {
+      throw file.fault(
+          line.number(),
+          "each line must be one commit, such as {\"do\":[{\"put\":[\"Truck\",17]}]}; for CSV use"
+              + " --nodes or --edges, and for a backup 'abreast restore'");
+    }
+    byte[] json = line.text().getBytes(UTF_8);
+    try {
+      Commit commit = RequestJson.decodeCommit(json, 0, json.length, null);
+      if (checkLimits) {
+        CommitCodec.encode(commit);
+      }
+      return new Parsed(line.number(), json.length, commit);
+    } catch (AbreastException e) {
+      throw file.fault(line.number(), e.failure().message().replace("(line 1, ", "("));
+    }
+  }
+
+  private void forEachLine(Function<Line, Parsed> parser, Consumer<Parsed> out) throws IOException {
+    var parsing = new InOrder<List<Parsed>>(chunk -> chunk.forEach(out));
+    file.read(text -> {
+      long number = 0;
+      for (String line = text.readLine(); line != null; ) {
+        List<Line> chunk = new ArrayList<>();
+        for (long chars = 0; line != null && chars < CHUNK_CHARS; line = text.readLine()) {
+          number++;
+          chars += line.length();
+          if (!line.isBlank()) {
+            chunk.add(new Line(number, line));
+          }
+        }
+        parsing.submit(() -> chunk.stream().map(parser).toList());
+      }
+    });
+    parsing.finish();
+  }
+}

@@ -1,0 +1,163 @@
+package dev.abreast.transfer;
+
+import dev.abreast.client.Client;
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Update;
+import dev.abreast.protocol.RequestJson;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a graph that nobody writes to into the commits that build it: vertices, and then edges. */
+public final class Export {
+  /** At least what a name or a number takes in JSON. */
+  private static final int CHARS_OF_SCALAR = 24;
+
+  private final Graph graph;
+  private final Snapshot snapshot;
+  private final Consumer<String> report;
+
+  /** {@code report} takes lines of progress. */
+  public Export(Graph graph, Consumer<String> report) {
+    this.graph = graph;
+    this.snapshot = graph.pinNewest();
+    this.report = report;
+  }
+
+  /** Writes JSON Lines, which {@link Import} reads. */
+  public void writeTo(OutputStream out) {
+    Progress progress = newProgress();
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Line(byte[] json, int changes) {}
+    forEachCommit(
+        commit -> new Line(RequestJson.encodeCommit(commit), commit.changes().size()),
+        line -> {
+          try {
+            out.write(line.json());
+            out.write('\n');
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          progress.add(line.changes());
+        });
+  }
+
+  /**
+   * Loads the graph into a cluster that holds nothing, or only an interrupted run of this. Returns
+   * the last revision.
+   */
+  public long loadInto(Client client) {
+    Loader loader = new Loader(client, "backup " + graph.head().digest(), newProgress());
+    if (!loader.isResuming()
+        && Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
+        && count > 0) {
+      throw new IllegalArgumentException(
+          "the cluster holds %,d vertices, and a backup is restored only into an empty one"
+              .formatted(count));
+    }
+    forEachCommit(commit -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
+    return loader.finish();
+  }
+
+  private Progress newProgress() {
+    return new Progress(graph.stats().vertices() + graph.stats().edges(), report);
+  }
+
+  /** Runs {@code prepare} on other cores, and {@code out} on this one, in order. */
+  private <T> void forEachCommit(Function<Commit, T> prepare, Consumer<T> out) {
+    var chunks = new Chunks<>(prepare, out);
+    Cursor vertices = new Cursor();
+    for (snapshot.vertices(null, vertices); vertices.next(); ) {
+      chunks.add(vertices.vertex(), this::put);
+    }
+    chunks.flush(this::put);
+    Cursor edges = new Cursor();
+    for (snapshot.vertices(null, vertices).prefetchVertices(); vertices.next(); ) {
+      for (snapshot.edges(vertices.vertex(), null, Direction.OUT, edges); edges.next(); ) {
+        chunks.add(edges.edge(), this::link);
+      }
+    }
+    chunks.flush(this::link);
+    chunks.work.finish();
+  }
+
+  private Change put(long vertex) {
+    return new Change.Put(
+        snapshot.vertexId((int) vertex), setting(snapshot.vertexProperties((int) vertex)));
+  }
+
+  private Change link(long edge) {
+    return new Change.Link(snapshot.edgeId(edge), setting(snapshot.edgeProperties(edge)));
+  }
+
+  private static Update setting(Map<String, Object> properties) {
+    return Update.setting(Collections.unmodifiableMap(properties));
+  }
+
+  private static int chars(@Nullable Object value) {
+    return switch (value) {
+      case Change.Put put -> chars(put.update().set());
+      case Change.Link link -> chars(link.update().set());
+      case Map<?, ?> map -> chars(map.keySet()) + chars(map.values());
+      case Iterable<?> values -> {
+        int chars = 0;
+        for (Object element : values) {
+          chars += chars(element);
+        }
+        yield chars;
+      }
+      case String text -> text.length();
+      case null, default -> CHARS_OF_SCALAR;
+    };
+  }
+
+  /** Gathers handles, and has each run of them made into commits. */
+  private static final class Chunks<T> {
+    final InOrder<List<T>> work;
+
+    private final Function<Commit, T> prepare;
+    private LongList handles = new LongArrayList();
+
+    Chunks(Function<Commit, T> prepare, Consumer<T> out) {
+      this.prepare = prepare;
+      this.work = new InOrder<>(results -> results.forEach(out));
+    }
+
+    void add(long handle, LongFunction<Change> changeOf) {
+      handles.add(handle);
+      if (handles.size() == Batch.MAX_CHANGES) {
+        flush(changeOf);
+      }
+    }
+
+    void flush(LongFunction<Change> changeOf) {
+      LongList chunk = handles;
+      handles = new LongArrayList(Batch.MAX_CHANGES);
+      work.submit(() -> {
+        List<T> results = new ArrayList<>();
+        var packer = new Batch.Packer(_ -> "", batch -> results.add(prepare.apply(batch.commit())));
+        for (int i = 0; i < chunk.size(); i++) {
+          Change change = changeOf.apply(chunk.getLong(i));
+          packer.add(0, List.of(change), chars(change));
+        }
+        packer.flush();
+        return results;
+      });
+    }
+  }
+}

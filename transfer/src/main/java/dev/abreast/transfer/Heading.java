@@ -1,0 +1,54 @@
+package dev.abreast.transfer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One field of a CSV header, as Neo4j's bulk import writes it: {@code name:type(group){options}}. A
+ * part that is left out is empty.
+ *
+ * @param type in lower case, with {@code []} after it for a list
+ */
+record Heading(int index, String name, String type, String group, String options) {
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "(.*?)\\s*(?::\\s*([A-Za-z_]+(?:\\[])?)\\s*(?:\\((.*)\\))?\\s*(?:\\{(.*)})?)?",
+          Pattern.DOTALL);
+
+  static Heading parse(int index, String text) {
+    Matcher parts = SYNTAX.matcher(text.strip());
+    if (!parts.matches()) {
+      throw new IllegalStateException("every text is a heading, but not " + text);
+    }
+    return new Heading(
+        index,
+        parts.group(1),
+        requireNonNullElse(parts.group(2), "").toLowerCase(Locale.ROOT),
+        requireNonNullElse(parts.group(3), "").strip(),
+        requireNonNullElse(parts.group(4), ""));
+  }
+
+  /** The value of {@code key} among the options, in lower case, or empty. */
+  String option(String key) {
+    Matcher value =
+        Pattern.compile(key + "\\s*:\\s*'?(\\w+)", Pattern.CASE_INSENSITIVE).matcher(options);
+    return value.find() ? value.group(1).toLowerCase(Locale.ROOT) : "";
+  }
+
+  /** Whether the name is {@code word}, whatever its case and punctuation. */
+  boolean isCalled(String word) {
+    return letters(name).equals(letters(word));
+  }
+
+  /** Whether the name is {@code word}, or that and "id": {@code truck}, {@code Truck ID}. */
+  boolean refersTo(String word) {
+    return isCalled(word) || isCalled(word + "id");
+  }
+
+  private static String letters(String text) {
+    return text.replaceAll("[\\s_.-]", "").toLowerCase(Locale.ROOT);
+  }
+}

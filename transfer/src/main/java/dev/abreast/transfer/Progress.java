@@ -1,0 +1,36 @@
+package dev.abreast.transfer;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Tells the user every few seconds how far a long job has come. */
+final class Progress {
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Consumer<String> out;
+  private final long total;
+  private long done;
+  private long reportedDone;
+  private long reportedNanos = System.nanoTime();
+
+  Progress(long totalChanges, Consumer<String> out) {
+    this.total = totalChanges;
+    this.out = out;
+  }
+
+  void add(long changes) {
+    done += changes;
+    long now = System.nanoTime();
+    if (now - reportedNanos >= PERIOD_NANOS) {
+      out.accept(
+          "%3d%%  %,d of %,d, at %,.0f a second"
+              .formatted(
+                  100 * done / Math.max(1, total),
+                  done,
+                  total,
+                  (done - reportedDone) * 1e9 / (now - reportedNanos)));
+      reportedDone = done;
+      reportedNanos = now;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.abreast.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.GZIPInputStream;
+
+/** A file of UTF-8 text, which is compressed if its name ends in {@code .gz}. */
+record TextFile(Path path) {
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final char REPLACEMENT = '\uFFFD';
+  private static final int SHOWN_CHARS = 60;
+
+  interface Reading {
+    void read(BufferedReader text) throws IOException;
+  }
+
+  TextFile {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new IllegalArgumentException(
+          path + " is not a regular file: an import reads its input twice");
+    }
+  }
+
+  /** Reads from after any byte-order mark. */
+  void read(Reading reading) throws IOException {
+    try (var text = new BufferedReader(new InputStreamReader(open(), UTF_8.newDecoder()))) {
+      text.mark(1);
+      if (text.read() != BYTE_ORDER_MARK) {
+        text.reset();
+      }
+      reading.read(text);
+    } catch (UncheckedIOException e) {
+      throw explain(Objects.requireNonNull(e.getCause()));
+    } catch (IOException e) {
+      throw explain(e);
+    }
+  }
+
+  /** Stands for the file's bytes. */
+  String fingerprint() throws IOException {
+    try (var in = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      return in.transferTo(OutputStream.nullOutputStream()) + ":" + in.getChecksum().getValue();
+    }
+  }
+
+  String at(long line) {
+    return path + ", line " + line;
+  }
+
+  IllegalArgumentException fault(long line, String problem) {
+    return new IllegalArgumentException(at(line) + ": " + problem);
+  }
+
+  /** Quotes a piece of a file for a message, short and harmless to a terminal. */
+  static String shown(String text) {
+    String start = text.length() > SHOWN_CHARS ? text.substring(0, SHOWN_CHARS) + "..." : text;
+    return '"' + start.replaceAll("\\p{Cc}", "?") + '"';
+  }
+
+  private InputStream open() throws IOException {
+    InputStream in = Files.newInputStream(path);
+    return path.toString().endsWith(".gz") ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+  }
+
+  private IOException explain(IOException problem) throws IOException {
+    if (problem instanceof CharacterCodingException) {
+      try (var text = new BufferedReader(new InputStreamReader(open(), UTF_8))) {
+        long goodLines = text.lines().takeWhile(line -> line.indexOf(REPLACEMENT) < 0).count();
+        throw fault(goodLines + 1, "this is not UTF-8 text; save the file as UTF-8");
+      }
+    }
+    return new IOException(path + ": " + problem.getMessage(), problem);
+  }
+}

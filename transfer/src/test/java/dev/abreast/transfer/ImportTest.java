@@ -1,0 +1,214 @@
+package dev.abreast.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Committed;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files go through an import into a graph, and are read back as its export. */
+class ImportTest {
+  private static final String TRUCKS =
+      """
+      {"do":[{"put":["Truck",17],"set":{"kg":1.5,"name":"Zoë, \\"Z\\""}},\
+      {"put":["Truck","007"],"set":{"kg":2.0}}]}
+      """;
+
+  @TempDir private Path folder;
+  private final List<Import.Csv> vertices = new ArrayList<>();
+  private final List<Import.Csv> edges = new ArrayList<>();
+  private final List<Path> commits = new ArrayList<>();
+  private IdType idType = IdType.AUTO;
+  private boolean decimalComma;
+  private List<String> summary;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,kg\n17,\"Zoë, \"\"Z\"\"\",1.5\n007,,2\n",
+        "id:ID(Truck),name:string,kg:double\n17,\"Zoë, \"\"Z\"\"\",1.5\n007,,2",
+        "\uFEFFID,name,kg:FLOAT\r\n17,\"Zoë, \"\"Z\"\"\",1.5\r\n\r\n007,,2\r\n,,\r\n",
+        "\n\n:id;name;kg;\n17;Zoë, \"Z\";1.5;\n007;;2;\n",
+        "Truck ID:IGNORE\tid\tname\tkg\nx\t17\tZoë, \"Z\"\t1.5\ny\t007\t\t2.0\n",
+        "id | name | kg\r17 | Zoë, \"Z\" | 1.5\r007 | | 2\r"
+      })
+  void aFileAsPeopleSaveItReadsLikeACleanOne(String text) throws IOException {
+    addVertices("Truck", text);
+    assertThat(load()).isEqualTo(TRUCKS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ``                              | 1 | empty
+          name,kg/a,1                     | 1 | no id column
+          Trucks of 2026//id,kg/1,2       | 1 | no id column
+          id,kg,kg/1,2,3                  | 1 | two columns
+          id,kg:heavy/1,2                 | 1 | "heavy"
+          plate:ID,id/1,2                 | 1 | only the id column
+          id,kg/1,2/2,3,4                 | 3 | 3 fields
+          id,kg/1,2/2                     | 3 | 1 fields
+          id,kg/1,2/id,kg                 | 3 | repeated
+          id,,kg/1,x,2                    | 2 | no name
+          id,kg:long/1,2//2,heavy         | 4 | "heavy" in column "kg" is not a long
+          id;kg/1;2/2;1,5                 | 3 | --decimal-comma
+          id,kg/1,"1,234"                 | 2 | several ways
+          id,name/1,"two/lines"/,b        | 4 | an id is empty
+          id,name/1,a/2,"open/3,c         | 3 | never closes
+          id,name/1,a/2,"x"y              | 2 | not well-formed
+          id,name/1.23457E+11,a           | 2 | spreadsheet
+          id:long,name/A7,a               | 2 | not a 64-bit integer
+          """)
+  void aFaultyFileIsRefusedWithItsLineAndCause(String text, int line, String cause)
+      throws IOException {
+    addVertices("Truck", text.replace('/', '\n'));
+    assertRefused("0, line " + line + ": ", cause);
+  }
+
+  @Test
+  void anotherEncodingIsNamed() throws IOException {
+    addVertices("Truck", "");
+    Files.writeString(vertices.getFirst().file(), "id,name\n1,a\n2,Zoë\n", ISO_8859_1);
+    assertRefused("line 3", "save the file as UTF-8");
+    Files.writeString(vertices.getFirst().file(), "id,name\n1,a\n", UTF_16);
+    assertRefused("line 1", "save the file as UTF-8");
+  }
+
+  @Test
+  void aPlainColumnTakesTheTypeThatAllItsValuesFit() throws IOException {
+    addVertices(
+        "A",
+        "id,n,zip,ok,big,tags:long[],note\n1,-5,02134,TRUE,12345678901234567890,1;2,\"a\nb\"\n2,7,10001,false,1,,\n");
+    assertThat(load())
+        .contains(
+            """
+            {"big":"12345678901234567890","n":-5,"note":"a\\nb","ok":true,"tags":[1,2],"zip":"02134"}\
+            """,
+            """
+            {"big":"1","n":7,"ok":false,"zip":"10001"}\
+            """);
+    assertThat(summary).contains("  note: \"zip\" is text, because line 2 has \"02134\"");
+  }
+
+  @Test
+  void decimalCommasAreReadWhenAskedFor() throws IOException {
+    decimalComma = true;
+    addVertices("A", "id;kg;n:double\n1;1.234,5;0,5\n");
+    assertThat(load()).contains("{\"kg\":1234.5,\"n\":0.5}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ":START_ID(L),:END_ID(truck),since:long\n5,17,9",
+        "since,:end_id,:Start_Id\n9,17,5",
+        "from,to,since\n5,17,9",
+        "load_id,Truck,since\n5,17,9"
+      })
+  void theEndsOfEdgesAreFoundByGroupLabelOrId(String text) throws IOException {
+    addVertices("Load", ":ID(L)\n5");
+    addVertices("", "id:ID(Truck)\n17");
+    addEdges("ON", text);
+    assertThat(load())
+        .contains("{\"link\":[[\"Load\",5],\"ON\",[\"Truck\",17]],\"set\":{\"since\":9}}");
+  }
+
+  @Test
+  void anIdThatTwoLabelsHaveIsNotGuessed() throws IOException {
+    addVertices("", ":ID,:LABEL\n1,Load\n1,Truck");
+    addEdges("ON", "source,target\n1,1");
+    assertRefused("line 2", "is in Load and Truck");
+  }
+
+  @Test
+  void stringIdsAreStringsInEveryFile() throws IOException {
+    addVertices("Load", "ref:ID(Load){id-type:string}\n5");
+    addEdges("", ":START_ID(Load),:END_ID(Load),:TYPE\n5,5,NEXT");
+    String expected = load();
+    assertThat(expected)
+        .contains("{\"ref\":\"5\"}", "[[\"Load\",\"5\"],\"NEXT\",[\"Load\",\"5\"]]");
+    Files.writeString(vertices.getFirst().file(), "ref:ID\n5");
+    idType = IdType.STRING;
+    assertThat(load()).isEqualTo(expected);
+  }
+
+  @Test
+  void mergedDuplicatesAreCounted() throws IOException {
+    addVertices("A", "id,x,y\n1,1,1\nb,1,1\n1,2,");
+    addEdges("R", "from,to,:KEY\n1,b,\n1,b,k\n1,b,\nb,1,");
+    assertThat(load()).contains("{\"x\":2,\"y\":1}");
+    assertThat(String.join("\n", summary))
+        .contains(
+            "A: 2 vertices (1 duplicate rows", "R: 3 edges (1 duplicate rows", "1 are strings");
+  }
+
+  @Test
+  void anExportIsImportedAsItWas() throws IOException {
+    String export =
+        """
+        {"do":[{"put":["A","17"],"set":{"big":{"$int":"9007199254740993"},"l":[1,2.0,"x",true],\
+        "nan":{"$double":"NaN"},"z":-0.0}},{"put":["A",17]}]}
+        {"do":[{"link":[["A","17"],"R",["A",17]]},{"link":[["A","17"],"R",["A",17],"k"],"set":{"id":1}}]}
+        """;
+    commits.add(write("\uFEFF\n" + export.replace("\n", "\r\n\r\n")));
+    assertThat(load()).isEqualTo(export);
+  }
+
+  @Test
+  void aFaultyCommitIsRefusedWithItsLine() throws IOException {
+    commits.add(write("{\"do\":[]}\n\n{\"do\":[{\"put\":[\"A\",1],\"sett\":{}}]}"));
+    assertRefused("line 3", "sett");
+    commits.set(0, write("[\n{\"do\":[]}\n]"));
+    assertRefused("line 1", "each line must be one commit");
+  }
+
+  private void addVertices(String label, String text) throws IOException {
+    vertices.add(new Import.Csv(label, write(text)));
+  }
+
+  private void addEdges(String type, String text) throws IOException {
+    edges.add(new Import.Csv(type, write(text)));
+  }
+
+  private Path write(String text) throws IOException {
+    String name = Integer.toString(vertices.size() + edges.size() + commits.size());
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  private Import check() throws IOException {
+    return new Import(new Import.Input(vertices, edges, commits, idType, Map.of(), decimalComma));
+  }
+
+  private String load() throws IOException {
+    Import job = check();
+    summary = job.describe();
+    try (Graph graph = new Graph()) {
+      job.read(batch -> assertThat(graph.apply(0, batch.commit())).isInstanceOf(Committed.class));
+      var out = new ByteArrayOutputStream();
+      new Export(graph, _ -> {}).writeTo(out);
+      return out.toString(UTF_8);
+    }
+  }
+
+  private void assertRefused(String... words) {
+    assertThatIllegalArgumentException().isThrownBy(this::check).withMessageContainingAll(words);
+  }
+}
