@@ -22,6 +22,7 @@ final class Census {
   private static final class Label {
     final HashBag ids = new HashBag();
     long integerIds;
+    String lastStringId = "";
 
     /** The first few ids that could be of either type, as the type that they did not get. */
     final List<Object> twins = new ArrayList<>();
@@ -99,7 +100,11 @@ final class Census {
     Object plain =
         id instanceof String text && ValueType.isPlainInteger(text) ? Long.valueOf(text) : id;
     label.ids.add(HashBag.hash(0, plain));
-    label.integerIds += id instanceof Long ? 1 : 0;
+    if (id instanceof String text) {
+      label.lastStringId = text;
+    } else {
+      label.integerIds++;
+    }
     if (plain instanceof Long && label.twins.size() < SAMPLED_IDS) {
       label.twins.add(id instanceof Long ? id.toString() : plain);
     }
@@ -144,8 +149,8 @@ final class Census {
     if (strings == 0 || label.integerIds == 0) {
       return strings == 0 ? "ids are integers" : "ids are strings";
     }
-    return "%,d ids are integers and %,d are strings (--id-type string makes them all strings)"
-        .formatted(label.integerIds, strings);
+    return "%,d ids are integers and %,d are strings, such as %s (--id-type string makes them all strings)"
+        .formatted(label.integerIds, strings, shown(label.lastStringId));
   }
 
   private Label label(String name) {

@@ -27,6 +27,9 @@ final class CsvFile {
   /** Read after the file's own text. Inside a field, it shows that a quote was left open. */
   private static final String END_MARK = "\u0000end of file\u0000";
 
+  /** Excel's first line, {@code sep=;}, once it has been split at that separator. */
+  private static final String SEPARATOR_HINT = "sep=";
+
   private static final FieldModifier STRIP_UNQUOTED =
       new FieldModifier() {
         @Override
@@ -77,6 +80,9 @@ final class CsvFile {
     }
     if (fields.getLast().endsWith(END_MARK)) {
       throw new IllegalArgumentException("a quote opens in this row, and never closes");
+    }
+    if (line == 1 && used == 1 && fields.getFirst().equals(SEPARATOR_HINT)) {
+      return;
     }
     if (header.isEmpty()) {
       header = fields.subList(0, used);

@@ -39,7 +39,9 @@ final class Header {
   }
 
   IllegalArgumentException lacks(String what) {
-    return new IllegalArgumentException("the header, " + text + ", has no " + what);
+    return new IllegalArgumentException(
+        "the header, %s, has no %s. If this is not the header, remove all lines above that"
+            .formatted(text, what));
   }
 
   /** Makes properties of the columns that are left. */
@@ -85,6 +87,14 @@ final class Header {
         properties.stream().map(Column::describe).flatMap(Optional::stream).collect(joining(", "));
     List<String> lines = new ArrayList<>(list.isEmpty() ? List.of() : List.of("  " + list));
     properties.forEach(column -> column.note().ifPresent(note -> lines.add("  note: " + note)));
+    properties.stream()
+        .map(Column::name)
+        .filter(name -> !name.isEmpty() && Character.isUpperCase(name.charAt(0)))
+        .findFirst()
+        .ifPresent(name ->
+            lines.add(
+                "  note: names keep their letter case, so queries must write "
+                    + TextFile.shown(name)));
     return lines;
   }
 

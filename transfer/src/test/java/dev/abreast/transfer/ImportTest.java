@@ -44,6 +44,7 @@ class ImportTest {
         "id:ID(Truck),name:string,kg:double\n17,\"Zoë, \"\"Z\"\"\",1.5\n007,,2",
         "\uFEFFID,name,kg:FLOAT\r\n17,\"Zoë, \"\"Z\"\"\",1.5\r\n\r\n007,,2\r\n,,\r\n",
         "\n\n:id;name;kg;\n17;Zoë, \"Z\";1.5;\n007;;2;\n",
+        "sep=;\nid;name;kg\n17;Zoë, \"Z\";1.5\n007;;2",
         "Truck ID:IGNORE\tid\tname\tkg\nx\t17\tZoë, \"Z\"\t1.5\ny\t007\t\t2.0\n",
         "id | name | kg\r17 | Zoë, \"Z\" | 1.5\r007 | | 2\r"
       })
