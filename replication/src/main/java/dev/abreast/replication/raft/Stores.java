@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import dev.abreast.replication.peer.Address;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -38,7 +39,10 @@ final class Stores implements JRaftServiceFactory, RaftMetaStorage {
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    return disk.log();
+    // Only for timing a new cluster: the restart rules can't see into this store.
+    return Boolean.getBoolean("abreast.stockLog")
+        ? new RocksDBLogStorage(disk.folder().path().resolve("rocksdb").toString(), options)
+        : disk.log();
   }
 
   @Override
