@@ -35,6 +35,7 @@
       <artifactId>jraft-core</artifactId>
       <!-- These serve only JRaft's own log store, snapshot store and transport. -->
       <exclusions>
+        <exclusion><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId></exclusion>
         <exclusion><groupId>com.alipay.sofa</groupId><artifactId>bolt</artifactId></exclusion>
         <exclusion><groupId>com.alipay.sofa</groupId><artifactId>hessian</artifactId></exclusion>
         <exclusion><groupId>net.java.dev.jna</groupId><artifactId>jna</artifactId></exclusion>

@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import dev.abreast.replication.peer.Address;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -39,10 +38,7 @@ final class Stores implements JRaftServiceFactory, RaftMetaStorage {
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    // Only for timing a new cluster: the restart rules can't see into this store.
-    return Boolean.getBoolean("abreast.stockLog")
-        ? new RocksDBLogStorage(disk.folder().path().resolve("rocksdb").toString(), options)
-        : disk.log();
+    return disk.log();
   }
 
   @Override
