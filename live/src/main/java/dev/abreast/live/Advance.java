@@ -34,6 +34,7 @@ final class Advance {
 
   private final Runner runner;
   private final @Nullable Touches touches;
+  private final List<Result> partsBefore;
   private final @Nullable Version before;
   private final boolean hasConsoles;
   private Step step = Step.NEW;
@@ -69,6 +70,7 @@ final class Advance {
     this.parts = parts;
     runner = shared.runner;
     checkedThrough = to.revision();
+    partsBefore = shared.partResults;
     before = shared.version;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
@@ -145,6 +147,7 @@ final class Advance {
       touches.tell(view);
     }
     boolean twoSteps = from != null && thresholdMillis <= to.timeMillis();
+    view.touchParts(partsBefore);
     view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
     step = twoSteps ? Step.DATA_ALONE : Step.LAST;
   }

@@ -45,10 +45,17 @@ final class PlannedView implements View {
   }
 
   @Override
+  public void touchParts(List<Result> before) {
+    if (!before.isEmpty()) {
+      touches = touches == null ? new Touches() : touches;
+      touches.addPart(((SortedResult) before.getFirst()).output);
+    }
+  }
+
+  @Override
   public void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts) {
-    List<Output> outputs =
-        parts.isEmpty() ? List.of() : List.of(((SortedResult) parts.getFirst()).output);
-    pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs);
+    Output part = parts.isEmpty() ? null : ((SortedResult) parts.getFirst()).output;
+    pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, part);
     touches = null;
   }
 

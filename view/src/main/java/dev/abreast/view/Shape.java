@@ -2,6 +2,7 @@ package dev.abreast.view;
 
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.plan.Gate;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.Split;
@@ -23,6 +24,7 @@ final class Shape {
   final @Nullable Shape part;
 
   final List<Integer> partParameters;
+  final @Nullable Gate gate;
 
   private volatile @Nullable Planning planning;
 
@@ -41,6 +43,7 @@ final class Shape {
     this.readsClock = Plans.readsClock(tree);
     this.split = isPart ? null : Split.of(tree);
     this.part = split == null ? null : new Shape(split.part(), true);
+    this.gate = split == null ? null : Gate.of(split);
     this.partParameters = split == null ? List.of() : split.partParameters();
   }
 

@@ -25,6 +25,15 @@ public interface View {
   void touch(long key, long mask, long detail);
 
   /**
+   * Notes that the parts may have changed. Without this, the next advance takes them to be as they
+   * were: a view holds no result of a part, so that idle views don't keep old ones alive.
+   *
+   * @param before results for which the view is exact: those of its last advance, or later ones
+   *     whose changes {@link Dependents} found to be no concern of it
+   */
+  void touchParts(List<Result> before);
+
+  /**
    * Starts an advance, and abandons any that is unfinished. Both snapshots must stay pinned until
    * it ends.
    *

@@ -25,12 +25,14 @@ final class Watched implements Watches {
   private final Graph graph;
   private final List<Watched> parts = new ArrayList<>();
   private final Map<Long, List<Long>> masksByKey = new HashMap<>();
+  private final Dependents<Watched> dependents = new Dependents<>();
   private List<Result> partResults = List.of();
   private Snapshot at;
 
   Watched(Planner planner, ViewKey key, Graph graph) {
     this.graph = graph;
     this.view = planner.watch(key, graph.pinNewest(), this);
+    dependents.add(key, this);
     key.parts().forEach(part -> parts.add(new Watched(planner, part, graph)));
   }
 
@@ -58,9 +60,10 @@ final class Watched implements Watches {
 
   Result advanceTo(Snapshot to) {
     List<Result> results = parts.stream().map(part -> part.advanceTo(to)).toList();
-    boolean[] due = {
-      at == null || !results.equals(partResults) || view.nextThresholdMillis() <= to.timeMillis()
-    };
+    boolean[] due = {at == null || view.nextThresholdMillis() <= to.timeMillis()};
+    if (at != null && !results.equals(partResults)) {
+      dependents.forEachConcerned(partResults.getFirst(), results.getFirst(), _ -> due[0] = true);
+    }
     if (at != null) {
       graph.changes(
           at.revision(),
@@ -74,6 +77,7 @@ final class Watched implements Watches {
     }
     if (due[0]) {
       advances++;
+      view.touchParts(partResults);
       view.begin(at, to, to.timeMillis(), results);
       while (!view.proceed(budget)) {}
     }

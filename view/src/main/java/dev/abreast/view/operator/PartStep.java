@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the rows of a shared part. It keeps only a reference to the version that it last saw. */
+/** Gives the rows of a shared part. It keeps nothing. */
 public final class PartStep extends StatefulStep {
   private final int[] columns;
 
@@ -36,38 +36,43 @@ public final class PartStep extends StatefulStep {
   }
 
   private final class Part extends Operator {
-    private RowTree seen = RowTree.EMPTY;
-    private @Nullable QueryError error;
     private @Nullable ArrayDeque<Row> changes;
 
     @Override
     void begin(Run run) {
-      Output part = run.parts.getFirst();
-      ArrayDeque<Row> found = new ArrayDeque<>();
-      TreeDiff.between(
-          seen, part.rows(), part.order(), (row, _, n) -> found.add(new Row(row.values(), n)));
-      seen = part.rows();
-      busy = !found.isEmpty();
-      changes = busy ? found : null;
-      if (error != null) {
-        run.fail(NO_SCOPE, error, -1);
-      }
-      error = part.error();
-      if (error != null) {
-        run.fail(NO_SCOPE, error, 1);
+      Output before = run.touches.partBefore;
+      if (before != null) {
+        fail(run, before.error(), -1);
+        takeChangesSince(before.rows(), run);
       }
     }
 
     /** Takes the row that starts the plan. */
     @Override
     void accept(Run run, long weight) {
-      begin(run);
+      takeChangesSince(RowTree.EMPTY, run);
+    }
+
+    private void takeChangesSince(RowTree old, Run run) {
+      Output part = requireNonNull(run.part);
+      ArrayDeque<Row> found = new ArrayDeque<>(4);
+      TreeDiff.between(
+          old, part.rows(), part.order(), (row, _, n) -> found.add(new Row(row.values(), n)));
+      busy = !found.isEmpty();
+      changes = busy ? found : null;
+      fail(run, part.error(), 1);
+    }
+
+    private static void fail(Run run, @Nullable QueryError error, long weight) {
+      if (error != null) {
+        run.fail(NO_SCOPE, error, weight);
+      }
     }
 
     @Override
     void work(Run run) {
       ArrayDeque<Row> pending = requireNonNull(changes);
-      List<Integer> positions = run.parts.getFirst().columns();
+      List<Integer> positions = requireNonNull(run.part).columns();
       for (int n = 0; n < run.slice && !pending.isEmpty(); n++) {
         Row row = pending.removeFirst();
         for (int i = 0; i < columns.length; i++) {

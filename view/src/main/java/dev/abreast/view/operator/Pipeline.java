@@ -7,7 +7,6 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.ViewLimits;
 import dev.abreast.view.Watches;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The operators of one view, and the order in which they work. For one thread at a time. */
@@ -51,10 +50,14 @@ public final class Pipeline {
 
   /** As {@link dev.abreast.view.View#begin}. */
   public void begin(
-      @Nullable Snapshot from, Snapshot to, long clockMillis, Touches touches, List<Output> parts) {
+      @Nullable Snapshot from,
+      Snapshot to,
+      long clockMillis,
+      Touches touches,
+      @Nullable Output part) {
     boolean exact = from != null && watches != null && run == null && operators.length > 0;
     work = work();
-    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
+    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, part);
     run = next;
     next.mustStartOver =
         !exact || (touches.size() > tuning.fewTouches() && touches.size() * TOUCH_WORK > fullWork);

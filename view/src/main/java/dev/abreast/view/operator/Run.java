@@ -6,7 +6,6 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Frame;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One advance of one view: all that is needed only while it lasts. */
@@ -20,7 +19,9 @@ final class Run extends Frame {
   final int slice;
 
   final Touches touches;
-  final List<Output> parts;
+
+  /** The shared part at the new revision, if the plan has one. */
+  final @Nullable Output part;
 
   /** Null for a one-off read, which keeps no state for later. */
   final @Nullable Watches watches;
@@ -37,13 +38,13 @@ final class Run extends Frame {
       Snapshot after,
       long clockMillis,
       Touches touches,
-      List<Output> parts) {
+      @Nullable Output part) {
     super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.limits.work());
     this.pipeline = pipeline;
     this.before = before;
     this.slice = pipeline.tuning.slice();
     this.touches = touches;
-    this.parts = parts;
+    this.part = part;
     this.watches = pipeline.watches;
   }
 

@@ -32,7 +32,7 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
             outer.limits,
             outer.tuning,
             reads == null ? null : new Recorder(reads));
-    pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), List.of());
+    pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), null);
     pipeline.proceed(Long.MAX_VALUE);
     frame.charge(pipeline.work());
     frame.expireAt(pipeline.nextThresholdMillis());

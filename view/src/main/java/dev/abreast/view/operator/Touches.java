@@ -2,11 +2,19 @@ package dev.abreast.view.operator;
 
 import dev.abreast.view.eval.Reads;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The changes that a view has been told of: each a key, a mask and a detail. */
 public final class Touches {
   private long[] triples = new long[2 * Reads.STRIDE];
   private int size;
+
+  /** The shared part as the view last knew it, if it may have changed since. */
+  @Nullable Output partBefore;
+
+  public void addPart(Output before) {
+    partBefore = partBefore == null ? before : partBefore;
+  }
 
   public void add(long key, long mask, long detail) {
     if (size > 0 && key(size - 1) == key && detail(size - 1) == detail) {
