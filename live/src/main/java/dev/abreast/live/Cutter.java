@@ -1,6 +1,5 @@
 package dev.abreast.live;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the cuts of groups, and posts them to their lanes. Coordinator only. */
 final class Cutter {
+  private static final int RUN = 16;
+
   private final Context context;
   private final Frontier frontier;
   private final Consumer<SharedView> await;
-  private final ArrayDeque<Group> toReview = new ArrayDeque<>();
+  private final List<Group> toReview = new ArrayList<>();
   private final List<Lane> lanesWithPost = new ArrayList<>();
 
   /** Groups that want a revision that the node has not reached. */
@@ -21,6 +22,9 @@ final class Cutter {
       new TreeSet<>(
           Comparator.<Group>comparingLong(group -> group.wantedAt)
               .thenComparingLong(group -> group.serial));
+
+  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
+  private long readAhead;
 
   /** Makes a cutter that calls {@code await} for each view that a new cut must wait for. */
   Cutter(Context context, Frontier frontier, Consumer<SharedView> await) {
@@ -122,13 +126,32 @@ final class Cutter {
   /** Looks at every group that was enqueued, and says whether there was any. */
   boolean review() {
     boolean any = !toReview.isEmpty();
-    for (Group group; (group = toReview.poll()) != null; ) {
-      group.queued = false;
-      if (!group.closed) {
-        review(group);
+    for (int start = 0; start < toReview.size(); start += RUN) {
+      List<Group> run = toReview.subList(start, Math.min(start + RUN, toReview.size()));
+      readAhead(run);
+      for (Group group : run) {
+        group.queued = false;
+        if (!group.closed) {
+          review(group);
+        }
       }
     }
+    toReview.clear();
     return any;
+  }
+
+  /** Brings groups, and then their views, into the processor's cache, as {@link Router} does. */
+  private void readAhead(List<Group> run) {
+    long read = 0;
+    for (Group group : run) {
+      read += group.readAhead();
+    }
+    for (Group group : run) {
+      for (SharedView view : group.views) {
+        read += view.readAhead();
+      }
+    }
+    readAhead = read;
   }
 
   private void review(Group group) {

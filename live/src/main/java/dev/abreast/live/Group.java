@@ -98,6 +98,11 @@ final class Group {
     }
   }
 
+  /** Reads from the objects that a cut will use. The result means nothing. */
+  long readAhead() {
+    return (long) views.length + (sent == null ? 0 : sent.length) + mailbox.behindMillis(0);
+  }
+
   boolean hasOpenCut() {
     return open != null;
   }

@@ -81,7 +81,7 @@ final class Router implements KeyVisitor {
     }
     for (int w = 0; w < watchers.size(); w++) {
       SharedView view = views.byId(watchers.getInt(w));
-      read += view == null ? 0 : view.knownThrough + (view.away ? 1 : 0);
+      read += view == null ? 0 : view.readAhead();
     }
     readAhead = read;
     for (int i = 0, w = 0; i < count; i++) {

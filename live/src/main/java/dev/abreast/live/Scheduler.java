@@ -51,6 +51,9 @@ final class Scheduler {
   private final ArrayDeque<SharedView> line = new ArrayDeque<>();
   private long workInTurn;
 
+  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
+  private long readAhead;
+
   /**
    * Makes a scheduler.
    *
@@ -102,6 +105,7 @@ final class Scheduler {
     workInTurn = large ? pacing.batchWork() : 0;
     toWorkers.startBatch(queuedViews.size());
     do {
+      readAhead(queuedViews);
       for (SharedView view; (view = nextQueued()) != null; ) {
         view.queued = false;
         dispatch(view);
@@ -110,6 +114,18 @@ final class Scheduler {
     } while (admit() || cutter.review());
     toSlowLane.flush();
     reconciler.flush();
+  }
+
+  /** Brings what a dispatch uses into the processor's cache, as {@link Router} does. */
+  private void readAhead(Iterable<SharedView> queued) {
+    long read = 0;
+    for (SharedView view : queued) {
+      read += view.groups.size() + (view.runner.newWatches == null ? 0L : 1L);
+    }
+    for (SharedView view : queued) {
+      read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
+    }
+    readAhead = read;
   }
 
   /** Takes back a view that another thread has advanced. */

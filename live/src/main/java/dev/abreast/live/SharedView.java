@@ -93,6 +93,11 @@ final class SharedView {
     runner = new Runner(context, key, id);
   }
 
+  /** Reads from both ends of this object. The result means nothing. */
+  long readAhead() {
+    return knownThrough + (version == null ? 0 : 1);
+  }
+
   boolean isCurrent() {
     return knownThrough == CURRENT;
   }

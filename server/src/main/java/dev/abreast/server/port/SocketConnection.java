@@ -31,7 +31,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Session.Socket {
@@ -41,21 +40,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
           .closeOnProtocolViolation(false)
           .build();
 
-  /** Timers fire on multiples of this, so that many connections share one wake-up. */
-  private static final long TIMER_GRAIN_NANOS = MILLISECONDS.toNanos(10);
-
   private static final long CLOSE_NANOS = MILLISECONDS.toNanos(10_000);
 
   private final Channel channel;
   private final Backend backend;
   private final SocketThread thread;
+  private final int timerSlot;
   private final SocketOutlet outlet;
   private final Session session;
   private final Queue<WebSocketFrame> waiting = new ArrayDeque<>(2);
-
-  /** It differs between connections, or all that a hot commit reached would speak again at once. */
-  private final long silenceNanos =
-      MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(650, 900));
 
   private boolean decoding;
   private boolean flushQueued;
@@ -85,7 +78,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
     thread.execute(() -> {
       connection.session.start(grant.orElse(null));
-      connection.onTimer();
     });
   }
 
@@ -94,7 +86,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     this.channel = encoder.channel();
     this.backend = backend;
     this.thread = thread;
-    outlet = new SocketOutlet(encoder);
+    timerSlot = thread.silences().add(this::onTimer);
+    outlet = new SocketOutlet(encoder, thread.silences(), timerSlot);
     session = new Session(this, outlet, cluster, backend, thread);
   }
 
@@ -122,6 +115,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     session.end();
     resume();
     thread.sockets().remove(this);
+    thread.silences().remove(timerSlot);
     backend.traffic().addConsoles(-1);
   }
 
@@ -229,17 +223,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
                 }));
   }
 
-  private void onTimer() {
-    if (closing) {
-      return;
+  private void onTimer(boolean silent) {
+    if (!closing) {
+      session.onTimer(silent && channel.isWritable());
     }
-    long now = System.nanoTime();
-    long quietNanos = now - outlet.lastFlushNanos();
-    boolean silent = quietNanos >= silenceNanos;
-    session.onTimer(silent && channel.isWritable());
-    long delayNanos = silent ? silenceNanos : silenceNanos - quietNanos;
-    var _ =
-        thread.schedule(
-            delayNanos + Math.floorMod(-(now + delayNanos), TIMER_GRAIN_NANOS), this::onTimer);
   }
 }

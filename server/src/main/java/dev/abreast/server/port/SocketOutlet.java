@@ -17,15 +17,18 @@ final class SocketOutlet implements Outlet {
 
   private final Channel channel;
   private final ChannelHandlerContext encoder;
+  private final Silences silences;
+  private final int timerSlot;
   private @Nullable ByteBuf gathered;
   private boolean unflushed;
   private boolean ended;
-  private long lastFlushNanos = System.nanoTime();
 
   /** Writes from {@code encoder}'s place in the pipeline, which passes that frame encoder by. */
-  SocketOutlet(ChannelHandlerContext encoder) {
+  SocketOutlet(ChannelHandlerContext encoder, Silences silences, int timerSlot) {
     this.channel = encoder.channel();
     this.encoder = encoder;
+    this.silences = silences;
+    this.timerSlot = timerSlot;
   }
 
   @Override
@@ -62,7 +65,7 @@ final class SocketOutlet implements Outlet {
   public void flush() {
     if (unflushed) {
       unflushed = false;
-      lastFlushNanos = System.nanoTime();
+      silences.spoke(timerSlot);
       handOver();
       encoder.flush();
     }
@@ -72,10 +75,6 @@ final class SocketOutlet implements Outlet {
   void end() {
     flush();
     ended = true;
-  }
-
-  long lastFlushNanos() {
-    return lastFlushNanos;
   }
 
   /** Gives the bytes to the channel, which counts them against its writability. */

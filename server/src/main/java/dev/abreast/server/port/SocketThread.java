@@ -24,6 +24,7 @@ final class SocketThread implements Executor {
   private final EventLoop loop;
   private final Lane lane;
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
+  private final Silences silences = new Silences(this);
   private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
 
   SocketThread(EventLoop loop, LiveEngine engine) {
@@ -33,6 +34,10 @@ final class SocketThread implements Executor {
 
   Lane lane() {
     return lane;
+  }
+
+  Silences silences() {
+    return silences;
   }
 
   /** The WebSockets that have not been asked to leave, oldest first. */

@@ -1,0 +1,87 @@
+package dev.abreast.server.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timers of one socket thread's connections, as one array that is swept. A scheduled task for
+ * each connection would outlive every young collection, and cost several cache misses to reorder.
+ */
+final class Silences {
+  /** Called at least once a second. */
+  interface Listener {
+    void onTimer(boolean silent);
+  }
+
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(20);
+  private static final int SWEEPS_A_CALL = 40;
+
+  /** Silences vary in length, or all that a hot commit reached would speak again at once. */
+  private static final long LEAST_NANOS = MILLISECONDS.toNanos(780);
+
+  private static final long MOST_NANOS = MILLISECONDS.toNanos(920);
+
+  private final SocketThread thread;
+  private final IntArrayList freeSlots = new IntArrayList();
+  private @Nullable Listener[] listeners = new Listener[16];
+  private long[] silentAtNanos = new long[16];
+  private int slots;
+  private int phase;
+  private boolean sweeping;
+
+  Silences(SocketThread thread) {
+    this.thread = thread;
+  }
+
+  /** Returns the slot by which the other methods know the connection. */
+  int add(Listener listener) {
+    int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
+    if (slot == listeners.length) {
+      listeners = Arrays.copyOf(listeners, slot * 2);
+      silentAtNanos = Arrays.copyOf(silentAtNanos, slot * 2);
+    }
+    listeners[slot] = listener;
+    spoke(slot);
+    if (!sweeping) {
+      sweepLater();
+    }
+    return slot;
+  }
+
+  void remove(int slot) {
+    listeners[slot] = null;
+    freeSlots.add(slot);
+  }
+
+  void spoke(int slot) {
+    silentAtNanos[slot] =
+        System.nanoTime() + ThreadLocalRandom.current().nextLong(LEAST_NANOS, MOST_NANOS);
+  }
+
+  private void sweep() {
+    long now = System.nanoTime();
+    phase = (phase + 1) % SWEEPS_A_CALL;
+    for (int slot = 0; slot < slots; slot++) {
+      boolean silent = now - silentAtNanos[slot] >= 0;
+      Listener listener = listeners[slot];
+      if (listener != null && (silent || slot % SWEEPS_A_CALL == phase)) {
+        if (silent) {
+          spoke(slot);
+        }
+        listener.onTimer(silent);
+      }
+    }
+    sweepLater();
+  }
+
+  private void sweepLater() {
+    sweeping = freeSlots.size() < slots;
+    if (sweeping) {
+      var _ = thread.schedule(SWEEP_NANOS, () -> thread.execute(this::sweep));
+    }
+  }
+}
