@@ -28,6 +28,7 @@ public final class Checker implements Consumer<Event> {
     String node = "no node";
     boolean stalls;
     @Nullable GroupChecker group;
+    @Nullable FeedChecker feed;
   }
 
   private final PrintStream out;
@@ -103,6 +104,7 @@ public final class Checker implements Consumer<Event> {
       case Request.Query _ ->
           client.calls.put(request.id(), new Asked(request, acknowledgedRevision));
       case Request.Subscribe subscribe -> group(client).onSubscribe(subscribe, seen);
+      case Request.Changes changes -> client.feed = new FeedChecker(verdict, replay, changes);
       case Request.Modify modify -> group(client).onModify(modify);
       default -> {}
     }
@@ -130,11 +132,16 @@ public final class Checker implements Consumer<Event> {
     Asked asked = client.calls.remove(response.id());
     Request request = asked == null ? null : asked.request();
     verdict.check(
-        Promise.ANSWERS_FIT_REQUESTS, fits(response, request), seen, () -> "it answers " + request);
+        Promise.ANSWERS_FIT_REQUESTS,
+        fits(response, request, client),
+        seen,
+        () -> "it answers " + request);
     if (request instanceof Request.Commit commit) {
       onCommitAnswered(commit, response, seen);
     } else if (asked != null && request instanceof Request.Query query) {
       onQueryAnswered(query, asked.acknowledgedRevision(), response, seen);
+    } else if (client.feed != null && response instanceof Response.Changed changed) {
+      client.feed.onChanged(changed, seen);
     } else if (client.group != null) {
       client.group.onResponse(response, seen);
       if (!client.stalls) {
@@ -146,7 +153,7 @@ public final class Checker implements Consumer<Event> {
     }
   }
 
-  private static boolean fits(Response response, @Nullable Request request) {
+  private static boolean fits(Response response, @Nullable Request request, ClientState client) {
     return switch (response) {
       case Response.Committed _ -> request instanceof Request.Commit;
       case Response.Result _ -> request instanceof Request.Query;
@@ -156,7 +163,9 @@ public final class Checker implements Consumer<Event> {
           case GUARD_FAILED, OUTCOME_FORGOTTEN, UNKNOWN_OUTCOME ->
               request instanceof Request.Commit;
           case COMPACTED ->
-              request instanceof Request.Query it && it.freshness() instanceof Freshness.Exactly;
+              client.feed != null
+                  || (request instanceof Request.Query it
+                      && it.freshness() instanceof Freshness.Exactly);
           default -> code.isTransient();
         };
       }

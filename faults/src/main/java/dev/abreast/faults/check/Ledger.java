@@ -77,6 +77,23 @@ final class Ledger {
     return true;
   }
 
+  /** Whether a change from the feed tells of something that this very revision did. */
+  boolean happenedAt(Change change, long revision) {
+    return switch (change) {
+      case Change.Put put ->
+          put.update().set().values().stream()
+              .filter(Long.class::isInstance)
+              .allMatch(value -> became(item(put.vertex()).amount, (Long) value, revision));
+      case Change.Link link ->
+          item(link.edge().from()).team.at(revision) == item(link.edge().to()).number;
+      case Change.Delete _, Change.Unlink _ -> true;
+    };
+  }
+
+  private static boolean became(Versions versions, long value, long revision) {
+    return versions.at(revision) == value && versions.at(revision - 1) != value;
+  }
+
   /** The rows that a member must have at a revision. */
   List<List<Long>> rows(Member member, long revision) {
     long id = (Long) requireNonNull(member.params().get("id"));

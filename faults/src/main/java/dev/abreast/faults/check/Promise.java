@@ -44,6 +44,9 @@ public enum Promise {
   /** A group that is well behind is told so, or hears nothing at all. */
   OLD_DATA_NEVER_LOOKS_LIVE,
 
+  /** The change feed gives each revision once, in order, with what that revision did. */
+  FEED_COMPLETE,
+
   /** Every message is readable, and a sound request gets no error that blames it. */
   ANSWERS_FIT_REQUESTS,
 

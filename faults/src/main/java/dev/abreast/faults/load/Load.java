@@ -94,9 +94,22 @@ public final class Load implements AutoCloseable {
       SplittableRandom own = random.split();
       pacers.add(Thread.ofPlatform().daemon().start(() -> pace(writer, own)));
     }
+    follow(connect(newThread(), urls));
     every(20, this::read);
     every(100, this::modify);
     every(10_000, this::commitHot);
+  }
+
+  /** Reads the change feed, and starts afresh whenever it has fallen out of a node's history. */
+  private void follow(Client client) {
+    var _ =
+        client
+            .changes(lastRevision(), _ -> {})
+            .ended()
+            .exceptionally(_ -> {
+              var _ = chores.schedule(() -> follow(client), 1, SECONDS);
+              return null;
+            });
   }
 
   private void every(long millis, Runnable chore) {

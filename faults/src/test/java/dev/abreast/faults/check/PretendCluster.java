@@ -4,6 +4,7 @@ import static dev.abreast.protocol.Protocol.NONE;
 
 import dev.abreast.faults.history.Event;
 import dev.abreast.faults.load.Bank;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
@@ -13,6 +14,9 @@ import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Rows;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.protocol.MemberUpdate;
@@ -32,6 +36,7 @@ final class PretendCluster {
   private static final int WRITER = 0;
   private static final int READER = 1;
   private static final int CONSOLE = 2;
+  private static final int FOLLOWER = 3;
   private static final int STEPS = 300;
 
   private final Bug bug;
@@ -71,6 +76,7 @@ final class PretendCluster {
       send(CONSOLE, new Request.Subscribe(2, watched, NONE, pushed, "f", 0));
       snapshot(2);
     }
+    feed();
     if (has(Bug.CRASHES) || has(Bug.FAILS_A_COMMIT_IN_A_RESTART)) {
       note(has(Bug.CRASHES) ? Event.Kind.NODE_FAILED : Event.Kind.COMMIT_FAILED);
     }
@@ -161,6 +167,29 @@ final class PretendCluster {
     long base = has(Bug.GIVES_A_WRONG_BASE) ? pushed - 1 : pushed;
     pushed = newest();
     receive(CONSOLE, new Response.Delta(1, pushed, base, time(pushed), first, NONE, null, changed));
+  }
+
+  /** Tells of the writer's counter at every revision. */
+  private void feed() {
+    send(FOLLOWER, new Request.Changes(1, 1));
+    var revisions = new ArrayList<Response.Revision>();
+    for (long revision = 2; revision <= newest(); revision++) {
+      long shown = has(Bug.FEEDS_A_CHANGE_LATE) ? revision - 1 : revision;
+      List<Change> changes = List.of();
+      if (!count(shown).equals(count(shown - 1))) {
+        var update = Update.setting(Map.of("count", count(shown).getFirst().getFirst()));
+        changes = List.of(new Change.Put(new VertexId(Bank.COUNTER, 1000), update));
+      }
+      revisions.add(new Response.Revision(revision, time(revision), changes));
+    }
+    if (has(Bug.SKIPS_A_REVISION_IN_THE_FEED)) {
+      revisions.remove(10);
+    }
+    receive(FOLLOWER, new Response.Changed(1, revisions));
+  }
+
+  private List<List<Object>> count(long revision) {
+    return ((Rows) evaluate(bank.counters(), revision).get("counter0")).rows();
   }
 
   private void read(Map<String, Member> members) {
