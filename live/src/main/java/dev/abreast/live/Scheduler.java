@@ -156,7 +156,7 @@ final class Scheduler {
   }
 
   private void putBehind(SharedView view, long knownThrough) {
-    view.knownThrough = Math.min(view.knownThrough, knownThrough);
+    view.fallBehind(knownThrough);
     if (!view.queued && !view.away) {
       view.queued = true;
       (view.isPart() ? queuedParts : queuedViews).add(view);
@@ -246,6 +246,7 @@ final class Scheduler {
               : null;
       Touches touches = inboxes.takeUpTo(view, target);
       view.footing = Footing.SOUND;
+      view.partsMoved = !view.areNewest(parts);
       return new Advance(view, from, to, from == null ? null : touches, parts);
     } catch (AbreastException compacted) {
       setBack(view);
@@ -294,13 +295,12 @@ final class Scheduler {
 
   private void leaveFastPath(SharedView view) {
     cutter.fellBehind(view);
-    putDependentsBehind(view);
+    view.dependents().forEach(dependent -> partMoved(view, dependent));
   }
 
-  private void putDependentsBehind(SharedView part) {
-    if (part.isPart()) {
-      part.dependents().forEach(dependent -> putBehind(dependent, part.knownThrough));
-    }
+  private void partMoved(SharedView part, SharedView dependent) {
+    putBehind(dependent, part.knownThrough);
+    dependent.partsMoved = true;
   }
 
   private void settle(Advance advance, boolean wasAway) {
@@ -327,43 +327,22 @@ final class Scheduler {
       throw new BrokenInvariant("an advance ended with no outcome");
     }
     boolean changed = before == null || version.differsInDataFrom(before);
-    if (changed || wasAway) {
-      putDependentsBehind(view);
+    if (wasAway || before == null) {
+      view.dependents().forEach(dependent -> partMoved(view, dependent));
+    } else if (changed && view.isPart()) {
+      view.forEachConcerned(before, version, dependent -> partMoved(view, dependent));
     }
     if (advance.lostTrack) {
       loseFooting(view);
     } else if (advance.missed != null && view.footing == Footing.SOUND) {
       inboxes.addAll(view, advance.missed);
     }
-    view.version = version;
-    view.partResults = advance.parts;
-    view.setbacks = 0;
-    // A second advance in one turn must not hide the gap that the first one left.
-    boolean again = view.advancedTo > frontier.previous.revision();
-    view.knownBefore = again ? view.knownBefore : view.knownThrough;
-    view.advancedTo = advance.to.revision();
-    view.knownThrough = knownThrough(view);
+    view.take(advance, version, frontier.previous.revision());
     alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
-    cutter.advanced(view, changed);
+    cutter.advanced(view, changed && !view.isPart());
     if (!view.isCurrent() || view.awaited) {
       putBehind(view, frontier.revision());
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
-  private static long knownThrough(SharedView view) {
-    if (view.footing != Footing.SOUND) {
-      return view.advancedTo;
-    }
-    for (int i = 0; i < view.parts.size(); i++) {
-      SharedView part = view.parts.get(i);
-      if (!part.isCurrent()
-          || part.version == null
-          || part.version.result != view.partResults.get(i)) {
-        return view.advancedTo;
-      }
-    }
-    return view.inbox == null ? SharedView.CURRENT : view.inbox.oldestRevision() - 1;
   }
 
   /** A revision that the view needed has left history. */

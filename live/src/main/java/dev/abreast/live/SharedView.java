@@ -1,12 +1,16 @@
 package dev.abreast.live;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.model.Member;
+import dev.abreast.view.Dependents;
 import dev.abreast.view.Result;
 import dev.abreast.view.ViewKey;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows of one view, and who depends on it. It alone uses the fields. */
@@ -38,6 +42,9 @@ final class SharedView {
   /** The views that have this one as a part, or null if none ever had. */
   private @Nullable Set<SharedView> dependents;
 
+  /** The same views, arranged so that a change finds those that it concerns. */
+  private @Nullable Dependents<SharedView> byConcern;
+
   /** The newest version, which holds from {@link #advancedTo} through {@link #knownThrough}. */
   @Nullable Version version;
 
@@ -50,8 +57,11 @@ final class SharedView {
   /** The time from which the version no longer holds, whatever the data does. */
   long thresholdMillis = Long.MAX_VALUE;
 
-  /** The results of the parts from which the version was computed. */
+  /** While it is behind: results of the parts for which the version is exact. */
   List<Result> partResults = List.of();
+
+  /** Whether a part may have changed, in a way that matters, since the last advance began. */
+  boolean partsMoved;
 
   /** The changes that no advance has taken yet. */
   @Nullable Touches inbox;
@@ -119,6 +129,50 @@ final class SharedView {
     return holds ? version : null;
   }
 
+  /** Notes that the version is not known to hold after a revision. */
+  void fallBehind(long revision) {
+    if (isCurrent() && !parts.isEmpty()) {
+      partResults = parts.stream().map(part -> requireNonNull(part.version).result).toList();
+    }
+    knownThrough = Math.min(knownThrough, revision);
+  }
+
+  /** Whether these results of the parts hold at the node's revision. */
+  @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
+  boolean areNewest(List<Result> results) {
+    for (int i = 0; i < parts.size(); i++) {
+      SharedView part = parts.get(i);
+      if (!part.isCurrent() || requireNonNull(part.version).result != results.get(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Takes the outcome of an advance, once the inbox has all that happened after it.
+   *
+   * @param batchStart where the batch of this turn began
+   */
+  void take(Advance advance, Version outcome, long batchStart) {
+    // A second advance in one turn must not hide the gap that the first one left.
+    knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
+    advancedTo = advance.to.revision();
+    if (footing != Footing.SOUND || partsMoved) {
+      knownThrough = advancedTo;
+    } else {
+      knownThrough = inbox == null ? CURRENT : inbox.oldestRevision() - 1;
+    }
+    setbacks = 0;
+    // Storing a reference, even the same one, makes the collector visit this object.
+    if (version != outcome) {
+      version = outcome;
+    }
+    if (!parts.isEmpty()) {
+      partResults = isCurrent() ? List.of() : advance.parts;
+    }
+  }
+
   boolean isPart() {
     return dependents != null;
   }
@@ -128,10 +182,22 @@ final class SharedView {
   }
 
   void addDependent(SharedView view) {
-    if (dependents == null) {
+    if (dependents == null || byConcern == null) {
       dependents = new ObjectLinkedOpenHashSet<>();
+      byConcern = new Dependents<>();
     }
     dependents.add(view);
+    byConcern.add(view.key, view);
+  }
+
+  void removeDependent(SharedView view) {
+    dependents().remove(view);
+    requireNonNull(byConcern).remove(view.key, view);
+  }
+
+  /** Visits the dependents that may differ between two versions of this part. */
+  void forEachConcerned(Version before, Version after, Consumer<SharedView> visitor) {
+    requireNonNull(byConcern).forEachConcerned(before.result, after.result, visitor);
   }
 
   boolean isUsed() {

@@ -104,7 +104,7 @@ final class Views {
     freeIds.add(view.id);
     context.counters.views.decrementAndGet();
     for (SharedView part : view.parts) {
-      part.dependents().remove(view);
+      part.removeDependent(view);
     }
   }
 

@@ -99,6 +99,26 @@ final class IsolationTest {
   }
 
   @Test
+  void aChangeToASharedPartAdvancesOnlyTheViewsWhoseThresholdItCrosses() {
+    try (var node = loaded(TestNode.OPTIONS)) {
+      Screen screen = node.connect();
+      String query =
+          "MATCH (:Load)-[:ON]->(t:Truck) WITH t, count(*) AS n WHERE n > $n RETURN t.id";
+      for (long n = 0; n < 200; n++) {
+        screen.subscribe(n, Map.of("full", new Member(query, Map.of("n", n))));
+      }
+      node.settle();
+      screen.read();
+      long advances = node.engine.stats().advances();
+
+      node.commit(load(100, 1, 1));
+
+      assertThat(screen.readOnly(Delta.class).id()).isEqualTo(60);
+      assertThat(node.engine.stats().advances() - advances).isLessThan(5);
+    }
+  }
+
+  @Test
   void aRunawayQueryEndsItsGroupOrReadAndNothingElse() {
     var options = new LiveOptions(10, 1 << 30, 1 << 30, 500, TIGHT.pacing());
     try (var node = loaded(options)) {

@@ -44,7 +44,9 @@ final class RandomClients {
     String withPart =
         "MATCH (a)-[r]->() WITH a, count(r) AS n WHERE n > $least RETURN a.id AS id, n";
     LongStream.range(0, 3).forEach(n -> queries.add(new Member(withPart, Map.of("least", n))));
-    queries.add(new Member(withPart.replace("-[r]->", "<-[r]-"), Map.of("least", 1L)));
+    queries.add(
+        new Member(
+            withPart.replace("-[r]->", "<-[r]-").replace("id, n", "id"), Map.of("least", 1L)));
     queries.add(new Member("MATCH (a)-[r]->() RETURN count(r) + timestamp() / 700 AS n"));
     queries.add(new Member("MATCH (a)-[r]->() RETURN count(r) % 2 AS flipsBack"));
     for (int i = 0; i < CONSOLES; i++) {
