@@ -19,6 +19,11 @@ final class Downstream {
 
   private static final int MAX_GUESTS = 4;
 
+  /**
+   * An empty replica copies a longer history than this: that is several times faster than replay.
+   */
+  private static final long MAX_REPLAY_FROM_EMPTY_BYTES = 32L << 20;
+
   private final Feed feed;
 
   private final List<CopyOut> copies = new ArrayList<>();
@@ -135,7 +140,8 @@ final class Downstream {
         || feed.place().path().contains(follow.node())
         || (ahead && !follow.verified())) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
-    } else if (!feed.ring.reaches(follow.head().revision())) {
+    } else if (!feed.ring.reaches(follow.head().revision())
+        || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
       connection.send(new Refuse(Reason.TOO_OLD, leads(follow)));
     } else if (!ahead && !feed.ring.passesThrough(follow.head())) {
       connection.send(new Refuse(Reason.DIVERGED, List.of()));
