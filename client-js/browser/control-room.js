@@ -16,7 +16,7 @@ await withPage(pageUrl, async (page) => {
   await page.locator("#loads button").last().click();
   await page.locator("#choices button:enabled").first().click();
   await shows("#notice", /moved to TW-\d+ at revision|Nothing was changed: .*Load/);
-  await shows("#rate", /\d/);
+  await shows("#torn", /of \d\d/);
   await shoot("control-room");
 
   await shows("#reroutes td", "Mainland hub");
@@ -24,7 +24,7 @@ await withPage(pageUrl, async (page) => {
   await shows("#places .closed", "Mainland hub");
   assert.doesNotMatch(await page.textContent("#reroutes"), /Mainland hub/);
 
-  await page.selectOption("#desk", "3");
+  await page.selectOption("#desk", { value: "3" });
   await shows("#trucks td", "TW-1024");
 
   await page.click("#kill");

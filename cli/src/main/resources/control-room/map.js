@@ -3,8 +3,8 @@ import { byId, keyedList } from "./dom.js";
 /** @typedef {{ id: number, name: string, open: boolean, hub: boolean, home: boolean }} Depot */
 /** @typedef {{ viaId: number, destId: number }} Reroute */
 
-const CENTRE = { x: 380, y: 215 };
-const RING = { x: 272, y: 190 };
+const CENTRE = { x: 330, y: 250 };
+const RING = { x: 238, y: 212 };
 
 /**
  * @template {keyof SVGElementTagNameMap} Tag
@@ -41,10 +41,15 @@ export function networkMap(onClick) {
           if (label.textContent !== place.name) label.textContent = place.name;
           const side = place.hub ? 0 : (place.x - CENTRE.x) / RING.x;
           const isAbove = !place.hub && place.y < CENTRE.y;
-          const isBeside = Math.abs(side) > 0.6;
+          const isBeside = Math.abs(side) > 0.3;
           label.setAttribute("text-anchor", isBeside ? (side > 0 ? "start" : "end") : "middle");
           label.setAttribute("x", String(isBeside ? Math.sign(side) * 12 : 0));
-          label.setAttribute("y", String(isBeside ? 4 : isAbove ? -12 : place.hub ? 30 : 21));
+          const clearance = isBeside
+            ? 8 * (1 - Math.abs(side))
+            : place.hub
+              ? 26
+              : 22 - 30 * Math.abs(side);
+          label.setAttribute("y", String(4 + (isAbove ? -clearance : clearance)));
         },
       ];
     },
@@ -61,7 +66,7 @@ export function networkMap(onClick) {
     const ring = depots.filter(({ hub }) => !hub);
     const places = depots.map((depot, position) => {
       const angle = (2 * Math.PI * (position + 0.25)) / ring.length;
-      const x = depot.hub ? (position - ring.length - 0.5) * 190 : -Math.cos(angle) * RING.x;
+      const x = depot.hub ? (position - ring.length - 0.5) * 170 : -Math.cos(angle) * RING.x;
       const y = depot.hub ? 0 : -Math.sin(angle) * RING.y;
       return { ...depot, x: CENTRE.x + x, y: CENTRE.y + y, full: full.has(depot.id) };
     });

@@ -16,7 +16,7 @@ const QUERIES = {
     RETURN d.id AS id, d.name AS name, pallets, pallets - d.capacity AS over
     ORDER BY over DESC`,
   reroutes: `${MY_DEPOT} MATCH (home)-[a:ROUTE]->(via:Depot)-[b:ROUTE]->(dest:Depot)
-    WHERE via.open AND dest.open AND dest <> home
+    WHERE via.open AND dest.open AND dest <> home AND dest.hubOf IS NULL
     RETURN via.id AS viaId, via.name AS via, dest.id AS destId, dest.name AS dest,
       a.minutes + b.minutes AS minutes
     ORDER BY minutes LIMIT 7`,

@@ -35,7 +35,7 @@ final class DemoCommand implements Callable<Integer> {
   private static final int PORTS = VOTERS * LocalCluster.PORTS_PER_NODE + 1;
   private static final int DEFAULT_PORT = 7400;
   private static final int EDGES = 40_000;
-  private static final int DESKS = 66;
+  private static final int DESKS = 24;
   private static final int STEPS_PER_SECOND = 50;
   private static final int OPEN_COMMITS = 1000;
   private static final int LINE_SECONDS = 2;

@@ -1,5 +1,7 @@
 package dev.abreast.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.replication.peer.Address;
@@ -11,6 +13,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "voters",
@@ -39,24 +42,25 @@ final class VotersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     byte[] request = Json.MAPPER.writeValueAsBytes(Map.of("address", voter.toString()));
+    Status status = Status.JSON.readValue(connection.get("/v1/status"), Status.class);
     Status.Peer leader =
-        Status.JSON
-            .readValue(connection.get("/v1/status"), Status.class)
-            .summary()
-            .voters()
-            .stream()
+        status.summary().voters().stream()
             .filter(node -> node.role().equals("leader"))
             .findAny()
             .orElseThrow(() ->
                 new AbreastException(
                     ErrorCode.UNAVAILABLE, "the node knows of no leader; try again"));
-    Status status =
-        Status.JSON.readValue(
-            connection.post(
-                leader.url(), "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request),
-            Status.class);
-    System.out.println(
-        "Done. Start nodes from now on with: --voters " + String.join(",", status.voters()));
+    byte[] answer =
+        connection.post(
+            leader.url(), "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request);
+    String voters =
+        Json.MAPPER
+            .readTree(answer)
+            .path("voters")
+            .valueStream()
+            .map(JsonNode::asString)
+            .collect(joining(","));
+    System.out.println("Done. Start nodes from now on with: --voters " + voters);
     return Exit.OK;
   }
 }

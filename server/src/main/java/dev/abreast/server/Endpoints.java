@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.ViewCost;
@@ -24,7 +25,10 @@ import dev.abreast.server.port.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 
@@ -53,12 +57,15 @@ final class Endpoints {
         new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
         new Route(
-            POST, "/v1/voters/add", Role.ADMIN, body -> changeVoters(body, replication::addVoter)),
+            POST,
+            "/v1/voters/add",
+            Role.ADMIN,
+            body -> changeVoters(body, replication::addVoter, Set::add)),
         new Route(
             POST,
             "/v1/voters/remove",
             Role.ADMIN,
-            body -> changeVoters(body, replication::removeVoter)),
+            body -> changeVoters(body, replication::removeVoter, Set::remove)),
         new Route(
             GET,
             "/metrics",
@@ -129,7 +136,9 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> changeVoters(
-      byte[] body, Function<Address, CompletableFuture<Void>> change) {
+      byte[] body,
+      Function<Address, CompletableFuture<Void>> change,
+      BiConsumer<Set<String>, String> effect) {
     Address voter;
     try {
       VoterChange asked = Status.JSON.readValue(body, VoterChange.class);
@@ -138,6 +147,16 @@ final class Endpoints {
       throw new AbreastException(
           ErrorCode.BAD_REQUEST, "send {\"address\":\"HOST:PORT\"}, with no other field");
     }
-    return change.apply(voter).thenApply(_ -> status());
+    return change
+        .apply(voter)
+        .thenApply(_ -> {
+          // The node's own list follows a moment later.
+          Set<String> voters =
+              replication.voters().stream()
+                  .map(Address::toString)
+                  .collect(toCollection(TreeSet::new));
+          effect.accept(voters, voter.toString());
+          return Reply.json(Status.JSON.writeValueAsBytes(Map.of("voters", voters)));
+        });
   }
 }
