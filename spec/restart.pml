@@ -250,7 +250,8 @@ inline barrier(i, e) {
 /* Voter j tells voter i its term and position. */
 inline answer(i, j) {
   d_step {
-    j < VOTERS && i != j && ASKS(i) && !HAS(v[j].heard, v[i].start) ->
+    j < VOTERS && i != j && ASKS(i) && !HAS(v[j].heard, v[i].start) &&
+    (v[i].silent || v[j].log < FLOOR(i)) /* or else the round would change nothing */ ->
 #ifndef NO_FLUSH
     if :: v[j].leads -> store(j, v[j].term, ENTRIES - 1) :: else fi;
 #endif
@@ -292,6 +293,25 @@ inline noteCaughtUp() {
     :: v[b].start && !v[b].silent && v[b].log >= FLOOR(b) -> endStart(b); v[b].damaged = 0
     :: else
     fi
+  }
+}
+
+/*
+ * A reduction for wide bounds: an answer that raises neither the term nor the floor is taken at
+ * once. Taken later it could only raise them, and a voter with lower ones can do all that a voter
+ * with higher ones can. So no lost commit is missed, though a deadlock could be.
+ */
+inline takeHarmlessAnswers() {
+  for (b : 0 .. VOTERS - 1) {
+    n = v[b].start;
+    for (a : 0 .. VOTERS - 1) {
+      if
+      :: n && a != b && !v[a].leads && v[a].log <= MAX(start[n].log, v[b].silent * v[b].log) &&
+         (!v[b].silent || v[a].term <= MAX(start[n].term, v[b].term)) ->
+         v[a].heard = v[a].heard | BIT(n - 1)
+      :: else
+      fi
+    }
   }
 }
 
@@ -351,6 +371,9 @@ end:
        d_step {
          commit();
          noteCaughtUp();
+#ifdef EAGER
+         takeHarmlessAnswers();
+#endif
          checkNothingIsLost();
          checkSomeoneCanLead();
 #ifndef KEEP_NAMES /* for a trail that is easier to read */

@@ -37,7 +37,7 @@ final class Consensus {
   /** A leader keeps what it hasn't flushed in memory, and refuses commits once that is full. */
   private static final long STALLED_DISK_NANOS = SECONDS.toNanos(5);
 
-  private static final long HAND_OVER_MILLIS = 3L * Tuning.ELECTION_TIMEOUT_MILLIS;
+  private static final long HAND_OVER_MILLIS = 3L * Patience.ELECTION_TIMEOUT_MILLIS;
 
   private final Address self;
   private final RaftDisk disk;
@@ -92,7 +92,7 @@ final class Consensus {
   }
 
   void start() throws IOException {
-    NodeOptions options = new RpcPlugin.Options(exchange);
+    NodeOptions options = exchange.options();
     Tuning.apply(options, workers);
     options.setFsm(applier);
     options.setInitialConf(new Configuration(Peers.ids(firstVoters)));
@@ -207,7 +207,10 @@ final class Consensus {
     List<Address> alive;
     try {
       next = new LinkedHashSet<>(Peers.addresses(node.listPeers()));
-      alive = Peers.addresses(node.listAlivePeers());
+      alive =
+          Peers.addresses(node.listAlivePeers()).stream()
+              .filter(each -> each.equals(self) || transport.isOpen(each, Transport.Lane.CONTROL))
+              .toList();
     } catch (IllegalStateException notLeader) {
       return RaftNode.notLeader();
     }

@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -32,6 +33,7 @@ final class Exchange implements RpcPlugin.Outbox {
   private final Admission admission;
   private final Transport transport;
   private final Executor workers;
+  private final Patience patience = new Patience();
 
   Exchange(
       Address self,
@@ -48,6 +50,11 @@ final class Exchange implements RpcPlugin.Outbox {
     this.workers = workers;
   }
 
+  /** Options that make a JRaft node send through this. */
+  NodeOptions options() {
+    return new RpcPlugin.Options(this, patience);
+  }
+
   @Override
   public void send(Address to, Object request, long timeoutMillis, InvokeCallback callback) {
     Consumer<Object> onAnswer = answer -> workers.execute(() -> callback.complete(answer, null));
@@ -59,12 +66,15 @@ final class Exchange implements RpcPlugin.Outbox {
       }
       // Only a heartbeat has no data, not even empty.
       case AppendEntriesRequest append when append.hasData() -> {
+        patience.note(append);
         lane = Transport.Lane.BULK;
         if (append.getPrevLogIndex() >= append.getCommittedIndex() - 1) {
           // This answer may commit an entry, and what follows it is in memory: spare it a hop.
           onAnswer = answer -> callback.complete(answer, null);
         }
       }
+      // JRaft would discard a slow answer, though it proves that the follower is there.
+      case AppendEntriesRequest _ -> timeoutMillis = patience.quorumTimeoutMillis();
       case InstallSnapshotRequest _ -> lane = Transport.Lane.BULK;
       // The vote timer says when a vote is too late.
       case RequestVoteRequest vote when !vote.getPreVote() -> timeoutMillis = VOTE_TIMEOUT_MILLIS;
@@ -78,8 +88,10 @@ final class Exchange implements RpcPlugin.Outbox {
     RpcRequestClosure done = new RpcRequestClosure(new Reply(reply));
 
     switch (request) {
-      case AppendEntriesRequest append ->
-          answer(done, node.handleAppendEntriesRequest(append, done));
+      case AppendEntriesRequest append -> {
+        patience.note(append);
+        answer(done, node.handleAppendEntriesRequest(append, done));
+      }
       case RequestVoteRequest vote when !admission.allows(Position.of(vote)) ->
           reply.accept(Wire.refusal("the candidate is below this voter's floor"));
       case RequestVoteRequest vote when vote.getPreVote() ->

@@ -25,9 +25,23 @@ public final class RpcPlugin implements RaftRpcFactory {
   /** JRaft's options are all that it hands to a client, so they carry the node's outbox. */
   static final class Options extends NodeOptions {
     private final Outbox outbox;
+    private final Patience patience;
 
-    Options(Outbox outbox) {
+    Options(Outbox outbox, Patience patience) {
       this.outbox = outbox;
+      this.patience = patience;
+    }
+
+    /** JRaft asks each time that it checks on the leader. */
+    @Override
+    public int getElectionTimeoutMs() {
+      return patience.electionTimeoutMillis();
+    }
+
+    /** JRaft has no setting for more than the election timeout, which only lease reads need. */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+      return patience.quorumTimeoutMillis();
     }
   }
 

@@ -11,12 +11,6 @@ import java.util.concurrent.TimeUnit;
 
 /** JRaft's settings, where they differ from its defaults. */
 final class Tuning {
-  /**
-   * How long a leader may be silent. Heartbeats are a tenth of this apart. The end of a leader's
-   * process is noticed sooner, by {@link Succession}.
-   */
-  static final int ELECTION_TIMEOUT_MILLIS = 700;
-
   static {
     // JRaft's own pool times every task, and each entry is one.
     ThreadPoolsFactory.registerThreadPool(Exchange.GROUP, Threads.onDemand("closures"));
@@ -25,7 +19,6 @@ final class Tuning {
   private Tuning() {}
 
   static void apply(NodeOptions options, ExecutorService workers) {
-    options.setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
     options.setDisableCli(true);
     options.setTimerPoolSize(1);
     options.setRpcProcessorThreadPoolSize(1);
