@@ -43,7 +43,7 @@ export function networkMap(onClick) {
           const isAbove = !place.hub && place.y < CENTRE.y;
           const isBeside = Math.abs(side) > 0.3;
           label.setAttribute("text-anchor", isBeside ? (side > 0 ? "start" : "end") : "middle");
-          label.setAttribute("x", String(isBeside ? Math.sign(side) * 12 : 0));
+          label.setAttribute("x", String(isBeside ? Math.sign(side) * 12 : side * 70));
           const clearance = isBeside
             ? 8 * (1 - Math.abs(side))
             : place.hub
