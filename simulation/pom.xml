@@ -21,6 +21,13 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
+      <artifactId>abreast-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
       <artifactId>abreast-client</artifactId>
       <scope>test</scope>
     </dependency>

@@ -65,7 +65,13 @@ final class SimClients {
     return attempt;
   }
 
-  void onApplied(byte[] body, Outcome outcome) {
+  void onApplied(SimRaft.Entry entry) {
+    for (int i = 0; i < entry.commits().size(); i++) {
+      onApplied(entry.commits().get(i), entry.applied().outcomes().get(i));
+    }
+  }
+
+  private void onApplied(byte[] body, Outcome outcome) {
     Attempt attempt = byBody.get(key(body));
     assertThat(attempt.applied).as("a commit is applied once").isNull();
     attempt.applied = outcome;

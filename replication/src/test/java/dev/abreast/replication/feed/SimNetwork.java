@@ -19,10 +19,10 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Simulated time, processes and TCP links, all on one thread and all decided by one seed. */
-final class SimNetwork {
+public final class SimNetwork {
   private record Event(long nanos, long order, Runnable task) {}
 
-  final Random random;
+  public final Random random;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final Map<Address, Program> processes = new HashMap<>();
@@ -32,19 +32,19 @@ final class SimNetwork {
   private long now;
   private long order;
 
-  SimNetwork(long seed) {
+  public SimNetwork(long seed) {
     random = new Random(seed);
   }
 
-  long now() {
+  public long now() {
     return now;
   }
 
-  void schedule(long delayNanos, Runnable task) {
+  public void schedule(long delayNanos, Runnable task) {
     events.add(new Event(now + delayNanos, order++, task));
   }
 
-  void run(long millis) {
+  public void run(long millis) {
     long end = now + millis * MILLISECOND;
     while (!events.isEmpty() && events.peek().nanos() <= end) {
       Event event = events.remove();
@@ -55,7 +55,7 @@ final class SimNetwork {
   }
 
   /** Nothing gets out of these nodes to the rest, nor in unless they still hear. */
-  void partition(Set<Address> nodes, boolean stillHear) {
+  public void partition(Set<Address> nodes, boolean stillHear) {
     island = nodes;
     islandHears = stillHear;
     List<End> waiting = List.copyOf(stalled);
@@ -63,7 +63,7 @@ final class SimNetwork {
     waiting.forEach(End::deliverDue);
   }
 
-  void heal() {
+  public void heal() {
     partition(Set.of(), false);
   }
 
@@ -72,9 +72,9 @@ final class SimNetwork {
   }
 
   /** One run of a node's program. */
-  final class Program implements Environment {
-    final Address address;
-    Function<Link, Link.Listener> acceptor;
+  public final class Program implements Environment {
+    public final Address address;
+    public Function<Link, Link.Listener> acceptor;
     long messagesSent;
     long linksAccepted;
     private final List<Runnable> heldBack = new ArrayList<>();
@@ -82,29 +82,29 @@ final class SimNetwork {
     private boolean dead;
     private boolean paused;
 
-    Program(Address address) {
+    public Program(Address address) {
       this.address = address;
       processes.put(address, this);
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
       return !dead && !paused;
     }
 
-    boolean isDead() {
+    public boolean isDead() {
       return dead;
     }
 
-    void kill() {
+    public void kill() {
       dead = true;
       List.copyOf(ends).forEach(End::close);
     }
 
-    void pause() {
+    public void pause() {
       paused = true;
     }
 
-    void resume() {
+    public void resume() {
       paused = false;
       List<Runnable> tasks = List.copyOf(heldBack);
       heldBack.clear();

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** One run of a node: the real feed, over a graph that is no more than the head of its history. */
-final class SimNode implements Host, ReplicaStore {
+final class SimNode implements Host, ReplicaStore, SimRaft.Machine {
   /** A checkpoint is this many chunks, each of which takes its source 100 ms. */
   private static final int COPY_CHUNKS = 20;
 
@@ -33,9 +33,9 @@ final class SimNode implements Host, ReplicaStore {
   SimNode(SimNetwork network, SimRaft raft, FeedOptions options, Head disk) {
     process = network.new Program(options.self());
     if (options.voters().contains(options.self())) {
-      SimRaft.Member member = raft.new Member(process, this);
-      feed = new VoterFeed(process, this, options, member);
-      head = member.checkpoint();
+      int held = Math.max(0, raft.log().size() - network.random.nextInt(200));
+      feed = new VoterFeed(process, this, options, raft.new Member(process, this, held));
+      head = held == 0 ? Head.EMPTY : raft.log().get(held - 1).applied().block().head();
     } else {
       feed = new ReplicaFeed(process, this, options, this);
       head = disk;
@@ -53,9 +53,17 @@ final class SimNode implements Host, ReplicaStore {
     return feed instanceof ReplicaFeed;
   }
 
-  void applyAsVoter(Block block) {
-    advance(block);
-    ((VoterFeed) feed).onBlock(block);
+  @Override
+  public void applyEntries(List<SimRaft.Entry> entries) {
+    for (SimRaft.Entry entry : entries) {
+      advance(entry.applied().block());
+      ((VoterFeed) feed).onBlock(entry.applied().block());
+    }
+  }
+
+  @Override
+  public void onConsensusChange() {
+    ((VoterFeed) feed).onConsensusChange();
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.abreast.replication.feed;
 import static dev.abreast.replication.feed.Timing.MILLISECOND;
 
 import dev.abreast.graph.Applied;
-import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
 import dev.abreast.model.ErrorCode;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -24,29 +22,40 @@ import java.util.function.LongConsumer;
  * Stands in for Raft: one true history, made by a real graph, and a leader that is replaced half a
  * second after it loses its majority. A deposed leader goes on believing in itself for a while.
  */
-final class SimRaft implements AutoCloseable {
+public final class SimRaft implements AutoCloseable {
   private static final long STEP = 25 * MILLISECOND;
   private static final long ELECTION = 500 * MILLISECOND;
+
+  /** One entry of the log, and what the true graph made of it. */
+  public record Entry(long timeMillis, List<byte[]> commits, Applied applied) {}
+
+  /** What a voter runs on top of its log. */
+  public interface Machine {
+    /** Takes the entries that it lacks, up to the end of the log. */
+    void applyEntries(List<Entry> entries);
+
+    void onConsensusChange();
+  }
 
   private final SimNetwork network;
   private final List<Address> addresses;
   private final Graph graph = new Graph();
-  private final List<Block> blocks = new ArrayList<>();
+  private final List<Entry> log = new ArrayList<>();
   private final Map<Address, Member> members = new LinkedHashMap<>();
-  private final BiConsumer<byte[], Outcome> applied;
+  private final Consumer<Entry> committed;
   private Address excluded;
   private Member leader;
   private long quorumNanos;
 
-  SimRaft(SimNetwork network, List<Address> addresses, BiConsumer<byte[], Outcome> applied) {
+  public SimRaft(SimNetwork network, List<Address> addresses, Consumer<Entry> committed) {
     this.network = network;
     this.addresses = addresses;
-    this.applied = applied;
+    this.committed = committed;
     step();
   }
 
   /** Cuts a voter off from the others, but not from replicas. */
-  void exclude(Address voter) {
+  public void exclude(Address voter) {
     excluded = voter;
   }
 
@@ -54,7 +63,16 @@ final class SimRaft implements AutoCloseable {
     return graph.head();
   }
 
-  Address leader() {
+  /** The true graph, which has applied the whole log. */
+  public Graph graph() {
+    return graph;
+  }
+
+  public List<Entry> log() {
+    return log;
+  }
+
+  public Address leader() {
     return leader.process.address;
   }
 
@@ -75,24 +93,20 @@ final class SimRaft implements AutoCloseable {
   }
 
   /** One run of a voter. */
-  final class Member implements Consensus {
+  public final class Member implements Consensus {
     private final SimNetwork.Program process;
-    private final SimNode node;
+    private final Machine machine;
     private final List<Runnable> entries = new ArrayList<>();
     private Address believedLeader;
     private long heardNanos;
-    private int nextBlock;
+    private int nextEntry;
 
-    /** Starts from a checkpoint a little before the end of history. */
-    Member(SimNetwork.Program process, SimNode node) {
+    /** Starts from a checkpoint that holds this many entries. */
+    public Member(SimNetwork.Program process, Machine machine, int entriesHeld) {
       this.process = process;
-      this.node = node;
+      this.machine = machine;
       members.put(process.address, this);
-      nextBlock = Math.max(0, blocks.size() - network.random.nextInt(200));
-    }
-
-    Head checkpoint() {
-      return nextBlock == 0 ? Head.EMPTY : blocks.get(nextBlock - 1).head();
+      nextEntry = entriesHeld;
     }
 
     @Override
@@ -144,13 +158,12 @@ final class SimRaft implements AutoCloseable {
       if (!leads()) {
         return Collections.nCopies(commits.size(), new Failure(ErrorCode.UNKNOWN_OUTCOME, "lost"));
       }
-      Applied entry = graph.apply(network.now() / MILLISECOND, commits);
-      for (int i = 0; i < commits.size(); i++) {
-        applied.accept(commits.get(i), entry.outcomes().get(i));
-      }
-      blocks.add(entry.block());
+      long timeMillis = network.now() / MILLISECOND;
+      Applied applied = graph.apply(timeMillis, commits);
+      log.add(new Entry(timeMillis, List.copyOf(commits), applied));
+      committed.accept(log.getLast());
       members.values().forEach(Member::follow);
-      return entry.outcomes();
+      return applied.outcomes();
     }
 
     private boolean leads() {
@@ -178,14 +191,14 @@ final class SimRaft implements AutoCloseable {
       if (leader != null && reaches(leader) && leader.hasQuorum()) {
         heardNanos = network.now();
         believedLeader = leader.process.address;
-        while (nextBlock < blocks.size()) {
-          node.applyAsVoter(blocks.get(nextBlock++));
-        }
+        List<Entry> missed = List.copyOf(log.subList(nextEntry, log.size()));
+        nextEntry = log.size();
+        machine.applyEntries(missed);
       } else if (network.now() - heardNanos >= 2 * ELECTION / 3) {
         believedLeader = null;
       }
       if (!Objects.equals(before, believedLeader)) {
-        process.schedule(0, ((VoterFeed) node.feed)::onConsensusChange);
+        process.schedule(0, machine::onConsensusChange);
       }
     }
   }

@@ -1,0 +1,50 @@
+package dev.abreast.simulation;
+
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.LiveOptions;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * How a cluster is made.
+ *
+ * @param ringBytes what a node keeps for its children; a replica further behind copies the graph
+ * @param logEntries what the log keeps; a voter further behind loads a checkpoint
+ * @param bug what is planted in every node, or null
+ */
+record Settings(
+    int voters,
+    int replicas,
+    LiveOptions live,
+    GraphOptions graph,
+    long ringBytes,
+    int logEntries,
+    Bug bug) {
+  private static final LiveOptions LIVE = LiveOptions.forHeap(1L << 30);
+
+  /** The shipped budgets, with little history so that a short absence outlasts it. */
+  static Settings plain(int voters, int replicas) {
+    return new Settings(
+        voters, replicas, LIVE, new GraphOptions(2_000, 1 << 30), 16 << 10, 100, null);
+  }
+
+  /** Budgets and bounds so small that a graph of a dozen vertices meets them all. */
+  static Settings random(Random random, Bug bug) {
+    var pacing =
+        new LiveOptions.Pacing(
+            1L << random.nextInt(12),
+            1L << random.nextInt(4, 16),
+            1L << random.nextInt(5, 13),
+            random.nextInt(1, 6),
+            1 << random.nextInt(2, 12));
+    var graph = new GraphOptions(250L << random.nextInt(9), 1L << random.nextInt(14, 28));
+    return new Settings(
+        List.of(1, 3, 3, 5).get(random.nextInt(4)),
+        random.nextInt(1, 6),
+        LIVE.withPacing(pacing),
+        graph,
+        1L << random.nextInt(13, 19),
+        8 << random.nextInt(6),
+        bug);
+  }
+}
