@@ -8,7 +8,6 @@ import dev.abreast.replication.feed.ReplicaStore;
 import dev.abreast.replication.feed.SimRaft;
 import dev.abreast.replication.feed.VoterFeed;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -25,9 +24,6 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
   private int entries;
   private long unappliedBytes;
   private int unannounced;
-
-  /** How many checkpoints it has taken from other nodes. */
-  int copies;
 
   Applier(Cluster cluster, Node node, Disk disk) {
     this.cluster = cluster;
@@ -118,7 +114,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
   @Override
   public void installCopy() {
     thread.execute(() -> {
-      var arrived = new Disk(ByteBuffer.wrap(copy.toByteArray()), 0);
+      var arrived = new Disk(copy.toByteArray(), 0);
       copy.reset();
       install(arrived);
     });
@@ -126,7 +122,6 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
 
   /** As on a real node, the old graph goes first, and an empty one stands in during the load. */
   private void install(Disk disk) {
-    copies++;
     entries = 0;
     replace(new Graph(cluster.settings.graph()), _ -> {});
     thread.stall(cluster.network.random.nextInt(200));

@@ -36,6 +36,7 @@ final class Connection implements Link.Listener, Outlet {
   private final ArrayDeque<byte[]> unread = new ArrayDeque<>();
   private final ArrayDeque<byte[]> unsent = new ArrayDeque<>();
   private Console console;
+  private long gapMillis;
   private boolean spoke;
   private boolean full;
   private boolean stalled;
@@ -70,6 +71,11 @@ final class Connection implements Link.Listener, Outlet {
               stalled = false;
               flush();
             }));
+  }
+
+  /** The socket takes one message in this time, or with 0 any number. */
+  void throttle(long millis) {
+    gapMillis = millis;
   }
 
   /** Breaks it, and loses what is in its buffer. */
@@ -162,12 +168,13 @@ final class Connection implements Link.Listener, Outlet {
 
   @Override
   public void flush() {
-    if (stalled) {
-      return;
+    while (!stalled && !unsent.isEmpty()) {
+      link.send(unsent.remove());
+      if (gapMillis > 0) {
+        stall(gapMillis);
+      }
     }
-    unsent.forEach(link::send);
-    unsent.clear();
-    if (full) {
+    if (full && unsent.size() <= capacity / 2) {
       full = false;
       thread.execute(() -> {
         console.onWritable();

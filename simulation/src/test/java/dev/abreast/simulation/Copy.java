@@ -45,7 +45,7 @@ final class Copy implements Host.Export {
   private void write(Checkpoint checkpoint) {
     ByteBuffer bytes;
     try {
-      bytes = Disk.of(checkpoint, 0).checkpoint();
+      bytes = ByteBuffer.wrap(Disk.of(checkpoint, 0).checkpoint());
     } catch (UncheckedIOException | AbreastException graphClosed) {
       ended.accept(false);
       return;

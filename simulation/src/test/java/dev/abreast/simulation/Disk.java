@@ -7,7 +7,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 
 /**
@@ -16,8 +15,9 @@ import java.nio.channels.Channels;
  * @param checkpoint a real checkpoint, or nothing
  * @param entries how many log entries it holds, on a voter
  */
-record Disk(ByteBuffer checkpoint, int entries) {
-  static final Disk EMPTY = new Disk(ByteBuffer.allocate(0), 0);
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+record Disk(byte[] checkpoint, int entries) {
+  static final Disk EMPTY = new Disk(new byte[0], 0);
 
   /** Writes a checkpoint out and closes it. */
   static Disk of(Checkpoint checkpoint, int entries) {
@@ -27,15 +27,15 @@ record Disk(ByteBuffer checkpoint, int entries) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Disk(ByteBuffer.wrap(bytes.toByteArray()), entries);
+    return new Disk(bytes.toByteArray(), entries);
   }
 
   Graph load(GraphOptions options) {
-    if (!checkpoint.hasRemaining()) {
+    if (checkpoint.length == 0) {
       return new Graph(options);
     }
     try {
-      return Graph.read(Channels.newChannel(new ByteArrayInputStream(checkpoint.array())), options);
+      return Graph.read(Channels.newChannel(new ByteArrayInputStream(checkpoint)), options);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

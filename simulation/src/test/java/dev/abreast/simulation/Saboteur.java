@@ -26,6 +26,7 @@ final class Saboteur {
     STALL_THREAD,
     SLOW_THREAD,
     STALL_SOCKET,
+    SLOW_SOCKET,
     RESET_SOCKETS,
     PAUSE_CLIENT
   }
@@ -72,6 +73,12 @@ final class Saboteur {
         cluster.after(millis, () -> pool.taskNanos = Pool.USUAL_TASK_NANOS);
       }
       case STALL_SOCKET -> node.connections.forEach(it -> it.stall(random.nextInt(1 + millis)));
+      case SLOW_SOCKET -> {
+        for (Connection connection : node.connections) {
+          connection.throttle(1L << random.nextInt(8));
+          cluster.after(millis, () -> connection.throttle(0));
+        }
+      }
       case RESET_SOCKETS -> node.connections.forEach(Connection::reset);
       case PAUSE_CLIENT -> {
         SimNetwork.Program client = any(cluster.users).machine.process;

@@ -28,6 +28,17 @@ record Settings(
         voters, replicas, LIVE, new GraphOptions(2_000, 1 << 30), 16 << 10, 100, null);
   }
 
+  /** With no budget on the coordinator, every change of a view waits for the other threads. */
+  Settings withEveryViewSlow() {
+    LiveOptions slow = live.withPacing(new LiveOptions.Pacing(1, 1, 1_000, 1, 1_000));
+    return new Settings(voters, replicas, slow, graph, ringBytes, logEntries, bug);
+  }
+
+  Settings withHistoryMillis(long millis) {
+    var other = new GraphOptions(millis, graph.historyBytes());
+    return new Settings(voters, replicas, live, other, ringBytes, logEntries, bug);
+  }
+
   /** Budgets and bounds so small that a graph of a dozen vertices meets them all. */
   static Settings random(Random random, Bug bug) {
     var pacing =

@@ -18,6 +18,10 @@ import java.util.stream.Stream;
 /** What the users do, as the seed decides. They share a few queries, so that groups share views. */
 final class Workload {
   private static final int PANELS = 5;
+
+  /** Longer ones would spend most of a run in the oracle, and the tests of views have them. */
+  private static final int LONGEST_QUERY = 200;
+
   private static final String DEGREES =
       "MATCH (a)-[r]->() WITH a, count(r) AS n WHERE n > $least RETURN a.id AS id, n";
 
@@ -32,7 +36,10 @@ final class Workload {
     this.cluster = cluster;
     random = cluster.network.random;
     commits = new RandomCommits(seed);
-    Stream.generate(new RandomQueries(seed)::next).limit(6).forEach(queries::add);
+    Stream.generate(new RandomQueries(seed)::next)
+        .filter(member -> member.query().length() < LONGEST_QUERY)
+        .limit(6)
+        .forEach(queries::add);
     LongStream.range(0, 2).forEach(n -> queries.add(new Member(DEGREES, Map.of("least", n))));
     queries.add(new Member("MATCH (a)-[r]->() RETURN count(r) % 2 AS flipsBack"));
     queries.add(new Member("MATCH (a) WHERE a.t < timestamp() RETURN a.id AS id, a.t AS due"));
