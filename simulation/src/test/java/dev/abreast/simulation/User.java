@@ -14,9 +14,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +29,7 @@ final class User implements ClientMachine.Observer {
   final List<Watched> groups = new ArrayList<>();
   private final Cluster cluster;
   private final Map<Long, Watched> groupsById = new HashMap<>();
-  private final Map<CompletableFuture<?>, String> unanswered = new LinkedHashMap<>();
+  private final List<String> unanswered = new ArrayList<>();
   private long lastSeq;
   private int groupsOpened;
 
@@ -114,10 +112,11 @@ final class User implements ClientMachine.Observer {
    */
   <T> CompletableFuture<T> expect(
       String what, CompletableFuture<T> answer, Consumer<T> check, Predicate<Failure> fits) {
-    unanswered.put(answer, what + " of " + name + " at " + cluster.nowMillis() + " ms");
+    String request = what + " of " + name + " at " + cluster.nowMillis() + " ms";
+    unanswered.add(request);
     CompletableFuture<Void> checked =
         answer.handle((value, problem) -> {
-          unanswered.remove(answer);
+          unanswered.remove(request);
           if (problem == null) {
             check.accept(value);
           } else {
@@ -140,8 +139,8 @@ final class User implements ClientMachine.Observer {
     return answer;
   }
 
-  Collection<String> unanswered() {
-    return unanswered.values();
+  List<String> unanswered() {
+    return unanswered;
   }
 
   @Override
