@@ -1,9 +1,12 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.view.Planner;
 import dev.abreast.view.ViewLimits;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one engine share. Any thread may use any of it. */
 final class Context {
@@ -18,8 +21,14 @@ final class Context {
   final Counters counters = new Counters();
   final WatchIndex watches = new WatchIndex();
 
-  /** Replaced when the node catches up by checkpoint. Handles mean nothing across that. */
+  /**
+   * Replaced when the node catches up by checkpoint. Handles mean nothing across that, but its
+   * revision never goes back, so a wait that has ended stays satisfied.
+   */
   volatile Graph graph;
+
+  /** The graph that takes over once it is no older than {@link #graph}. */
+  private volatile @Nullable Graph successor;
 
   private long requestedRevision;
   private long requestedMillis;
@@ -35,6 +44,33 @@ final class Context {
                 Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()));
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
     memory = new MemoryMeter(options.memoryBytes());
+  }
+
+  synchronized void replaceGraph(Graph next) {
+    successor = next;
+    promoteSuccessor();
+  }
+
+  /** Call this whenever the newest graph may have advanced. */
+  void promoteSuccessor() {
+    if (successor != null) {
+      synchronized (this) {
+        Graph next = successor;
+        if (next != null && next.revision() >= graph.revision()) {
+          graph = next;
+          successor = null;
+        }
+      }
+    }
+  }
+
+  /** The graph, unless it has been given up for one that is still older. */
+  Graph readableGraph() {
+    if (successor != null) {
+      throw new AbreastException(
+          ErrorCode.BEHIND, "this node is copying the graph from another; try another node");
+    }
+    return graph;
   }
 
   /** Has the cluster commit, unless the graph has this revision or it was just asked for. */

@@ -135,7 +135,7 @@ final class Coordinator {
     }
   }
 
-  /** Routes the new revisions. It fails only while a new graph is older than the last one was. */
+  /** Routes the new revisions. It fails only while the graph is closed, to be replaced. */
   private boolean route() {
     Graph graph = context.graph;
     boolean replaced = graph != frontier.graph;
@@ -143,7 +143,7 @@ final class Coordinator {
       return true;
     }
     Snapshot newest = pinNewest(graph);
-    if (newest == null || newest.revision() < frontier.revision()) {
+    if (newest == null) {
       return false;
     }
     long after = frontier.revision();

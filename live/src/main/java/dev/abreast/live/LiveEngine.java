@@ -44,6 +44,7 @@ public final class LiveEngine {
 
   /** Tells that the graph has a new revision. It costs at most the waking of one thread. */
   public void onRevision() {
+    context.promoteSuccessor();
     coordinator.askForTurn();
   }
 
@@ -55,10 +56,11 @@ public final class LiveEngine {
 
   /**
    * Moves to another graph of the same history, which the node loaded from a checkpoint. Every
-   * group is evaluated afresh and goes on. The old graph may be closed after this call.
+   * group is evaluated afresh and goes on. The old graph may be closed after this call. While the
+   * new one is older, groups wait and reads are refused.
    */
   public void replaceGraph(Graph graph) {
-    context.graph = graph;
+    context.replaceGraph(graph);
     coordinator.askForTurn();
   }
 

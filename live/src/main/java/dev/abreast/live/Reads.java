@@ -63,7 +63,8 @@ final class Reads {
           var plans = new LinkedHashMap<String, @Nullable Object>();
           for (Panel panel : Roster.of(context.planner, explain.members()).panels()) {
             plans.put(
-                panel.name(), context.planner.explain(panel.key(), context.graph.pinNewest()));
+                panel.name(),
+                context.planner.explain(panel.key(), context.readableGraph().pinNewest()));
           }
           if (call.end()) {
             answer.accept(new Response.Explained(explain.id(), plans));
@@ -78,7 +79,7 @@ final class Reads {
     Runnable plan =
         () -> {
           Roster roster = Roster.of(context.planner, members);
-          Snapshot newest = context.graph.pinNewest();
+          Snapshot newest = context.readableGraph().pinNewest();
           List<WantedIndex> wanted =
               roster.panels().stream()
                   .flatMap(panel -> context.planner.read(panel.key(), newest).indexes().stream())
@@ -132,8 +133,8 @@ final class Reads {
   private void evaluate(Request.Query query, Roster roster, Call call, Consumer<Response> answer) {
     Snapshot snapshot =
         query.freshness() instanceof Freshness.Exactly(long revision)
-            ? context.graph.pin(revision)
-            : context.graph.pinNewest();
+            ? context.readableGraph().pin(revision)
+            : context.readableGraph().pinNewest();
     Consumer<@Nullable Result[]> done =
         results -> {
           var members = new LinkedHashMap<String, MemberResult>();

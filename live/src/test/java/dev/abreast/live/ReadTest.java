@@ -11,6 +11,7 @@ import dev.abreast.model.Member;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,20 @@ final class ReadTest {
     screen.setWritable(true);
     node.settle();
     assertThat(screen.read()).hasSize(100).hasOnlyElementsOfType(Response.Result.class);
+  }
+
+  @Test
+  void aReadWhoseGraphIsDroppedAfterItsWaitIsBehindAndNeverOlder() {
+    screen.setWritable(false);
+    read(TRUCKS, new Freshness.AtLeast(2));
+    node.dropGraph();
+    screen.setWritable(true);
+    node.settle();
+    assertThat(refusal()).isEqualTo(ErrorCode.BEHIND);
+
+    node.replaceGraph(List.of());
+    read(TRUCKS, new Freshness.AtLeast(2));
+    assertThat(servedAt()).isEqualTo(2);
   }
 
   @Test

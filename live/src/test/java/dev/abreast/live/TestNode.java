@@ -126,6 +126,12 @@ final class TestNode implements AutoCloseable {
     old.close();
   }
 
+  /** Gives up the graph for an empty one, as a node does to make room for a copy. */
+  void dropGraph() {
+    engine.replaceGraph(new Graph(graphOptions));
+    graph.close();
+  }
+
   /** Checks everything that any console was sent against the oracle. */
   @Override
   public void close() {
