@@ -295,10 +295,11 @@ final class StoreSnapshot implements Snapshot {
 
   /**
    * The identity of a vertex or an edge, given its record here. If that is not alive, it may not
-   * have been made yet, so {@code record} is overwritten with the newest revision's.
+   * have been made yet, so {@code record} is overwritten with the newest revision's. The writer is
+   * ahead of that revision, and keeps what it has.
    */
   Bytes identity(int cell, Entity record, boolean isEdge) {
-    if (!record.isAlive()) {
+    if (!record.isAlive() && position != Cells.NEWEST) {
       store.history.pinNewest().read(cell, record);
     }
     if (record.bytes.length > 0) {

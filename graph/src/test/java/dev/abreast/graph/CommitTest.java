@@ -11,11 +11,13 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,6 +72,15 @@ class CommitTest {
     assertThat(((Failure) graph.apply(0, Commit.of(put(LOAD, "b", large)))).code())
         .isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(Graphs.contents(graph.pinNewest()).vertices().get(LOAD)).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aKeyedEdgeCanBeLookedForAfterItsWholeLifeInOneCommit() {
+    Change make = new Change.Link(new EdgeId(LOAD, "ON", truck(1), "k"), Update.NONE);
+    Change remove = new Change.Unlink(new EdgePattern(LOAD, "ON", truck(1), "k"));
+    assertThat(graph.apply(0, Commit.of(put(LOAD), put(truck(1)), make, remove, remove)))
+        .isEqualTo(new Committed(1, 0));
+    assertThat(graph.effectsOf(1)).containsExactly(put(LOAD), put(truck(1)));
   }
 
   @Test

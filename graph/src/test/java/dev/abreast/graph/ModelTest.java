@@ -3,8 +3,12 @@ package dev.abreast.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Equality;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.VertexId;
@@ -68,7 +72,7 @@ class ModelTest {
       timeMillis += random.nextInt(100);
       List<Commit> batch = new ArrayList<>();
       for (int i = random.nextInt(5); i > 0; i--) {
-        batch.add(withRetries(commits.apply(model.newest()), random));
+        batch.add(withRetries(withEchoes(commits.apply(model.newest()), batch, random), random));
       }
       applyEntry(batch);
       if (checkpoint != null) {
@@ -89,6 +93,29 @@ class ModelTest {
     assertThat(voter.stats().vertices()).isEqualTo(model.newest().vertices().size());
     assertThat(restarted.stats().edges()).isEqualTo(model.newest().edges().size());
     List.of(voter, replica, restarted).forEach(Graph::close);
+  }
+
+  /** Adds steps that concern what this entry has just made or removed, and no reader has seen. */
+  private static Commit withEchoes(Commit commit, List<Commit> entry, SplittableRandom random) {
+    List<Guard> guards = new ArrayList<>(commit.guards());
+    List<Change> changes = new ArrayList<>(commit.changes());
+    List<Change> recent = new ArrayList<>(changes);
+    entry.forEach(earlier -> recent.addAll(earlier.changes()));
+    for (int i = recent.isEmpty() ? 0 : random.nextInt(-3, 4); i > 0; i--) {
+      Change earlier = recent.get(random.nextInt(recent.size()));
+      Change undoing =
+          switch (earlier) {
+            case Change.Put put -> new Change.Delete(put.vertex());
+            case Change.Link(EdgeId edge, _) ->
+                new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to(), edge.key()));
+            case Change.Delete _, Change.Unlink _ -> earlier;
+          };
+      if (undoing instanceof Change.Unlink unlink && random.nextInt(6) == 0) {
+        guards.add(new Guard.Absent(unlink.edges()));
+      }
+      changes.addAll(random.nextBoolean() ? List.of(undoing, undoing) : List.of(undoing, earlier));
+    }
+    return new Commit(guards, changes);
   }
 
   private Commit withRetries(Commit commit, SplittableRandom random) {
