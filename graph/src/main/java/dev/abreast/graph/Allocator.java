@@ -72,7 +72,9 @@ final class Allocator {
     if (isFull(pages[fields + BLOCKS_IN_USE]--, size)) {
       link(page, size);
     }
-    if (pages[fields + BLOCKS_IN_USE] == 0) {
+    // A size keeps its last page with room, or a growing record would take and free one each time.
+    if (pages[fields + BLOCKS_IN_USE] == 0
+        && (pages[fields + NEXT] | pages[fields + PREVIOUS]) != 0) {
       unlink(page, size);
       memory.freePages(address, 1);
     } else {

@@ -39,6 +39,11 @@ final class Linux {
         .reinterpret(bytes, Arena.ofAuto(), _ -> call(MUNMAP, address, bytes));
   }
 
+  /** All of the process's memory, with no bounds. */
+  static MemorySegment addressSpace() {
+    return MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  }
+
   /** A hint, which a kernel without transparent huge pages ignores. */
   static void preferHugePages(MemorySegment segment) {
     call(MADVISE, segment.address(), segment.byteSize(), HUGE_PAGES);

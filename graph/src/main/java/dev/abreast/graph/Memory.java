@@ -3,10 +3,14 @@ package dev.abreast.graph;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * A graph's off-heap memory, handed out in pages. Only the writer allocates and writes.
@@ -14,6 +18,7 @@ import java.util.BitSet;
  * <p>An address stays readable for the life of this object, even after its page is freed. So a
  * reader may race with the writer, and check afterwards whether what it read can be trusted.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // An access that throws has touched nothing.
 final class Memory {
   static final int PAGE_BITS = 16;
   static final int PAGE_BYTES = 1 << PAGE_BITS;
@@ -28,15 +33,24 @@ final class Memory {
 
   private static final VarHandle LONGS = JAVA_LONG.varHandle();
 
-  private final MemorySegment[] chunks = new MemorySegment[1 << (ADDRESS_BITS - CHUNK_BITS)];
+  /**
+   * The compiler folds away the checks on a constant segment, which it can't do for each chunk's.
+   */
+  private static final MemorySegment ADDRESS_SPACE = Linux.addressSpace();
+
+  private final List<MemorySegment> chunks = new ArrayList<>();
+
+  /** Where each chunk is mapped. One that isn't yet stands for the first, so no address faults. */
+  private final long[] chunkStarts = new long[1 << (ADDRESS_BITS - CHUNK_BITS)];
+
   private final BitSet freePages = new BitSet();
-  private int chunkCount;
   private int lowestFreePage;
   private int firstUntouchedPage;
   private int pagesInUse;
 
   Memory() {
     allocatePages(1); // so that address 0 means "none", and can be read
+    Arrays.fill(chunkStarts, chunkStarts[0]);
   }
 
   /** The address of {@code count} adjacent pages, which may hold anything. */
@@ -52,7 +66,8 @@ final class Memory {
     long untouched = (long) firstUntouchedPage << PAGE_BITS;
     long address = allocatePages(1);
     if (address < untouched) {
-      chunk(address).asSlice(offset(address), PAGE_BYTES).fill((byte) 0);
+      ADDRESS_SPACE.asSlice(inProcess(address), PAGE_BYTES).fill((byte) 0);
+      reachabilityFence(this);
     }
     return address;
   }
@@ -66,7 +81,7 @@ final class Memory {
 
   private int findRun(int count) {
     int first = freePages.nextSetBit(lowestFreePage);
-    lowestFreePage = first < 0 ? chunkCount * PAGES_IN_CHUNK : first;
+    lowestFreePage = first < 0 ? chunks.size() * PAGES_IN_CHUNK : first;
     while (first >= 0 && count > 1) {
       int chunkEnd = (first / PAGES_IN_CHUNK + 1) * PAGES_IN_CHUNK;
       int end = Math.min(freePages.nextClearBit(first), chunkEnd);
@@ -79,13 +94,14 @@ final class Memory {
   }
 
   private int addChunk() {
-    if (chunkCount == chunks.length) {
+    if (chunks.size() == chunkStarts.length) {
       throw new OutOfMemoryError("a graph holds at most " + (1L << ADDRESS_BITS) + " bytes");
     }
     MemorySegment chunk = Linux.map(CHUNK_BYTES);
-    Linux.preferHugePages(chunk.asSlice(chunkCount == 0 ? SMALL_GRAPH_BYTES : 0));
-    int first = chunkCount * PAGES_IN_CHUNK;
-    chunks[chunkCount++] = chunk;
+    Linux.preferHugePages(chunk.asSlice(chunks.isEmpty() ? SMALL_GRAPH_BYTES : 0));
+    int first = chunks.size() * PAGES_IN_CHUNK;
+    chunkStarts[chunks.size()] = chunk.address();
+    chunks.add(chunk);
     freePages.set(first, first + PAGES_IN_CHUNK);
     return first;
   }
@@ -96,42 +112,45 @@ final class Memory {
 
   /** Gives all memory back. Every address then reads as zero. */
   void discard() {
-    for (int i = 0; i < chunkCount; i++) {
-      Linux.discard(chunks[i]);
-    }
+    chunks.forEach(Linux::discard);
   }
 
   long getLong(long address) {
-    return chunk(address).get(JAVA_LONG_UNALIGNED, offset(address));
+    long value = ADDRESS_SPACE.get(JAVA_LONG_UNALIGNED, inProcess(address));
+    reachabilityFence(this);
+    return value;
   }
 
   void setLong(long address, long value) {
-    chunk(address).set(JAVA_LONG_UNALIGNED, offset(address), value);
+    ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, inProcess(address), value);
+    reachabilityFence(this);
   }
 
   long getAcquire(long address) {
-    return (long) LONGS.getAcquire(chunk(address), offset(address));
+    long value = (long) LONGS.getAcquire(ADDRESS_SPACE, inProcess(address));
+    reachabilityFence(this);
+    return value;
   }
 
   void setRelease(long address, long value) {
-    LONGS.setRelease(chunk(address), offset(address), value);
+    LONGS.setRelease(ADDRESS_SPACE, inProcess(address), value);
+    reachabilityFence(this);
   }
 
-  /** Appends {@code count} bytes to {@code out}. */
+  /** Appends {@code count} bytes to {@code out}. They must lie in pages allocated together. */
   void read(long address, int count, Bytes out) {
     int start = out.extend(count);
-    MemorySegment.copy(chunk(address), JAVA_BYTE, offset(address), out.data, start, count);
+    MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, inProcess(address), out.data, start, count);
+    reachabilityFence(this);
   }
 
   void write(long address, byte[] source, int from, int count) {
-    MemorySegment.copy(source, from, chunk(address), JAVA_BYTE, offset(address), count);
+    MemorySegment.copy(source, from, ADDRESS_SPACE, JAVA_BYTE, inProcess(address), count);
+    reachabilityFence(this);
   }
 
-  private MemorySegment chunk(long address) {
-    return chunks[(int) (address >>> CHUNK_BITS)];
-  }
-
-  private static long offset(long address) {
-    return address & (CHUNK_BYTES - 1);
+  /** The chunks stay mapped only while this object is reachable, hence the callers' fences. */
+  private long inProcess(long address) {
+    return chunkStarts[(int) (address >>> CHUNK_BITS)] + (address & (CHUNK_BYTES - 1));
   }
 }

@@ -125,7 +125,8 @@ final class PagedLog {
         pages[(int) page & (pages.length - 1)] = address(page << PAGE_BITS);
       }
     }
-    pages[(int) endPage++ & (pages.length - 1)] = memory.allocatePages(1);
+    // Zeroing brings the page into the cache far faster than appends that miss one line at a time.
+    pages[(int) endPage++ & (pages.length - 1)] = memory.allocateZeroedPage();
     ring = pages;
   }
 

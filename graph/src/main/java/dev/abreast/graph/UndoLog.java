@@ -22,8 +22,8 @@ final class UndoLog {
   private static final int CELL_SHIFT = TABLE_SHIFT + 2;
 
   /**
-   * An entry further back than this gets no long jump built on it, as reading it would cost the
-   * writer a cache miss. History has room for only a few hundred such gaps in one list.
+   * An entry further back than this is only pointed to, with rank 0, as building on it would cost
+   * the writer a cache miss. History has room for only a few hundred such gaps in one list.
    */
   private static final long NEAR_BYTES = 2 << 20;
 
@@ -54,11 +54,14 @@ final class UndoLog {
   long save(int table, int cell, long previous, Bytes value) {
     long entry = log.head();
     long jump = previous;
-    long rank = 1;
+    long rank = 0;
     if (isNear(previous)) {
       long previousJump = log.get(previous + JUMP_AT);
       long previousRank = rank(previous);
-      if (previousJump >= horizon.position() && previousRank == rank(previousJump)) {
+      rank = 1;
+      if (previousRank > 0
+          && previousJump >= horizon.position()
+          && previousRank == rank(previousJump)) {
         jump = log.get(previousJump + JUMP_AT);
         rank = Math.min(previousRank + 1, MAX_RANK);
       }
