@@ -64,9 +64,13 @@ final class Context {
     }
   }
 
-  /** The graph, unless it has been given up for one that is still older. */
+  /** Whether the graph has been given up for one that is still older. */
+  boolean isBetweenGraphs() {
+    return successor != null;
+  }
+
   Graph readableGraph() {
-    if (successor != null) {
+    if (isBetweenGraphs()) {
       throw new AbreastException(
           ErrorCode.BEHIND, "this node is copying the graph from another; try another node");
     }

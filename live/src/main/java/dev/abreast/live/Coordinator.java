@@ -135,8 +135,11 @@ final class Coordinator {
     }
   }
 
-  /** Routes the new revisions. It fails only while the graph is closed, to be replaced. */
+  /** Routes the new revisions. It fails only while the graph is being replaced. */
   private boolean route() {
+    if (context.isBetweenGraphs()) {
+      return false;
+    }
     Graph graph = context.graph;
     boolean replaced = graph != frontier.graph;
     if (!replaced && graph.revision() == frontier.revision()) {

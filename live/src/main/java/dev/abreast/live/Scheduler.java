@@ -348,8 +348,7 @@ final class Scheduler {
   /** A revision that the view needed has left history. */
   private void setBack(SharedView view) {
     if (++view.setbacks > MOST_SETBACKS) {
-      String reason = "evaluating it takes longer than this node keeps history";
-      fail.accept(view, new Failure(ErrorCode.TOO_EXPENSIVE, reason));
+      fail.accept(view, Refusals.overloaded("it takes longer than this node keeps history"));
     } else {
       loseFooting(view);
       putBehind(view, frontier.revision());

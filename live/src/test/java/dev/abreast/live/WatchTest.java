@@ -200,6 +200,18 @@ final class WatchTest {
   }
 
   @Test
+  void groupsWaitWhileTheNodeHasNoGraph() {
+    node.apply(truck(1, 2));
+    node.dropGraph();
+    node.pass(900);
+    assertThat(screen.read()).isEmpty();
+
+    node.replaceGraph(List.of());
+    node.settle();
+    assertThat(screen.rows(7, "trucks")).contains(List.of(1L, 2L));
+  }
+
+  @Test
   void equalMembersShareAViewThatOutlivesThemByThirtySeconds() {
     Screen other = node.connect();
     other.subscribe(1, Map.of("a", TRUCKS, "b", TRUCKS));
