@@ -35,6 +35,8 @@ interface Update<Row> {
 interface Message {
   op: string;
   id: number;
+  code?: string;
+  retry_after_ms?: number;
   members?: { trucks?: Update<TruckRow>; overcap?: Update<DepotRow> };
 }
 
@@ -177,12 +179,15 @@ export const abreast = (voters: number): System => ({
     );
     // As with the re-query gateways, a depot's consoles share a node.
     const socket = connect(depot % voters);
+    const subscribe = () => socket.send(JSON.stringify({ op: "subscribe", id: 1, members }));
     let trucks: TruckRow[] = [];
     return socket.on("message", (data: Buffer) => {
       const arrived = now();
       const message = JSON.parse(data.toString()) as Message;
       if (message.op === "hello") {
-        socket.send(JSON.stringify({ op: "subscribe", id: 1, members }));
+        subscribe();
+      } else if (message.code === "overloaded" && trucks.length === 0) {
+        setTimeout(subscribe, message.retry_after_ms);
       } else if (message.op === "snapshot") {
         watcher.ready();
       } else if (message.op === "error") {

@@ -31,6 +31,16 @@ function stat(pid: string): Stat[] {
 const isRunning = (child: ChildProcess): boolean =>
   child.exitCode === null && child.signalCode === null;
 
+/** A killed process keeps its ports until its last thread has gone. */
+function holdsFiles(pid: number): boolean {
+  try {
+    const status = fs.readFileSync(`/proc/${pid}/status`, "utf8");
+    return !/^State:\sZ/m.test(status) || !/^Threads:\s1$/m.test(status);
+  } catch {
+    return false;
+  }
+}
+
 /** The running children and all their descendants. */
 function family(children: ChildProcess[]): Stat[] {
   const all = fs.readdirSync("/proc").filter(Number).flatMap(stat);
@@ -95,7 +105,8 @@ export class Processes {
   async stop(): Promise<void> {
     const running = this.#children.filter(isRunning);
     const exits = running.map((child) => once(child, "exit"));
-    for (const { pid } of family(running.filter((child) => !this.#signals.has(child)))) {
+    const killed = family(running.filter((child) => !this.#signals.has(child)));
+    for (const { pid } of killed) {
       try {
         process.kill(pid, "SIGKILL");
       } catch {
@@ -106,6 +117,9 @@ export class Processes {
       child.kill(signal);
     }
     await Promise.all(exits);
+    while (killed.some(({ pid }) => holdsFiles(pid))) {
+      await sleep(50);
+    }
     fs.rmSync(this.folder, { recursive: true, force: true, maxRetries: 10 });
   }
 }
