@@ -93,7 +93,7 @@ public final class Dependents<T> {
 
   /** The thresholds that the changed rows concern, by their low ends. */
   private static List<Span> spans(Gate gate, Output old, Output now) {
-    int position = now.columns().get(gate.column());
+    int position = now.position(gate.column());
     Map<List<@Nullable Object>, Alike> changes = new LinkedHashMap<>();
     TreeDiff.between(
         old.rows(),

@@ -104,26 +104,16 @@ final class SortedResult implements Result {
     if (output.rows().size() != other.output.rows().size()) {
       return false;
     }
-    return !differsFrom(other) || (hasHiddenKeys() && diffFrom(other).isEmpty());
+    return !differsFrom(other) || (output.hasHiddenKeys() && diffFrom(other).isEmpty());
   }
 
   private boolean differsFrom(SortedResult other) {
     return TreeDiff.any(other.output.rows(), output.rows(), output.order());
   }
 
-  /** Whether rows are sorted by something that isn't a column. */
-  private boolean hasHiddenKeys() {
-    for (int key = 0; key < output.order().keys(); key++) {
-      if (!output.columns().contains(output.order().position(key))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** A hidden sort key can change, and even move its row, while the list of rows stays the same. */
   private boolean looksTheSame(RowTree old, IntList removed, IntList addedAt) {
-    if (removed.size() != addedAt.size() || removed.isEmpty() || !hasHiddenKeys()) {
+    if (removed.size() != addedAt.size() || removed.isEmpty() || !output.hasHiddenKeys()) {
       return removed.isEmpty() && addedAt.isEmpty();
     }
     // Outside these spans, as many rows have gone as have come, so the rest are where they were.
@@ -155,10 +145,10 @@ final class SortedResult implements Result {
   }
 
   private List<@Nullable Object> visible(Row row) {
-    List<Integer> positions = output.columns();
     @Nullable Object[] values = new Object[columns.size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = Entities.export(row.values()[positions.get(i)], NO_GRAPH);
+      Object value = row.values()[output.position(i)];
+      values[i] = value instanceof Number ? value : Entities.export(value, NO_GRAPH);
     }
     return Arrays.asList(values);
   }

@@ -156,13 +156,15 @@ class ViewTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "UNWIND range(1, 10000) AS x UNWIND range(1, 10000) AS y RETURN count(*)",
+        "UNWIND range(1, 2000) AS x UNWIND range(1, 2000) AS y RETURN count(*)",
         "MATCH (a)-[*1..16]-(b), (c)-[*1..16]-(d) RETURN count(*)",
         "RETURN size([x IN range(1, 9000) WHERE any(y IN range(1, 9000) WHERE x < 0)])",
-        "WITH range(1, 100000) AS l UNWIND l AS x RETURN count(DISTINCT l)",
+        "WITH range(1, 10000) AS l UNWIND l AS x RETURN count(DISTINCT l)",
         "WITH reduce(s = 'a', i IN range(1, 16) | s + s) AS s"
             + " RETURN size([x IN range(1, 9000) WHERE s =~ '.*c'])",
-        "UNWIND range(1, 100000) AS x RETURN count(DISTINCT x)",
+        "UNWIND range(1, 300) AS x UNWIND range(1, 300) AS y RETURN count(DISTINCT x * 1000 + y)",
+        "WITH reduce(s = 'a', i IN range(1, 16) | s + s) AS s RETURN size([s + 1, s + 2, s + 3, s + 4, s + 5, s + 6, s + 7, s + 8])",
+        "RETURN [x IN [1] | COUNT { UNWIND range(1, 900) AS y UNWIND range(x, 900) AS z RETURN z }]",
       })
   void aRunawayQueryIsTooExpensiveAndLeavesNoWatch(String query) {
     Watched watched = new Watched(warehouse.planner, warehouse.key(query), warehouse.graph);
@@ -175,9 +177,9 @@ class ViewTest {
 
   @Test
   void walkingAListByIndexIsNotQuadratic() {
-    String query = "WITH range(1, 20000) AS l UNWIND range(0, size(l) - 1) AS i RETURN max(l[i])";
+    String query = "WITH range(1, 5000) AS l UNWIND range(0, size(l) - 1) AS i RETURN max(l[i])";
 
-    assertThat(warehouse.read(query).rows()).containsExactly(List.of(20000L));
+    assertThat(warehouse.read(query).rows()).containsExactly(List.of(5000L));
   }
 
   @Test

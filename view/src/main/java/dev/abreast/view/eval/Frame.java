@@ -7,6 +7,7 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.view.ViewLimits;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,23 +19,33 @@ import org.jspecify.annotations.Nullable;
 public class Frame implements GraphReader {
   private static final @Nullable Object[] NO_VALUES = {};
   private static final int CHARS_PER_UNIT = 32;
-  private static final int BYTES_PER_UNIT = 128;
+
+  /** No value costs less work to build than its size over this. */
+  public static final int BYTES_PER_UNIT = 64;
+
+  private static final int LEAST_SLICES = 16;
 
   private final @Nullable Object[] slots;
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
-  private final long workLimit;
+  private final ViewLimits limits;
+  private long workLimit;
   private long clockMillis;
   private long work;
   private @Nullable Reads reads;
 
   protected Frame(
-      int width, @Nullable Object[] arguments, Snapshot graph, long clockMillis, long workLimit) {
+      int width,
+      @Nullable Object[] arguments,
+      Snapshot graph,
+      long clockMillis,
+      ViewLimits limits) {
     this.slots = new Object[width];
     this.arguments = arguments;
     this.graph = graph;
     this.clockMillis = clockMillis;
-    this.workLimit = workLimit;
+    this.limits = limits;
+    beginSlice();
   }
 
   public final @Nullable Object get(int slot) {
@@ -95,15 +106,32 @@ public class Frame implements GraphReader {
     return work;
   }
 
+  /**
+   * The most work between two chances to stop, as for the expressions of one row. It bounds both
+   * how long a thread is held up, and the values that are built before any is counted as state.
+   */
+  public static long mostWorkAtOnce(ViewLimits limits) {
+    return Math.min(limits.work() / LEAST_SLICES, limits.memoryBytes() / BYTES_PER_UNIT);
+  }
+
+  /** The advance could have stopped here. */
+  public final void beginSlice() {
+    workLimit = Math.min(limits.work(), work + mostWorkAtOnce(limits));
+  }
+
   /** Counts work, and ends the advance once there has been too much. */
   public final void charge(long units) {
     work += units;
     if (work > workLimit) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE,
-          "the query takes more than "
-              + workLimit
-              + " steps; start it from an id or a selective property, or shorten its paths");
+          work > limits.work()
+              ? "the query takes more than "
+                  + limits.work()
+                  + " steps; start it from an id or a selective property, or shorten its paths"
+              : "one row takes more than "
+                  + mostWorkAtOnce(limits)
+                  + " steps; use shorter lists and strings, or UNWIND in place of a comprehension");
     }
   }
 

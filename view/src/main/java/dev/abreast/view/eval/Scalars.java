@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Scalars {
   private static final int REGEX_STEPS_PER_UNIT = 2;
 
+  /** Integers nearer to 0 than this can be added or subtracted without overflow. */
+  private static final long SAFE = 1L << 62;
+
   /** The functions that cost the same however long their list is. */
   private static final Set<ScalarFunction> PEEKING =
       EnumSet.of(
@@ -59,7 +62,12 @@ public final class Scalars {
         return operator.apply(text, pattern);
       };
     }
-    return frame -> operator.apply(paidFor(left, frame), paidFor(right, frame));
+    return frame -> {
+      Object a = paidFor(left, frame);
+      Object b = right.eval(frame);
+      Object quick = a instanceof Long x && b instanceof Long y ? ofIntegers(operator, x, y) : null;
+      return quick != null ? quick : operator.apply(a, frame.chargeFor(b));
+    };
   }
 
   /** {@code =} (if {@code wanted}) or {@code <>} on the vertices or edges with these handles. */
@@ -221,6 +229,22 @@ public final class Scalars {
         throw error;
       }
       return frame.get(slot);
+    };
+  }
+
+  /** A short cut for what most conditions and rankings compute, or null where there is none. */
+  private static @Nullable Object ofIntegers(BinaryOperator operator, long a, long b) {
+    boolean fits = Math.max(a, b) < SAFE && Math.min(a, b) > -SAFE;
+    return switch (operator) {
+      case EQUAL -> a == b;
+      case NOT_EQUAL -> a != b;
+      case LESS -> a < b;
+      case LESS_OR_EQUAL -> a <= b;
+      case GREATER -> a > b;
+      case GREATER_OR_EQUAL -> a >= b;
+      case ADD -> fits ? Long.valueOf(a + b) : null;
+      case SUBTRACT -> fits ? Long.valueOf(a - b) : null;
+      default -> null;
     };
   }
 

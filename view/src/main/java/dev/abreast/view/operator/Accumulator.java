@@ -117,7 +117,7 @@ sealed interface Accumulator {
     @Override
     public void add(Run run, Object value, long weight) {
       if (run.watches != null) {
-        values.add(run, new Object[] {value}, weight);
+        values.add(run, ASCENDING, new Object[] {value}, weight);
         values.keepUp(run, ASCENDING);
       } else if (best == null || (Order.TOTAL.compare(value, best) > 0) == greatest) {
         best = value;
@@ -144,7 +144,7 @@ sealed interface Accumulator {
 
     @Override
     public void add(Run run, Object value, long weight) {
-      rows.add(run, listing.capture(run), weight);
+      rows.add(run, listing.order(), listing.capture(run), weight);
       rows.keepUp(run, listing.order());
     }
 

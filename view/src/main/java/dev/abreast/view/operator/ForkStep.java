@@ -63,7 +63,8 @@ public final class ForkStep extends StatefulStep {
 
     @Override
     void flush(Run run) {
-      for (int n = 0; n < run.slice && changed != null; n++) {
+      for (long end = run.sliceEnd(); run.work() < end && changed != null; ) {
+        run.charge(1);
         Scope scope = changed.removeFirst();
         changed = changed.isEmpty() ? null : changed;
         boolean needed = scope.outerWeight > 0;

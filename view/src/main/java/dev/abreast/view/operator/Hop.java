@@ -96,7 +96,7 @@ final class Hop extends Lookup {
   void follow(Run run, long key, long detail, Suspects suspects) {
     if (Keys.concernsEdges(key)) {
       followEdge(run.graph(), detail, suspects);
-    } else if (suspects.isNew((int) detail)) {
+    } else {
       followVertex(run, (int) detail, suspects);
     }
   }
@@ -105,11 +105,10 @@ final class Hop extends Lookup {
     if (step.edges.hasTypeOf(edge, graph)) {
       int from = graph.from(edge);
       int to = graph.to(edge);
-      boolean outwards = step.edges.has(Direction.OUT);
-      if (outwards) {
+      if (step.edges.has(Direction.OUT)) {
         suspectEdge(graph, from, to, edge, suspects);
       }
-      if (step.edges.has(Direction.IN) && !(outwards && from == to)) {
+      if (step.edges.has(Direction.IN)) {
         suspectEdge(graph, to, from, edge, suspects);
       }
     }
@@ -119,7 +118,7 @@ final class Hop extends Lookup {
     Object source = step.closes ? new Ends(near, far) : Integer.valueOf(near);
     if (sources.get(source) != null && step.admits(graph, far)) {
       suspects.anyEdge = true;
-      suspect(new Candidate(source, far, edge, false), suspects);
+      suspects.add(new Candidate(source, far, edge, false));
     }
   }
 
@@ -131,32 +130,46 @@ final class Hop extends Lookup {
     Snapshot graph = run.graph();
     int soleSource = requireNonNull(found).soleSource(vertex);
     if (soleSource != FoundVertices.UNKNOWN && !suspects.anyEdge && !step.readsEdge()) {
-      suspects.candidates.add(new Candidate(soleSource, vertex, NO_EDGE, true));
-      return;
-    }
-    if (!step.admits(graph, vertex)) {
+      suspects.add(new Candidate(soleSource, vertex, NO_EDGE, true));
       return;
     }
     Walk walk = Walk.take();
     if (soleSource != FoundVertices.UNKNOWN) {
       suspectEdgesBetween(run, walk, soleSource, vertex, suspects);
-    } else if (step.backwards.estimateDegree(vertex, graph)
-        > (long) EDGES_PER_PROBE * sources.size()) {
-      sources.forEach(source -> suspectEdgesBetween(run, walk, (Integer) source, vertex, suspects));
-    } else {
-      while (step.backwards.advance(walk, vertex, Snapshot.NONE, graph)) {
-        run.charge(1);
-        suspect(new Candidate(walk.vertex, vertex, walk.edge, true), suspects);
-      }
+    } else if (step.admits(graph, vertex)) {
+      walkBack(run, walk, vertex, suspects);
     }
     walk.giveBack();
+  }
+
+  /** Most vertices have few such edges. Only one that has more is worth asking the degree of. */
+  private void walkBack(Run run, Walk walk, int vertex, Suspects suspects) {
+    Snapshot graph = run.graph();
+    for (int walked = 0; step.backwards.advance(walk, vertex, Snapshot.NONE, graph); walked++) {
+      run.charge(1);
+      if (walked == EDGES_PER_PROBE) {
+        if (!suspects.isNewHub(vertex)) {
+          return;
+        }
+        if (step.backwards.estimateDegree(vertex, graph)
+            > (long) EDGES_PER_PROBE * sources.size()) {
+
+          sources.forEach(
+              source -> suspectEdgesBetween(run, walk, (Integer) source, vertex, suspects));
+          return;
+        }
+      }
+      if (sources.hasVertex(walk.vertex)) {
+        suspects.add(new Candidate(walk.vertex, vertex, walk.edge, true));
+      }
+    }
   }
 
   private void suspectEdgesBetween(Run run, Walk walk, int source, int vertex, Suspects suspects) {
     run.charge(1);
     walk.reset();
     while (step.edges.advance(walk, source, vertex, run.graph())) {
-      suspect(new Candidate(source, vertex, walk.edge, true), suspects);
+      suspects.add(new Candidate(source, vertex, walk.edge, true));
     }
   }
 }

@@ -60,7 +60,7 @@ final class Join extends Operator {
 
   @Override
   void flush(Run run) {
-    for (int n = 0; n < run.slice && agenda != null; n++) {
+    for (long end = run.sliceEnd(); run.work() < end && agenda != null; ) {
       run.charge(1);
       if (agenda.products.isEmpty()) {
         commit(run, agenda.scopes.removeFirst(), agenda);

@@ -41,10 +41,8 @@ abstract class Lookup extends Operator {
   /** Whether this advance has given it any work. */
   private boolean worked;
 
-  private static final class Input {
+  private static final class Input extends Waiting {
     final Object source;
-    final @Nullable Object[] values;
-    final long weight;
 
     /** Null until its turn comes. */
     @Nullable Walk walk;
@@ -52,10 +50,9 @@ abstract class Lookup extends Operator {
     /** 1 if it is the first row of its source, -1 if it was the last, else 0. */
     int sourceChange;
 
-    Input(Object source, @Nullable Object[] values, long weight) {
+    Input(Object source, Run run, int[] slots, long weight) {
+      super(run, slots, weight);
       this.source = source;
-      this.values = values;
-      this.weight = weight;
     }
   }
 
@@ -81,7 +78,7 @@ abstract class Lookup extends Operator {
   /** Whether a touch could matter here, as far as can be told without reading the graph. */
   abstract boolean mayConcern(long key, long mask, long detail);
 
-  /** Calls {@link #suspect} with every candidate that a touch which may matter names. */
+  /** Adds each candidate of this lookup's sources that a touch names. */
   abstract void follow(Run run, long key, long detail, Suspects suspects);
 
   /** Whether the source leads to it at this revision. */
@@ -97,13 +94,6 @@ abstract class Lookup extends Operator {
       watches.watch(key, mask);
     } else {
       watches.unwatch(key, mask);
-    }
-  }
-
-  /** Notes a candidate whose rows may have changed, if its source is one of this lookup's. */
-  final void suspect(Candidate candidate, Suspects work) {
-    if (sources.get(candidate.source()) != null && work.isNew(candidate)) {
-      work.candidates.add(candidate);
     }
   }
 
@@ -139,7 +129,7 @@ abstract class Lookup extends Operator {
     Object source = step.source.scalar().eval(run);
     if (source != null) {
       queue = queue == null ? new ArrayDeque<>(4) : queue;
-      queue.add(new Input(source, run.capture(step.input), weight));
+      queue.add(new Input(source, run, step.input, weight));
       busy = true;
     }
   }
@@ -149,7 +139,7 @@ abstract class Lookup extends Operator {
     worked = true;
     if (suspects != null) {
       followTouches(run, suspects);
-      suspects = suspects.candidates.isEmpty() && !suspects.hasTouch() ? null : suspects;
+      suspects = suspects.candidate() == null && !suspects.hasTouch() ? null : suspects;
     } else {
       expand(run, requireNonNull(queue));
     }
@@ -180,15 +170,16 @@ abstract class Lookup extends Operator {
   }
 
   private void followTouches(Run run, Suspects work) {
-    if (work.candidates.isEmpty()) {
+    if (work.candidate() == null) {
       Touches touches = run.touches;
       int touch = work.takeTouch();
       if (mayConcern(touches.key(touch), touches.mask(touch), touches.detail(touch))) {
         follow(run, touches.key(touch), touches.detail(touch), work);
       }
     }
-    if (!work.candidates.isEmpty()) {
-      revisit(run, work.candidates.getFirst(), work);
+    Candidate candidate = work.candidate();
+    if (candidate != null) {
+      revisit(run, candidate, work);
     }
   }
 
@@ -203,7 +194,7 @@ abstract class Lookup extends Operator {
         countFound(run, candidate.source(), vertex, exists ? 1 : -1);
       }
     }
-    for (int end = Math.min(work.rows.size(), work.nextRow + run.slice); work.nextRow < end; ) {
+    for (long end = run.sliceEnd(); run.work() < end && work.nextRow < work.rows.size(); ) {
       Row row = work.rows.get(work.nextRow++);
       run.charge(2);
       run.restore(step.input, row.values());
@@ -221,8 +212,7 @@ abstract class Lookup extends Operator {
       }
     }
     if (work.nextRow == work.rows.size()) {
-      work.nextRow = 0;
-      work.candidates.removeFirst();
+      work.nextCandidate();
     }
   }
 
@@ -236,8 +226,13 @@ abstract class Lookup extends Operator {
     Walk walk = input.walk;
     Snapshot graph = run.graph();
     run.restore(step.input, input.values);
-    int visited = 0;
-    for (; visited < run.slice && advance(walk, input.source, graph); visited++) {
+    for (long end = run.sliceEnd(); run.work() < end; ) {
+      if (!advance(walk, input.source, graph)) {
+        walk.giveBack();
+        inputs.removeFirst().leave(run);
+        return;
+      }
+      run.charge(1);
       if (admits(input.source, walk.vertex, graph)) {
         if (input.sourceChange != 0) {
           countFound(run, input.source, walk.vertex, input.sourceChange);
@@ -246,11 +241,6 @@ abstract class Lookup extends Operator {
           step.emit(run, input.weight);
         }
       }
-    }
-    run.charge(visited);
-    if (visited < run.slice) {
-      walk.giveBack();
-      inputs.removeFirst();
     }
   }
 

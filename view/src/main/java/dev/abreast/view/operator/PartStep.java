@@ -72,11 +72,11 @@ public final class PartStep extends StatefulStep {
     @Override
     void work(Run run) {
       ArrayDeque<Row> pending = requireNonNull(changes);
-      List<Integer> positions = requireNonNull(run.part).columns();
-      for (int n = 0; n < run.slice && !pending.isEmpty(); n++) {
+      Output part = requireNonNull(run.part);
+      for (long end = run.sliceEnd(); run.work() < end && !pending.isEmpty(); ) {
         Row row = pending.removeFirst();
         for (int i = 0; i < columns.length; i++) {
-          run.set(columns[i], row.values()[positions.get(i)]);
+          run.set(columns[i], row.values()[part.position(i)]);
         }
         run.charge(1);
         emit(run, row.weight());

@@ -77,6 +77,7 @@ public final class Pipeline {
     long startWork = current.work();
     try {
       while (workOneSlice(current)) {
+        current.beginSlice();
         current.charge(1);
         if (current.work() - startWork >= budget) {
           return false;

@@ -90,7 +90,7 @@ final class Reduce extends Operator {
 
   @Override
   void flush(Run run) {
-    for (int n = 0; n < run.slice && changed != null; n++) {
+    for (long end = run.sliceEnd(); run.work() < end && changed != null; ) {
       Group group = changed;
       changed = group.nextChanged;
       group.nextChanged = null;

@@ -15,9 +15,6 @@ final class Run extends Frame {
   /** The revision that the operators' state is true of when the advance begins. */
   final Snapshot before;
 
-  /** About how many rows one slice of work handles. */
-  final int slice;
-
   final Touches touches;
 
   /** The shared part at the new revision, if the plan has one. */
@@ -39,13 +36,18 @@ final class Run extends Frame {
       long clockMillis,
       Touches touches,
       @Nullable Output part) {
-    super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.limits.work());
+    super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.limits);
     this.pipeline = pipeline;
     this.before = before;
-    this.slice = pipeline.tuning.slice();
+
     this.touches = touches;
     this.part = part;
     this.watches = pipeline.watches;
+  }
+
+  /** The count of work at which a slice that begins now should end. */
+  long sliceEnd() {
+    return work() + pipeline.tuning.slice();
   }
 
   Operator operator(Step step) {

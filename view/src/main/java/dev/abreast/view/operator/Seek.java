@@ -9,7 +9,6 @@ import dev.abreast.view.Watches;
 import dev.abreast.view.operator.SeekStep.Mode;
 import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +125,7 @@ final class Seek extends Lookup {
         Object old = sourceOf(vertex, run.before);
         Object now = sourceOf(vertex, run.graph());
         suspect(old, vertex, suspects);
-        suspect(Objects.equals(old, now) ? null : now, vertex, suspects);
+        suspect(now, vertex, suspects);
       }
     }
   }
@@ -142,8 +141,8 @@ final class Seek extends Lookup {
   }
 
   private void suspect(@Nullable Object source, int vertex, Suspects suspects) {
-    if (source != null) {
-      suspect(new Candidate(source, vertex, NO_EDGE, step.mode == Mode.VISIT), suspects);
+    if (source != null && sources.get(source) != null) {
+      suspects.add(new Candidate(source, vertex, NO_EDGE, step.mode == Mode.VISIT));
     }
   }
 

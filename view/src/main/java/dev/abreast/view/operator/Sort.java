@@ -62,7 +62,7 @@ final class Sort extends Operator {
   }
 
   Output output(@Nullable QueryError error) {
-    return new Output(error, whole.shown, step.order, step.columns);
+    return new Output(error, whole.shown, step);
   }
 
   @Override
@@ -80,7 +80,7 @@ final class Sort extends Operator {
       ranking.beyond = Math.addExact(ranking.beyond, weight);
       return;
     }
-    ranking.kept.add(run, run.capture(step.layout), weight);
+    ranking.kept.add(run, step.order, run.capture(step.layout), weight);
     if (run.fromScratch && ranking.kept.pendingCount() >= Math.max(FIRST_BATCH, capacity)) {
       merge(run, ranking, capacity);
     }
@@ -108,6 +108,7 @@ final class Sort extends Operator {
           ranking.shown,
           step.order,
           (row, _, weight) -> {
+            run.beginSlice();
             run.charge(1);
             run.restore(step.layout, row.values());
             step.emit(run, weight);

@@ -25,7 +25,9 @@ public final class SortStep extends StatefulStep {
   int[] layout = NO_SLOTS;
 
   /** For the last step: the position of each column in a row. */
-  final List<Integer> columns;
+  final int[] columns;
+
+  final boolean hasHiddenKeys;
 
   /**
    * Takes an order that leaves no tie between rows that differ.
@@ -37,7 +39,9 @@ public final class SortStep extends StatefulStep {
     this.scope = scope;
     this.range = range;
     this.layout = slots;
-    this.columns = columns;
+    this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
+    this.hasHiddenKeys =
+        !IntStream.range(0, order.keys()).map(order::position).allMatch(columns::contains);
     this.order = order;
   }
 

@@ -17,9 +17,9 @@ final class SortedRows {
   private @Nullable List<Row> pending;
   private long bytes;
 
-  void add(Run run, @Nullable Object[] values, long weight) {
+  void add(Run run, RowOrder order, @Nullable Object[] values, long weight) {
     pending = pending == null ? new ArrayList<>(4) : pending;
-    pending.add(new Row(values, weight));
+    pending.add(order.row(values, weight));
     long added = ROW_BYTES + Sizes.ofRow(values);
     bytes += added;
     run.hold(added);

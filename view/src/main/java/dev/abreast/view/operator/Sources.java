@@ -31,6 +31,12 @@ final class Sources {
     return byValue == null ? null : byValue.get(source);
   }
 
+  boolean hasVertex(int vertex) {
+    return lone instanceof Integer only
+        ? only == vertex
+        : byVertex != null && byVertex.containsKey(vertex);
+  }
+
   /** Adds a source that isn't here, with no rows yet. */
   RowBag add(Object source) {
     RowBag rows = new RowBag();

@@ -33,7 +33,8 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
             outer.tuning,
             reads == null ? null : new Recorder(reads));
     pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), null);
-    pipeline.proceed(Long.MAX_VALUE);
+    // If it stops short, the charge is more than the outer slice may take.
+    pipeline.proceed(Frame.mostWorkAtOnce(outer.limits) + 1);
     frame.charge(pipeline.work());
     frame.expireAt(pipeline.nextThresholdMillis());
     Output output = pipeline.output();
@@ -44,7 +45,7 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
     if (yields instanceof Yields.Counted(boolean onlyExistence)) {
       return onlyExistence ? (Object) !output.rows().isEmpty() : (Object) output.rows().size();
     }
-    return Listing.of(output.rows(), output.columns().getFirst(), false);
+    return Listing.of(output.rows(), output.position(0), false);
   }
 
   private record Recorder(Reads reads) implements Watches {

@@ -2,8 +2,9 @@ package dev.abreast.view.operator;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.view.row.Row;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * properties changed, is known to be there at both revisions.
  */
 final class Suspects {
-  final ArrayDeque<Candidate> candidates = new ArrayDeque<>(1);
+  /** Up to this many candidates are told apart without a table. */
+  private static final int FEW = 8;
 
   /** The rows of the first candidate's source, and how many have been joined with it. */
   List<Row> rows = List.of();
@@ -25,7 +27,10 @@ final class Suspects {
   boolean anyEdge;
 
   private final Touches touches;
-  private @Nullable Set<Object> seen;
+  private final List<Candidate> candidates = new ArrayList<>(1);
+  private int visited;
+  private @Nullable Set<Candidate> seen;
+  private @Nullable IntOpenHashSet hubs;
 
   /** Goes over the touches twice: for those of edges, and then for the others. */
   private int position = -1;
@@ -46,14 +51,30 @@ final class Suspects {
     return index;
   }
 
-  /** Whether this is the first time that the advance asks about this thing. */
-  boolean isNew(Object thing) {
-    // No single touch names anything twice.
-    if (touches.size() == 1) {
-      return true;
+  /** Queues a candidate, unless this advance has had it already. */
+  void add(Candidate candidate) {
+    if (seen == null && candidates.size() == FEW) {
+      seen = new ObjectOpenHashSet<>(candidates);
     }
-    seen = seen == null ? new ObjectOpenHashSet<>(4) : seen;
-    return seen.add(thing);
+    if (seen == null ? !candidates.contains(candidate) : seen.add(candidate)) {
+      candidates.add(candidate);
+    }
+  }
+
+  /** The first candidate that is still to be visited. */
+  @Nullable Candidate candidate() {
+    return visited < candidates.size() ? candidates.get(visited) : null;
+  }
+
+  void nextCandidate() {
+    visited++;
+    nextRow = 0;
+  }
+
+  /** Whether this is the first time that the advance comes to this vertex with many edges. */
+  boolean isNewHub(int vertex) {
+    hubs = hubs == null ? new IntOpenHashSet(2) : hubs;
+    return hubs.add(vertex);
   }
 
   private void advance() {

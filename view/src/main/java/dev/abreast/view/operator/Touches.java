@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that a view has been told of: each a key, a mask and a detail. */
 public final class Touches {
-  private long[] triples = new long[2 * Reads.STRIDE];
+  private long[] triples = new long[Reads.STRIDE];
   private int size;
 
   /** The shared part as the view last knew it, if it may have changed since. */
@@ -23,7 +23,7 @@ public final class Touches {
     }
     int at = size++ * Reads.STRIDE;
     if (at == triples.length) {
-      triples = Arrays.copyOf(triples, 2 * at);
+      triples = Arrays.copyOf(triples, 4 * at);
     }
     triples[at] = key;
     triples[at + 1] = mask;

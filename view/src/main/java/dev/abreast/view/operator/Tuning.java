@@ -7,8 +7,8 @@ package dev.abreast.view.operator;
  * @param spareRows how many rows a ranking keeps beyond those that it shows, at first
  * @param fewVertices how many vertices a lookup may always watch one by one
  * @param fewTouches how many touches are always followed up, rather than starting over
- * @param slice about how many rows one slice of work handles
+ * @param slice about how many units of work come between two chances to stop
  */
 public record Tuning(int spareRows, int fewVertices, int fewTouches, int slice) {
-  public static final Tuning DEFAULT = new Tuning(48, 256, 64, 128);
+  public static final Tuning DEFAULT = new Tuning(48, 256, 64, 256);
 }

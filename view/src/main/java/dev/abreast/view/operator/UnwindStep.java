@@ -2,7 +2,6 @@ package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.view.eval.Code;
-import dev.abreast.view.row.Row;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -34,30 +33,30 @@ public final class UnwindStep extends StatefulStep {
   }
 
   private final class Unwind extends Operator {
-    private final ArrayDeque<Row> queue = new ArrayDeque<>(0);
+    private final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
     private @Nullable List<?> elements;
     private int next;
 
     @Override
     void accept(Run run, long weight) {
-      queue.add(new Row(run.capture(input), weight));
+      queue.add(new Waiting(run, input, weight));
       busy = true;
     }
 
     @Override
     void work(Run run) {
-      Row row = queue.getFirst();
-      run.restore(input, row.values());
+      Waiting row = queue.getFirst();
+      run.restore(input, row.values);
       List<?> values = elements != null ? elements : Lists.unwind(list.scalar().eval(run));
-      for (int end = Math.min(values.size(), next + run.slice); next < end; next++) {
+      for (long end = run.sliceEnd(); run.work() < end && next < values.size(); next++) {
         run.charge(1);
         run.set(element, values.get(next));
-        emit(run, row.weight());
+        emit(run, row.weight);
       }
       elements = next < values.size() ? values : null;
       if (elements == null) {
         next = 0;
-        queue.removeFirst();
+        queue.removeFirst().leave(run);
         busy = !queue.isEmpty();
       }
     }

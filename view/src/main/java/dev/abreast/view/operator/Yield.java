@@ -88,7 +88,7 @@ sealed interface Yield {
       count = Math.addExact(count, weight);
       if (yields instanceof Yields.Collected(Listing listing)) {
         elements = elements == null ? new SortedRows() : elements;
-        elements.add(run, listing.capture(run), weight);
+        elements.add(run, listing.order(), listing.capture(run), weight);
       }
     }
 

@@ -8,7 +8,15 @@ public final class Row {
   private final @Nullable Object[] values;
   private final long weight;
 
+  /** For a row that a {@link RowOrder} made: what settles most comparisons. */
+  final long rank;
+
   public Row(@Nullable Object[] values, long weight) {
+    this(values, weight, 0);
+  }
+
+  Row(@Nullable Object[] values, long weight, long rank) {
+    this.rank = rank;
     this.values = values;
     this.weight = weight;
   }
@@ -22,7 +30,7 @@ public final class Row {
   }
 
   Row withWeight(long newWeight) {
-    return newWeight == weight ? this : new Row(values, newWeight);
+    return newWeight == weight ? this : new Row(values, newWeight, rank);
   }
 
   boolean hasValuesOf(Row other) {

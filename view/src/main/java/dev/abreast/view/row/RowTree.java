@@ -82,7 +82,7 @@ public final class RowTree {
   /**
    * This tree with {@code changes} added, or this very tree if they cancel out.
    *
-   * @param changes in any order; the list is used up
+   * @param changes made by {@link RowOrder#row}, in any order; the list is used up
    */
   public RowTree plus(List<Row> changes, Comparator<Row> order) {
     changes.sort(order);
@@ -201,7 +201,12 @@ public final class RowTree {
   private static @Nullable Row incoming(List<Row> ties) {
     RowBag net = new RowBag();
     ties.forEach(row -> net.add(row.values(), row.weight()));
-    return net.rows().stream().filter(row -> row.weight() > 0).findFirst().orElse(null);
+    long rank = ties.getFirst().rank;
+    return net.rows().stream()
+        .filter(row -> row.weight() > 0)
+        .findFirst()
+        .map(row -> new Row(row.values(), row.weight(), rank))
+        .orElse(null);
   }
 
   /** A leaf of the rows that these changes left, sized without fetching each of them. */

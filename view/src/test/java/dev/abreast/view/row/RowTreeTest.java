@@ -94,7 +94,7 @@ class RowTreeTest {
   }
 
   private static Row row(long value, long weight) {
-    return new Row(new Object[] {value}, weight);
+    return ORDER.row(new Object[] {value}, weight);
   }
 
   private static List<Long> values(RowTree tree) {
