@@ -125,7 +125,8 @@ public final class Graph implements AutoCloseable {
    * until it returns true: the newest revision and all later ones then {@linkplain
    * Snapshot#hasIndex have the index}.
    *
-   * @throws dev.abreast.model.AbreastException {@code compacted} if the graph is closed
+   * @throws dev.abreast.model.AbreastException {@code too_expensive} if the graph has all the
+   *     indexes that it may, or {@code compacted} if it is closed
    */
   public boolean buildIndex(Name label, Name property) {
     return lock.get(() -> {

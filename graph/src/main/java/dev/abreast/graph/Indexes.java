@@ -1,5 +1,7 @@
 package dev.abreast.graph;
 
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A graph's property indexes. They change only when a commit is kept, so never need undoing. */
 final class Indexes {
+  /** Each costs memory, and time on every commit that writes its property, until a restart. */
+  static final int MAX_COUNT = 256;
+
   private record Move(
       PropertyIndex index, int vertex, @Nullable Object from, @Nullable Object to) {}
 
@@ -39,6 +44,10 @@ final class Indexes {
   PropertyIndex findOrStart(Name label, Name property) {
     PropertyIndex index = find(label, property);
     if (index == null) {
+      if (count == MAX_COUNT) {
+        throw new AbreastException(
+            ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
+      }
       index = new PropertyIndex(store, label, property);
       byLabel.put(label, Stream.concat(of(label).stream(), Stream.of(index)).toList());
       count++;

@@ -114,6 +114,18 @@ class HistoryTest {
   }
 
   @Test
+  void queriesCannotMakeIndexesWithoutBound() {
+    Graph graph = new Graph();
+    Name label = Name.of("Truck");
+    for (int i = 0; i < Indexes.MAX_COUNT; i++) {
+      assertThat(graph.buildIndex(label, Name.of("p" + i))).isTrue();
+    }
+    assertThatThrownBy(() -> graph.buildIndex(label, Name.of("more")))
+        .hasMessageContaining("at most");
+    assertThat(graph.buildIndex(label, Name.of("p0"))).isTrue();
+  }
+
+  @Test
   void anEmptyGraphIsSmall() {
     assertThat(new Graph().stats().memoryBytes()).isLessThan(512 << 10);
   }
