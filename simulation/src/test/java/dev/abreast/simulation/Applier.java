@@ -30,7 +30,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
     this.node = node;
     graph = new Graph(cluster.settings.graph());
     thread = new Pool(node.process, 1);
-    thread.execute(() -> load(disk));
+    thread.execute(() -> load(disk, node.feed::onGraph));
   }
 
   Graph graph() {
@@ -120,17 +120,31 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
     });
   }
 
-  /** As on a real node, the old graph goes first, and an empty one stands in during the load. */
-  private void install(Disk disk) {
-    entries = 0;
-    replace(new Graph(cluster.settings.graph()), _ -> {});
-    thread.stall(cluster.network.random.nextInt(200));
-    thread.executeNext(() -> load(disk));
+  /**
+   * Replaces the graph with a checkpoint of itself, which the engine cannot tell from a catch-up.
+   */
+  void reload(long loadMillis) {
+    thread.execute(() -> install(save(), loadMillis, _ -> {}));
   }
 
-  private void load(Disk disk) {
+  private void install(Disk disk) {
+    install(
+        disk,
+        cluster.network.random.nextInt(1 << cluster.network.random.nextInt(4, 12)),
+        node.feed::onGraph);
+  }
+
+  /** As on a real node, the old graph goes first, and an empty one stands in during the load. */
+  private void install(Disk disk, long loadMillis, Consumer<Head> announce) {
+    entries = 0;
+    replace(new Graph(cluster.settings.graph()), _ -> {});
+    thread.stall(loadMillis);
+    thread.executeNext(() -> load(disk, announce));
+  }
+
+  private void load(Disk disk, Consumer<Head> announce) {
     entries = disk.entries();
-    replace(disk.load(cluster.settings.graph()), node.feed::onGraph);
+    replace(disk.load(cluster.settings.graph()), announce);
   }
 
   private void replace(Graph next, Consumer<Head> announce) {

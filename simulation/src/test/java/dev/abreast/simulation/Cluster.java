@@ -3,6 +3,8 @@ package dev.abreast.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.feed.SimRaft;
 import dev.abreast.replication.peer.Address;
@@ -52,6 +54,12 @@ final class Cluster implements AutoCloseable {
 
   boolean has(Bug bug) {
     return settings.bug() == bug;
+  }
+
+  /** Whether any sound request may get this failure. */
+  boolean excuses(Failure failure) {
+    return failure.code().isTransient()
+        || (settings.isTight() && failure.code() == ErrorCode.TOO_EXPENSIVE);
   }
 
   long nowMillis() {

@@ -23,6 +23,7 @@ final class Saboteur {
     CUT_FROM_CLIENTS,
     CUT_FROM_VOTERS,
     STALL_APPLIER,
+    RELOAD_GRAPH,
     STALL_THREAD,
     SLOW_THREAD,
     STALL_SOCKET,
@@ -66,6 +67,11 @@ final class Saboteur {
         cluster.after(millis, () -> cluster.raft.exclude(null));
       }
       case STALL_APPLIER -> node.applier.thread.stall(millis);
+
+      case RELOAD_GRAPH -> {
+        any(node.pools()).stall(random.nextInt(1_000));
+        cluster.after(random.nextInt(1_000), () -> node.applier.reload(millis / 4));
+      }
       case STALL_THREAD -> any(node.pools()).stall(millis);
       case SLOW_THREAD -> {
         Pool pool = any(node.pools());

@@ -52,10 +52,24 @@ record Settings(
     return new Settings(
         List.of(1, 3, 3, 5).get(random.nextInt(4)),
         random.nextInt(1, 6),
-        LIVE.withPacing(pacing),
+        random.nextInt(4) > 0 ? LIVE.withPacing(pacing) : tight(random, pacing),
         graph,
         1L << random.nextInt(13, 19),
         8 << random.nextInt(6),
         bug);
+  }
+
+  /** Whether a node may be too small for a sound group or read. */
+  boolean isTight() {
+    return live.maxGroups() < LIVE.maxGroups();
+  }
+
+  private static LiveOptions tight(Random random, LiveOptions.Pacing pacing) {
+    return new LiveOptions(
+        random.nextInt(2, 20),
+        1L << random.nextInt(15, 23),
+        1L << random.nextInt(13, 21),
+        1L << random.nextInt(7, 15),
+        pacing);
   }
 }

@@ -72,6 +72,7 @@ final class Simulation {
     cluster.run(Saboteur.LONGEST_MILLIS);
     verdict.trace("healed");
     awaitNodes();
+
     awaitAnswers();
     awaitGroups(RECOVERY_MILLIS);
     var last = workload.commitLast();
@@ -102,7 +103,7 @@ final class Simulation {
 
   private void awaitAnswers() {
     Supplier<List<String>> open =
-        () -> cluster.users.stream().flatMap(user -> user.unanswered().stream()).toList();
+        () -> users().flatMap(user -> user.unanswered().stream()).toList();
     boolean answered = cluster.runUntil(() -> open.get().isEmpty(), RECOVERY_MILLIS);
     verdict.check(Promise.EVERYTHING_SETTLES, answered, () -> "no answer to " + open.get());
   }
@@ -146,6 +147,10 @@ final class Simulation {
   }
 
   private Stream<Watched> groups() {
-    return cluster.users.stream().flatMap(user -> user.groups.stream());
+    return users().flatMap(user -> user.groups.stream());
+  }
+
+  private Stream<User> users() {
+    return cluster.users.stream().filter(user -> !user.isTurnedAway());
   }
 }

@@ -23,6 +23,9 @@ import java.util.function.Predicate;
 
 /** One real client. Whatever is asked through it has its answer checked. */
 final class User implements ClientMachine.Observer {
+  /** Longer than the client waits between attempts. */
+  private static final long TURNED_AWAY_MILLIS = 10_000;
+
   final String name;
   final ClientMachine machine;
   final Client client;
@@ -32,6 +35,7 @@ final class User implements ClientMachine.Observer {
   private final List<String> unanswered = new ArrayList<>();
   private long lastSeq;
   private int groupsOpened;
+  private long overloadedMillis = -TURNED_AWAY_MILLIS;
 
   User(Cluster cluster, String name, List<Node> known) {
     this.cluster = cluster;
@@ -94,10 +98,7 @@ final class User implements ClientMachine.Observer {
                       .formatted(name, state.revision(), freshness, acknowledged));
           cluster.history.checkExact(Promise.READS_EXACT, name, members, state);
         },
-        failure ->
-            failure.code().isTransient()
-                || (failure.code() == ErrorCode.COMPACTED
-                    && freshness instanceof Freshness.Exactly));
+        failure -> failure.code() == ErrorCode.COMPACTED && freshness instanceof Freshness.Exactly);
   }
 
   Watched watch(List<Member> members) {
@@ -108,7 +109,7 @@ final class User implements ClientMachine.Observer {
   /**
    * Follows a request to its answer.
    *
-   * @param fits whether a failure is one that the request may get
+   * @param fits whether a failure that no other sound request may get is right for this one
    */
   <T> CompletableFuture<T> expect(
       String what, CompletableFuture<T> answer, Consumer<T> check, Predicate<Failure> fits) {
@@ -123,7 +124,7 @@ final class User implements ClientMachine.Observer {
             Failure failure = AbreastException.find(problem).orElseThrow();
             cluster.verdict.check(
                 Promise.ANSWERS_FIT_REQUESTS,
-                fits.test(failure),
+                cluster.excuses(failure) || fits.test(failure),
                 () -> what + " of " + name + " got " + failure);
           }
           return null;
@@ -137,6 +138,12 @@ final class User implements ClientMachine.Observer {
           return null;
         });
     return answer;
+  }
+
+  /** Whether nodes that are too small, and stay so, keep refusing it. */
+  boolean isTurnedAway() {
+    return cluster.settings.isTight()
+        && cluster.nowMillis() - overloadedMillis < TURNED_AWAY_MILLIS;
   }
 
   List<String> unanswered() {
@@ -159,6 +166,10 @@ final class User implements ClientMachine.Observer {
       group.onPush(push, deliver);
     } else {
       deliver.run();
+    }
+    if (response instanceof Response.Refused refused
+        && refused.failure().code() == ErrorCode.OVERLOADED) {
+      overloadedMillis = cluster.nowMillis();
     }
     groups.forEach(each -> each.checkLiveAt(writtenMillis));
   }

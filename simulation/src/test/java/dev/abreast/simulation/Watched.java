@@ -2,6 +2,7 @@ package dev.abreast.simulation;
 
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
@@ -54,8 +55,10 @@ final class Watched {
         group
             .ended()
             .exceptionally(problem -> {
+              user.groups.remove(this);
+              boolean fits = cluster.excuses(AbreastException.find(problem).orElseThrow());
               cluster.verdict.check(
-                  Promise.ANSWERS_FIT_REQUESTS, false, () -> name + " ended: " + problem);
+                  Promise.ANSWERS_FIT_REQUESTS, fits, () -> name + " ended: " + problem);
               return null;
             });
   }
@@ -93,7 +96,7 @@ final class Watched {
                     Promise.READS_FRESH,
                     state.revision() >= min,
                     () -> name + " synced to " + state.revision() + " for " + min),
-            failure -> failure.code().isTransient());
+            _ -> false);
   }
 
   void modify(Map<String, Member> set, List<String> drop) {
@@ -107,7 +110,7 @@ final class Watched {
               drop.forEach(members::remove);
               members.putAll(set);
             },
-            failure -> failure.code().isTransient());
+            _ -> false);
   }
 
   void modifyWrongly() {
@@ -118,7 +121,7 @@ final class Watched {
             _ ->
                 cluster.verdict.check(
                     Promise.ANSWERS_FIT_REQUESTS, false, () -> name + " took a faulty modify"),
-            failure -> failure.code().isTransient() || failure.code() == ErrorCode.BAD_QUERY);
+            failure -> failure.code() == ErrorCode.BAD_QUERY);
   }
 
   void close() {

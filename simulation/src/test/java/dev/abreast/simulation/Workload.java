@@ -1,7 +1,10 @@
 package dev.abreast.simulation;
 
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.oracle.RandomCommits;
@@ -29,6 +32,7 @@ final class Workload {
   private final Random random;
   private final RandomCommits commits;
   private final List<Member> queries = new ArrayList<>();
+  private final List<Change> recent = new ArrayList<>();
   private int gapMillis;
   private boolean writing = true;
 
@@ -102,7 +106,7 @@ final class Workload {
 
   private void write(User user) {
     for (int i = random.nextInt(10) == 0 ? 6 : 1; writing && i > 0; i--) {
-      Commit body = commits.next(cluster.history.newest());
+      Commit body = nextBody();
       long deadline =
           random.nextInt(20) == 0 ? cluster.nowMillis() + random.nextInt(500) : Commit.NO_DEADLINE;
       Commit commit = user.keyed(new Commit(body.guards(), body.changes(), null, deadline));
@@ -111,6 +115,28 @@ final class Workload {
         var _ = answer.thenRun(() -> cluster.after(random.nextInt(3000), () -> repeat(commit)));
       }
     }
+  }
+
+  /** Often on the things that the last few commits changed, which may share its block. */
+  private Commit nextBody() {
+    Commit body = commits.next(cluster.history.newest());
+    recent.addAll(body.changes());
+    recent.subList(0, Math.max(0, recent.size() - 6)).clear();
+    if (recent.isEmpty() || random.nextInt(4) > 0) {
+      return body;
+    }
+    List<Change> again =
+        Stream.generate(() -> againOrUndone(any(recent))).limit(random.nextInt(1, 6)).toList();
+    return new Commit(body.guards(), again);
+  }
+
+  private Change againOrUndone(Change change) {
+    return switch (change) {
+      case Change.Link(EdgeId it, _) when random.nextBoolean() ->
+          new Change.Unlink(new EdgePattern(it.from(), it.type(), it.to(), it.key()));
+      case Change.Put put when random.nextInt(8) == 0 -> new Change.Delete(put.vertex());
+      default -> change;
+    };
   }
 
   private void repeat(Commit commit) {

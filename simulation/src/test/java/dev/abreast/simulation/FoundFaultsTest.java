@@ -1,0 +1,98 @@
+package dev.abreast.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.client.GroupState;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The shortest scenes for faults that seeds have found. */
+final class FoundFaultsTest {
+  @Test
+  void aReadThatWaitedItsTurnIsNotAnsweredFromTheEmptyStandIn() {
+    try (Stage stage = new Stage(Settings.plain(1, 1))) {
+      User user = stage.connect(1);
+      long added = stage.commit("{'put':['Load',1]}");
+      Node replica = stage.node(1);
+      var loads = Map.of("loads", new Member("MATCH (l:Load) RETURN l.id"));
+      CompletableFuture<GroupState> read = user.read(loads, new Freshness.AtLeast(added + 1));
+      stage.cluster.run(100);
+      replica.slowLane.stall(500);
+      stage.commit();
+      stage.cluster.run(100);
+
+      replica.applier.reload(1_000);
+      stage.await(read::isDone);
+
+      assertThat(read.join().rows("loads")).hasSize(1);
+    }
+  }
+
+  @Test
+  void anEdgeWithAKeyIsLinkedAndUnlinkedTwiceInOneCommit() {
+    try (Stage stage = new Stage(Settings.plain(1, 1))) {
+      String edge = "[['Load',1],'ON',['Truck',1],'k']";
+      stage.commit("{'put':['Load',1]}", "{'put':['Truck',1]}");
+      Watched trucks = stage.watch(stage.connect(1), "MATCH ()-[:ON]->(t) RETURN t.id");
+
+      stage.commit("{'link':" + edge + "}", "{'unlink':" + edge + "}", "{'unlink':" + edge + "}");
+
+      assertThat(stage.rows(trucks)).isEqualTo("[]");
+    }
+  }
+
+  @Test
+  void aPushForTimeAloneClaimsNothingOfRevisionsThatWereNeverEvaluated() {
+    try (Stage stage = new Stage(Settings.plain(1, 1))) {
+      stage.commit("{'put':['Truck',1],'set':{'n':0}}");
+      Watched group =
+          stage.watch(stage.connect(1), "RETURN timestamp()", "MATCH (t:Truck) RETURN t.n");
+      long before = group.shown().revision();
+      stage.await(() -> group.shown().revision() > before);
+
+      stage.node(1).coordinator.stall(200);
+      stage.commit("{'put':['Truck',1],'set':{'n':1}}");
+      long undone = stage.commit("{'put':['Truck',1],'set':{'n':0}}");
+      stage.cluster.run(500);
+      stage.node(1).feedThread.stall(2_000);
+      stage.await(() -> group.shown().revision() >= undone);
+
+      assertThat(group.shown().revision()).isEqualTo(undone);
+    }
+  }
+
+  @Test
+  void aCheapGroupIsNotEndedForGoodBecauseItsNodeWasSlowerThanItsHistory() {
+    try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow().withHistoryMillis(100))) {
+      Watched group = stage.watch(stage.connect(1), "MATCH (e:Elsewhere) RETURN e.id, e.n > 0");
+      Node replica = stage.node(1);
+      replica.slowLane.taskNanos = MILLISECONDS.toNanos(1_000);
+      replica.workers.taskNanos = MILLISECONDS.toNanos(1_000);
+
+      stage.commitElsewhereFor(20_000);
+      replica.pools().forEach(pool -> pool.taskNanos = Pool.USUAL_TASK_NANOS);
+
+      assertThat(stage.rows(group)).isEqualTo("[[0, true]]");
+    }
+  }
+
+  @Test
+  void aGroupThatIsBehindOutlivesTheClosingOfItsGraph() {
+    try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow())) {
+      Watched group = stage.watch(stage.connect(1), "MATCH (l:Load) RETURN l.id");
+      Node replica = stage.node(1);
+      replica.slowLane.stall(500);
+      replica.workers.stall(500);
+      stage.commit("{'put':['Load',1]}", "{'put':['Load',2]}");
+      stage.cluster.run(100);
+
+      replica.applier.reload(1_000);
+
+      assertThat(stage.rows(group)).isEqualTo("[[1], [2]]");
+    }
+  }
+}
