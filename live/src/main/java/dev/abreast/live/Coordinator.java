@@ -106,7 +106,6 @@ final class Coordinator {
 
   private void turn() {
     frontier.turnMillis = askedMillis;
-    frontier.previous = frontier.newest;
     turnAsked.set(false);
     for (List<Advance> advances; (advances = handedBack.poll()) != null; ) {
       advances.forEach(scheduler::takeBack);
@@ -151,6 +150,7 @@ final class Coordinator {
     }
     long after = frontier.revision();
     frontier.graph = graph;
+    frontier.previous = frontier.newest;
     frontier.newest = newest;
     context.counters.batches.increment();
     if (replaced || !(views.isEmpty() || scheduler.router.route(graph, after, newest.revision()))) {

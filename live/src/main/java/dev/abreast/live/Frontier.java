@@ -10,7 +10,7 @@ final class Frontier {
   /** The end of the newest batch: the node's revision, as far as groups are concerned. */
   Snapshot newest;
 
-  /** Where this turn's batch began. It is {@link #newest} in a turn that has no batch. */
+  /** Where the newest batch began. */
   Snapshot previous;
 
   /** The monotonic time at which this turn was asked for. */

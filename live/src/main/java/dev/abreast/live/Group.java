@@ -46,6 +46,9 @@ final class Group {
   /** The latest revision at which the group is known to be as last sent, time aside. */
   private long sameThrough = -1;
 
+  /** One past the last revision before the newest cut at which the group was known. */
+  private long first;
+
   /** When the open cut took its revision, on the monotonic clock. */
   long openedMillis;
 
@@ -120,10 +123,10 @@ final class Group {
     return sentRevision;
   }
 
-  /** Finds where, in this turn's batch, the group that was current before it stops being known. */
+  /** Finds where, in the newest batch, the group that was current before it stops being known. */
   void noteSameSince(Frontier frontier) {
     long start = frontier.previous.revision();
-    long same = frontier.revision();
+    long same = frontier.revision() - 1;
     for (SharedView view : views) {
       same = Math.min(same, view.advancedTo > start ? view.knownBefore : view.knownThrough);
     }
@@ -187,7 +190,7 @@ final class Group {
     BrokenInvariant.check(openRevision >= sameThrough, "a group's cuts went backwards");
     open = null;
     moved = false;
-    long first = Math.min(sameThrough + 1, openRevision);
+    first = sameThrough < openRevision ? sameThrough + 1 : first;
     sameThrough = openRevision;
     boolean rung = openRevision >= rungAt;
     rungAt = rung ? NEVER : rungAt;

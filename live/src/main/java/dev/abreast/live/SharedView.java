@@ -152,10 +152,10 @@ final class SharedView {
   /**
    * Takes the outcome of an advance, once the inbox has all that happened after it.
    *
-   * @param batchStart where the batch of this turn began
+   * @param batchStart where the newest batch began
    */
   void take(Advance advance, Version outcome, long batchStart) {
-    // A second advance in one turn must not hide the gap that the first one left.
+    // A second advance in one batch must not hide the gap that the first one left.
     knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
     advancedTo = advance.to.revision();
     if (footing != Footing.SOUND || partsMoved) {

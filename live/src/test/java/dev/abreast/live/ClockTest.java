@@ -77,6 +77,22 @@ final class ClockTest {
   }
 
   @Test
+  void aPushByTimeAloneClaimsNoRevisionInsideABatchAsUnchanged() {
+    node.commit(truck(1, 1));
+    screen.subscribe(1, Map.of("now", NOW, "fuel", fuelOf(1)));
+    node.pass(1100);
+    screen.read();
+    long base = node.revision();
+
+    node.tick();
+    node.apply(truck(1, 2));
+    node.commit(truck(1, 1));
+    node.pass(1000);
+
+    assertThat(screen.readOnly(Response.Delta.class).first()).isEqualTo(base + 1);
+  }
+
+  @Test
   void aViewWithNoGroupAsksForNoCommit() {
     screen.subscribe(1, Map.of("now", NOW));
     node.settle();
