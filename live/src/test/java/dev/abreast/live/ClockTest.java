@@ -89,7 +89,8 @@ final class ClockTest {
     node.commit(truck(1, 1));
     node.pass(1000);
 
-    assertThat(screen.readOnly(Response.Delta.class).first()).isEqualTo(base + 1);
+    var delta = (Response.Delta) screen.read().getFirst();
+    assertThat(List.of(delta.first(), delta.revision())).containsExactly(base + 1, base + 2);
   }
 
   @Test
