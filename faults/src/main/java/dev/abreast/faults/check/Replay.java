@@ -5,10 +5,12 @@ import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.Response;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -18,14 +20,11 @@ final class Replay {
 
   private record Acknowledged(Commit commit, long timeMillis, Seen seen) {}
 
-  private record Waiting(long revision, Runnable check) {}
-
   final Ledger ledger = new Ledger();
 
   private final Verdict verdict;
   private final TreeMap<Long, Acknowledged> unapplied = new TreeMap<>();
-  private final PriorityQueue<Waiting> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(Waiting::revision));
+  private final Long2ObjectMap<List<Runnable>> waiting = new Long2ObjectOpenHashMap<>();
 
   /** The time of each revision from {@link #firstRevision} to {@link #revision}. */
   private final LongArrayList times = new LongArrayList();
@@ -69,12 +68,11 @@ final class Replay {
       unapplied.remove(next);
       apply(next, acknowledged);
     }
-    runChecksUpTo(revision);
   }
 
-  /** Runs the checks that still wait: their revisions can only follow empty commits. */
+  /** Runs the checks that still wait: they lie before the first commit, or after the last. */
   void finish() {
-    runChecksUpTo(Long.MAX_VALUE);
+    runChecks(waiting.keySet().toLongArray());
   }
 
   private void apply(long next, Acknowledged acknowledged) {
@@ -106,6 +104,9 @@ final class Replay {
     }
     ledger.apply(commit, next);
     revision = next;
+    for (long reached = next - gap; reached <= next; reached++) {
+      runChecks(reached);
+    }
   }
 
   /** Runs a check once the ledger holds this revision. */
@@ -113,13 +114,16 @@ final class Replay {
     if (wanted <= revision) {
       check.run();
     } else {
-      waiting.add(new Waiting(wanted, check));
+      waiting.computeIfAbsent(wanted, _ -> new ArrayList<>()).add(check);
     }
   }
 
-  private void runChecksUpTo(long reached) {
-    while (!waiting.isEmpty() && waiting.element().revision() <= reached) {
-      waiting.remove().check().run();
+  private void runChecks(long... revisions) {
+    for (long reached : revisions) {
+      List<Runnable> checks = waiting.remove(reached);
+      if (checks != null) {
+        checks.forEach(Runnable::run);
+      }
     }
   }
 
