@@ -6,29 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The command line, on real clusters. */
-class CommandsTest {
+class CommandsTest extends InShell {
   private static final String TRUCKS = "trucks=MATCH (t:Truck) RETURN t.id AS id, t.name AS name";
-
-  private final int port = Shell.freePorts();
-  private final String url = "--url=http://127.0.0.1:" + port;
-  private Shell shell;
-
-  @BeforeEach
-  void open(@TempDir Path folder) {
-    shell = new Shell(folder);
-  }
-
-  @AfterEach
-  void stop() {
-    shell.close();
-  }
 
   @Test
   void commitQueryWatchAndExplain() throws Exception {

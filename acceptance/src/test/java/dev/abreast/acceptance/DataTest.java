@@ -9,7 +9,6 @@ import dev.abreast.client.CommitBuilder;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,29 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Import, export, backup, restore and the change feed, on real clusters. */
-class DataTest {
+class DataTest extends InShell {
   private static final int ACCOUNTS = 20_000;
-
-  private final int port = Shell.freePorts();
-  private final String url = "--url=http://127.0.0.1:" + port;
-  private Shell shell;
-
-  @BeforeEach
-  void open(@TempDir Path folder) {
-    shell = new Shell(folder);
-  }
-
-  @AfterEach
-  void stop() {
-    shell.close();
-  }
 
   @Test
   void anImportAppliesEachLineOnceThroughItsOwnDeathAndALeaders() throws Exception {

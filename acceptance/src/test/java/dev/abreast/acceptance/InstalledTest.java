@@ -5,30 +5,20 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Installs what the build makes outside the checkout, and follows the manual with it. */
-class InstalledTest {
+class InstalledTest extends InShell {
   private static final Path JS = Shell.ROOT.resolve("client-js");
 
-  private final int port = Shell.freePorts();
   private final int pagePort = port + 19;
-  private Shell shell;
   private Path home;
 
   @BeforeEach
-  void unpack(@TempDir Path folder) throws Exception {
-    shell = new Shell(folder);
+  void unpack() throws Exception {
     shell.start("tar", "xzf", Shell.ROOT.resolve("cli/target/abreast-0.1.0.tar.gz")).result();
-    home = folder.resolve("abreast-0.1.0");
-  }
-
-  @AfterEach
-  void stop() {
-    shell.close();
+    home = shell.folder.resolve("abreast-0.1.0");
   }
 
   @Test

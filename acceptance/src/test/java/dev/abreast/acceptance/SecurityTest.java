@@ -4,28 +4,16 @@ import static dev.abreast.acceptance.Wire.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class SecurityTest {
+class SecurityTest extends InShell {
   private static final String SECRET = "0f5c1d7e9a3b48c2a6e1f0d4b7c8e912";
   private static final String COMMIT = "{\"op\":\"commit\",\"id\":1,\"do\":[]}";
 
-  private final int port = Shell.freePorts();
-  private Shell shell;
-
   @BeforeEach
-  void writeSecret(@TempDir Path folder) throws Exception {
-    shell = new Shell(folder);
-    Files.writeString(folder.resolve("secret"), SECRET + "\r\n");
-  }
-
-  @AfterEach
-  void stop() {
-    shell.close();
+  void writeSecret() throws Exception {
+    Files.writeString(shell.folder.resolve("secret"), SECRET + "\r\n");
   }
 
   @Test
@@ -70,9 +58,8 @@ class SecurityTest {
       backend.send(COMMIT).expect("committed");
     }
 
-    String url = "http://127.0.0.1:" + port;
-    assertThat(shell.abreast("status", "--url", url).exitCode()).isEqualTo(5);
-    String status = shell.abreast("status", "--url", url, "--token", read, "--json").result();
+    assertThat(shell.abreast("status", url).exitCode()).isEqualTo(5);
+    String status = shell.abreast("status", url, "--token", read, "--json").result();
     assertThat(
             status
                 + Files.readString(shell.folder.resolve("data/voter-1.log"))
