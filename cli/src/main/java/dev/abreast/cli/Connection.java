@@ -92,8 +92,9 @@ final class Connection {
 
   /** The same, for a body that is too long to hold. */
   InputStream download(String path) throws IOException, InterruptedException {
-    return exchange(
-        HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds)), urls, path);
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    return new WatchedStream(
+        exchange(HttpRequest.newBuilder().timeout(timeout), urls, path), timeout);
   }
 
   /** Like {@link #get}, but to one node, and for as long as that takes. */
