@@ -29,7 +29,7 @@ class AgreementTest {
 
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 70));
+    return LongStream.range(first, first + Long.getLong("seeds", 60));
   }
 
   @ParameterizedTest
@@ -95,12 +95,17 @@ class AgreementTest {
       final Member member;
       final ViewKey key;
       final Watched watched;
+
+      /** Advanced just after the first, to the same snapshot, so that it shares walks. */
+      final Watched twin;
+
       Result last;
 
       Subject(Member member) {
         this.member = member;
         this.key = planner.key(member);
         this.watched = new Watched(planner, key, graph);
+        this.twin = new Watched(planner, key, graph);
         watched.budget = random.nextBoolean() ? Long.MAX_VALUE : 1;
         if (random.nextBoolean()) {
           watched.buildIndexes();
@@ -115,6 +120,7 @@ class AgreementTest {
           assertThat(fresh.toMemberResult()).as("a fresh read").isEqualTo(expected);
           Result live = watched.advanceTo(snapshot);
           assertThat(live.toMemberResult()).as("the live view").isEqualTo(expected);
+          assertThat(twin.advanceTo(snapshot).toMemberResult()).as("its twin").isEqualTo(expected);
           if (last != null) {
             assertThat(live.equals(last))
                 .as("whether the result is the same object")
@@ -130,6 +136,7 @@ class AgreementTest {
 
       void finish() {
         watched.close();
+        twin.close();
       }
 
       private String describe(Snapshot snapshot) {

@@ -69,9 +69,11 @@ final class Watched implements Watches {
           at.revision(),
           to.revision(),
           (key, mask, detail, _) -> {
-            if (masksByKey.getOrDefault(key, List.of()).stream().anyMatch(m -> (m & mask) != 0)) {
-              view.touch(key, mask, detail);
-              due[0] = true;
+            for (long watched : masksByKey.getOrDefault(key, List.of())) {
+              if ((watched & mask) != 0) {
+                view.touch(key, mask, detail);
+                due[0] = true;
+              }
             }
           });
     }
@@ -84,6 +86,11 @@ final class Watched implements Watches {
     at = to;
     partResults = results;
     return view.result();
+  }
+
+  /** Makes the next advance start over, as when history is lost. */
+  void forget() {
+    at = null;
   }
 
   int watchCount() {
@@ -102,14 +109,18 @@ final class Watched implements Watches {
 
   @Override
   public void watch(long key, long mask) {
-    assertThat(mask).isNotZero();
+    if (mask == 0) {
+      throw new AssertionError("a watch on no aspect");
+    }
     masksByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(mask);
   }
 
   @Override
   public void unwatch(long key, long mask) {
     List<Long> masks = masksByKey.get(key);
-    assertThat(masks != null && masks.remove(mask)).as("the watch was held").isTrue();
+    if (masks == null || !masks.remove(mask)) {
+      throw new AssertionError("the end of a watch that was not held");
+    }
     if (masks.isEmpty()) {
       masksByKey.remove(key);
     }

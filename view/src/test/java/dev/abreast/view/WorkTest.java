@@ -118,6 +118,29 @@ class WorkTest {
   }
 
   @Test
+  void viewsThatWalkOneHubAtOneRevisionShareTheWalkButNotTheirConditions() {
+    try (Warehouse small = new Warehouse(50)) {
+      String query = "MATCH (s:Site {id: 1})-[h:HAS]->(i:Item) WHERE s.open AND h.rank <> ";
+      List<Watched> views =
+          IntStream.range(0, 5)
+              .mapToObj(i -> small.watch(query + i + " RETURN sum(i.price)"))
+              .toList();
+      for (boolean open : new boolean[] {true, false, true}) {
+        small.commit(
+            put(SITE, Map.of("open", open)), put(item(9), Map.of("price", open ? 9L : 0L)));
+        Snapshot now = small.graph.pinNewest();
+        for (int i = 0; i < views.size(); i++) {
+          assertThat(views.get(i).advanceTo(now).rows())
+              .containsExactly(List.of(open ? 1225L - i : 0));
+        }
+      }
+      small.commit(put(item(9), Map.of("price", 19L)));
+      assertThat(views.getLast().catchUp().rows()).containsExactly(List.of(1231L));
+      views.forEach(Watched::close);
+    }
+  }
+
+  @Test
   void aRankingWhoseTopKeepsLeavingStartsOverOnlyAFewTimes() {
     Watched watched = warehouse.watch("MATCH (i:Item) RETURN i.id ORDER BY i.price LIMIT 1");
     long firstWork = watched.view.work();

@@ -8,6 +8,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The lookup of a {@link HopStep}. One watch on a vertex's edges covers their properties too. */
@@ -58,6 +59,13 @@ final class Hop extends Lookup {
       step.edges.watch(watch.vertex, mask, on, watches);
       sharers.remove(watch, 0);
     }
+  }
+
+  @Override
+  @Nullable List<RecentHub.Found> readAlready(Object source, Run run) {
+    return source instanceof Integer vertex && !run.fromScratch
+        ? step.recentHub.from(vertex, step, run)
+        : null;
   }
 
   @Override

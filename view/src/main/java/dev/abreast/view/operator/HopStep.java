@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class HopStep extends LookupStep {
   final Edges edges;
   final Edges backwards;
+  final RecentHub recentHub = new RecentHub();
 
   /** Whether both ends are in the row. A source is then a {@link Hop.Ends}, else an Integer. */
   final boolean closes;

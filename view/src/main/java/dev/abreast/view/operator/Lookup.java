@@ -9,6 +9,8 @@ import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBag;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +46,10 @@ abstract class Lookup extends Operator {
   private static final class Input extends Waiting {
     final Object source;
 
-    /** Null until its turn comes. */
+    /** Once its turn has come: what is left of a walk, or of one that another view has made. */
     @Nullable Walk walk;
+
+    @Nullable Iterator<RecentHub.Found> shared;
 
     /** 1 if it is the first row of its source, -1 if it was the last, else 0. */
     int sourceChange;
@@ -87,6 +91,11 @@ abstract class Lookup extends Operator {
   /** Whether a write can change what a row joins with. If not, rows aren't kept. */
   boolean canChange() {
     return true;
+  }
+
+  /** What the source leads to, if another view has just read it. */
+  @Nullable List<RecentHub.Found> readAlready(Object source, Run run) {
+    return null;
   }
 
   static void setWatch(long key, long mask, boolean on, Watches watches) {
@@ -190,9 +199,7 @@ abstract class Lookup extends Operator {
     boolean exists = candidate.lasts() || exists(candidate, run.graph());
     if (work.nextRow == 0) {
       work.rows = requireNonNull(sources.get(candidate.source())).rows();
-      if (existed != exists) {
-        countFound(run, candidate.source(), vertex, exists ? 1 : -1);
-      }
+      countFound(run, candidate.source(), vertex, Boolean.compare(exists, existed));
     }
     for (long end = run.sliceEnd(); run.work() < end && work.nextRow < work.rows.size(); ) {
       Row row = work.rows.get(work.nextRow++);
@@ -219,29 +226,50 @@ abstract class Lookup extends Operator {
   /** Joins the first input row with a slice of what its source leads to. */
   private void expand(Run run, ArrayDeque<Input> inputs) {
     Input input = inputs.getFirst();
-    if (input.walk == null) {
-      input.walk = Walk.take();
+    if (input.walk == null && input.shared == null) {
       input.sourceChange = run.watches == null || !canChange() ? 0 : keep(run, input, run.watches);
+      List<RecentHub.Found> read = readAlready(input.source, run);
+      input.shared = read == null ? null : read.iterator();
+      input.walk = read == null ? Walk.take() : null;
     }
-    Walk walk = input.walk;
-    Snapshot graph = run.graph();
     run.restore(step.input, input.values);
+    if (input.walk != null
+        ? walk(run, input, input.walk)
+        : replay(run, input, requireNonNull(input.shared))) {
+      inputs.removeFirst().leave(run);
+    }
+  }
+
+  /** Returns whether it came to the end. */
+  private boolean replay(Run run, Input input, Iterator<RecentHub.Found> shared) {
+    for (long end = run.sliceEnd(); run.work() < end && shared.hasNext(); ) {
+      RecentHub.Found next = shared.next();
+      run.charge(1);
+      countFound(run, input.source, next.vertex, input.sourceChange);
+      if (step.bindValues(run, next.values)) {
+        step.emit(run, input.weight);
+      }
+    }
+    return !shared.hasNext();
+  }
+
+  /** Returns whether it came to the end. */
+  private boolean walk(Run run, Input input, Walk walk) {
+    Snapshot graph = run.graph();
     for (long end = run.sliceEnd(); run.work() < end; ) {
       if (!advance(walk, input.source, graph)) {
         walk.giveBack();
-        inputs.removeFirst().leave(run);
-        return;
+        return true;
       }
       run.charge(1);
       if (admits(input.source, walk.vertex, graph)) {
-        if (input.sourceChange != 0) {
-          countFound(run, input.source, walk.vertex, input.sourceChange);
-        }
+        countFound(run, input.source, walk.vertex, input.sourceChange);
         if (step.bind(run, graph, walk.vertex, walk.edge, walk.cursor)) {
           step.emit(run, input.weight);
         }
       }
     }
+    return false;
   }
 
   /** Adds the row to the state, and returns {@link Input#sourceChange}. */
@@ -262,7 +290,7 @@ abstract class Lookup extends Operator {
   }
 
   private void countFound(Run run, Object source, int vertex, int change) {
-    if (vertexMask != 0 && watchesFound(source)) {
+    if (change != 0 && vertexMask != 0 && watchesFound(source)) {
       if (found == null) {
         found = new FoundVertices(step.label, vertexMask, run);
       }

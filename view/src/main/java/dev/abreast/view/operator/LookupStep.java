@@ -94,6 +94,21 @@ public abstract class LookupStep extends StatefulStep {
     return true;
   }
 
+  /** All that {@link #bind} might read of the edge that a walk is at. */
+  final @Nullable Object[] readAll(Snapshot graph, Walk walk) {
+    @Nullable Object[] values = new Object[loads.length];
+    for (int i = 0; i < loads.length; i++) {
+      values[i] = loads[i].read(graph, walk.vertex, walk.edge, walk.cursor);
+    }
+    return values;
+  }
+
+  /** As {@link #bind}, with what {@link #readAll} gave. */
+  final boolean bindValues(Run run, @Nullable Object[] values) {
+    run.restore(slots, values);
+    return conditions.apply(run);
+  }
+
   /** Whether it matters by which edge a vertex was found. */
   final boolean readsEdge() {
     return readsEdge;

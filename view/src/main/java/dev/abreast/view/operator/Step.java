@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One step of a plan. It doesn't change once the {@link Plan} is made. */
+/** One step of a plan. What it does is fixed once the {@link Plan} is made. */
 public abstract class Step {
   /** In place of the slot of a subquery's scope: the whole query. */
   public static final int NO_SCOPE = -1;

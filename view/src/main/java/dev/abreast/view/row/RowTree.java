@@ -224,6 +224,10 @@ public final class RowTree {
   }
 
   private List<Object> rowsWith(List<Row> changes, Comparator<Row> order) {
+    // Summing the weights fetches the rows side by side. Searches would wait for them one by one.
+    if (changes.size() >= MIN_ITEMS && of(items, 0).size != size) {
+      throw new IllegalStateException("a leaf has lost count of its rows");
+    }
     List<Object> merged = new ArrayList<>(items.length + changes.size());
     int next = 0;
     for (Row change : changes) {
