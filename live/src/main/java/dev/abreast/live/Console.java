@@ -26,6 +26,7 @@ public final class Console {
   private final ArrayDeque<Subscription> blocked = new ArrayDeque<>(0);
 
   private @Nullable ReadGate reads;
+  private int drains;
   private boolean unflushed;
   private boolean closed;
 
@@ -46,6 +47,7 @@ public final class Console {
 
   /** Tells that the outlet has room again. */
   public void onWritable() {
+    drains++;
     if (!closed && (!blocked.isEmpty() || reads != null)) {
       lane.execute(this::unblock);
     }
@@ -148,6 +150,11 @@ public final class Console {
     if (group.blocked) {
       blocked.remove(group);
     }
+  }
+
+  /** How many times the outlet has had room again. */
+  int drains() {
+    return drains;
   }
 
   boolean isWritable() {

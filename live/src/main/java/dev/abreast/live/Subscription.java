@@ -49,6 +49,7 @@ final class Subscription {
   private final LongSortedSet syncs = new LongAVLTreeSet();
   private long pushedMillis;
   private long lagNoticeMillis;
+  private int drainsAtNotice = -1;
   private boolean starting = true;
   private boolean behind;
   private boolean ended;
@@ -77,6 +78,9 @@ final class Subscription {
     call = null;
     cursor = start;
     console.send(new Response.Subscribed(id));
+    if (start.revision() != Protocol.NONE) {
+      tellOfLag(lane.engine.lagMillis());
+    }
     openGroup(start);
     nextModify();
   }
@@ -194,6 +198,7 @@ final class Subscription {
   }
 
   private boolean push(Cut cut, Cursor at) {
+    boolean isFirst = at.revision() == Protocol.NONE;
     (at.needsSnapshot() ? context.counters.snapshots : context.counters.deltas).increment();
     int length;
     try {
@@ -205,6 +210,9 @@ final class Subscription {
     context.counters.pushedBytes.add(length);
     pushedMillis = lane.nowMillis();
     console.send(lane.writer.bytes(), length);
+    if (isFirst) {
+      tellOfLag(lane.engine.lagMillis());
+    }
     return !ended;
   }
 
@@ -219,18 +227,25 @@ final class Subscription {
     }
     long ownLagMillis = mailbox.behindMillis(nowMillis);
     noteBehind(!starting && ownLagMillis > LAGGING_MILLIS);
-    if (!console.isWritable()) {
-      return;
-    }
     if (nodeRevision == cursor.revision() && cursor.isOwedPush()) {
       context.requestRevision(nodeRevision + 1);
-    } else if (nodeRevision > cursor.revision() && nowMillis - pushedMillis >= HEARTBEAT_MILLIS) {
+    } else if (!blocked
+        && nodeRevision > cursor.revision()
+        && nowMillis - pushedMillis >= HEARTBEAT_MILLIS) {
       coordinator.want(mailbox, cursor.revision() + 1);
     }
-    long lagMillis = Math.max(nodeLagMillis, ownLagMillis);
-    long sinceNotice = nowMillis - lagNoticeMillis;
-    if (lagMillis > LAGGING_MILLIS && sinceNotice >= LAGGING_MILLIS - LiveEngine.TIMER_MILLIS) {
-      lagNoticeMillis = nowMillis;
+    long blockedMillis = blocked ? nowMillis - mailbox.dueSinceMillis() : 0;
+    tellOfLag(Math.max(nodeLagMillis, Math.max(ownLagMillis, blockedMillis)));
+  }
+
+  /** A full socket gets a notice too, but only one for each time that it has drained. */
+  private void tellOfLag(long lagMillis) {
+    long sinceNotice = lane.nowMillis() - lagNoticeMillis;
+    if (lagMillis > LAGGING_MILLIS
+        && sinceNotice >= LAGGING_MILLIS - LiveEngine.TIMER_MILLIS
+        && (console.isWritable() || console.drains() != drainsAtNotice)) {
+      lagNoticeMillis = lane.nowMillis();
+      drainsAtNotice = console.drains();
       context.counters.laggingNotices.increment();
       console.send(new Response.Lagging(id, lagMillis));
     }

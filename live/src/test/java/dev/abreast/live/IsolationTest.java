@@ -88,7 +88,7 @@ final class IsolationTest {
         node.commit(truck(1, fuel));
         node.pass(1000);
       }
-      assertThat(screen.read()).isEmpty();
+      assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class);
       screen.setWritable(true);
       node.settle();
 

@@ -189,6 +189,15 @@ final class WatchTest {
   }
 
   @Test
+  void aGroupThatStartsOnALaggingNodeHearsOfItWithItsSnapshot() {
+    node.cluster.lagMillis = 1500;
+    screen.subscribe(8, Map.of("trucks", TRUCKS));
+    node.settle();
+
+    assertThat(screen.read()).hasSize(3).endsWith(new Response.Lagging(8, 1500));
+  }
+
+  @Test
   void groupsGoOnAfterTheNodeCatchesUpByCheckpoint() {
     node.apply(truck(1, 2));
     node.replaceGraph(List.of(Commit.of()));
