@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * after a restart. Any thread may call it.
  */
 final class CheckpointSchedule {
-  private static final long REPLAY_NANOS = SECONDS.toNanos(15);
+  private static final long REPLAY_NANOS = SECONDS.toNanos(10);
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
   /**

@@ -19,6 +19,11 @@ public final class CheckpointDraft implements WritableByteChannel {
   /** Flushing in small steps keeps the log's fsync from queueing behind a mass of dirty pages. */
   private static final int CHUNKS_PER_FLUSH = 4;
 
+  /**
+   * With one, only the time on the disk earns a rest: a slow checkpoint makes for a slow restart.
+   */
+  private static final boolean HAS_SPARE_CORE = Runtime.getRuntime().availableProcessors() > 2;
+
   private final Checkpoints owner;
   private final Path file;
   private final FileChannel channel;
@@ -78,6 +83,9 @@ public final class CheckpointDraft implements WritableByteChannel {
     Disk.write(channel, chunk, header.remaining() + chunks * chunk.capacity());
     chunk.clear().position(CHUNK_HEADER_BYTES);
     if (++chunks % CHUNKS_PER_FLUSH == 0) {
+      if (HAS_SPARE_CORE) {
+        workingSinceNanos = System.nanoTime();
+      }
       channel.force(false);
       if (rests) {
         LockSupport.parkNanos(System.nanoTime() - workingSinceNanos);

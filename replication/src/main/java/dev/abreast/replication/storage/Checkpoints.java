@@ -42,7 +42,7 @@ public final class Checkpoints {
 
   /**
    * Writes a checkpoint beside a node's other work: it rests for as long as it works, which leaves
-   * the log and the consoles half of the disk and of a core.
+   * the log and the consoles half of the disk, and of a small machine's core.
    *
    * @param label a few bytes of the caller's, such as where in the log the checkpoint was cut
    */
