@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.GroupState;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import java.util.Map;
@@ -93,6 +94,24 @@ final class FoundFaultsTest {
       replica.applier.reload(1_000);
 
       assertThat(stage.rows(group)).isEqualTo("[[1], [2]]");
+    }
+  }
+
+  @Test
+  void aLaggingGroupIsToldSoThroughASocketThatOtherAnswersKeepFull() {
+    try (Stage stage = new Stage(Settings.plain(1, 1))) {
+      User user = stage.connect(1);
+      Watched group = stage.watch(user, "MATCH (l:Load) RETURN l.id");
+      stage.node(1).applier.thread.stall(10_000);
+      stage.node(1).connections.forEach(connection -> connection.throttle(20));
+      stage.commit("{'put':['Load',1]}");
+
+      for (int i = 0; i < 300; i++) {
+        var _ = user.commit(user.keyed(Commit.of()), false);
+      }
+      stage.cluster.run(4_000);
+
+      assertThat(group.shown().isLive()).isFalse();
     }
   }
 }

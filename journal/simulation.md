@@ -1,0 +1,33 @@
+# What the simulation runs, and what it found
+
+Each module had seeded tests of its own, against a stand-in for its neighbours. The question was what
+goes wrong between them, so the simulation joins the real graph, views, engine, feed and client.
+
+## Choices
+
+- **A model in place of Raft.** JRaft owns threads and timers, so no seed can replay it. The feed's tests
+  already had a simulated network and a model of the log, and the simulation borrows both. Each voter
+  still applies the entries to a real graph, and loads real checkpoints.
+- **Checks at the client, and at its socket.** The client hides a faulty push by reconnecting, so a check of
+  its states alone would pass. Each push must also be accepted.
+- **The true log, not acknowledgements.** The fault suite's checker rebuilds history from what clients
+  saw, and knows one workload. Here the log is at hand, so the oracle can judge random queries.
+
+No other design was built.
+
+## What it found
+
+The first 60 seeds found nothing, though every planted bug fired. That was weak evidence: two planted bugs
+fired in only one seed of six, because faults seldom hit a node that had clients. Faults now favour those.
+
+| Fault | Found by |
+| --- | --- |
+| looking for a keyed edge that the same block had made and removed halted the node, and every voter alike | one seed in about 170; 19 in 50 once commits revisited their own changes |
+| a read with a minimum was answered at revision 0, from the empty graph that stands in during a copy | reading the code; then 2 seeds in 90, once graphs were also reloaded at random |
+| the first fix for that ended groups for good with `too_expensive`, since views kept failing on the closed graph | 13 seeds in 120 |
+| a node that raced through a backlog blamed a cheap member in the same way | 1 seed in 90 |
+| a push for time alone gave a `first` whose predecessor had never been evaluated, and differed | 1 seed in 90 |
+| a socket kept full by other answers never carried `lagging`, so a group 4 s old looked live | 1 seed in 170 |
+
+`FoundFaultsTest` keeps a short scene for each. The lesson of the first two is that more seeds of one mix
+found less than a change of the mix did.
