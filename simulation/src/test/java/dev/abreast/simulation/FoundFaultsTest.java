@@ -103,15 +103,19 @@ final class FoundFaultsTest {
       User user = stage.connect(1);
       Watched group = stage.watch(user, "MATCH (l:Load) RETURN l.id");
       stage.node(1).applier.thread.stall(10_000);
-      stage.node(1).connections.forEach(connection -> connection.throttle(20));
+      stage.node(1).connections.forEach(connection -> connection.throttle(10));
       stage.commit("{'put':['Load',1]}");
 
-      for (int i = 0; i < 300; i++) {
-        var _ = user.commit(user.keyed(Commit.of()), false);
+      for (int i = 0; i < 40; i++) {
+        keepCommitting(user);
       }
-      stage.cluster.run(4_000);
+      stage.cluster.run(2_500);
 
-      assertThat(group.shown().isLive()).isFalse();
+      assertThat(stage.cluster.runUntil(() -> group.shown().isLive(), 5_000)).isFalse();
     }
+  }
+
+  private static void keepCommitting(User user) {
+    var _ = user.commit(user.keyed(Commit.of()), false).thenRun(() -> keepCommitting(user));
   }
 }
