@@ -4,10 +4,12 @@ import static dev.abreast.view.Warehouse.SITE;
 import static dev.abreast.view.Warehouse.bin;
 import static dev.abreast.view.Warehouse.item;
 import static dev.abreast.view.Warehouse.put;
+import static dev.abreast.view.Warehouse.unlink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
+import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -92,6 +94,45 @@ class WorkTest {
 
     assertThat(watched.view.result().rowCount()).isEqualTo(4);
     assertThat(watched.view.work()).isLessThan(100);
+  }
+
+  @Test
+  void aHubIsWalkedRatherThanACommonValueButNotRatherThanARareOne() {
+    warehouse.commit(
+        IntStream.range(0, 40)
+            .mapToObj(i -> put(new VertexId("Site", i + 2), Map.of()))
+            .toArray(Change[]::new));
+
+    assertThat(
+            warehouse
+                .watch("MATCH (:Site {id: 2})-[:HAS]->(i:Item {kind: 'k1'}) RETURN i")
+                .view
+                .work())
+        .isLessThan(100);
+    assertThat(
+            warehouse
+                .watch("MATCH (:Site {id: 1})-[:HAS]->(i:Item {price: 7}) RETURN i")
+                .view
+                .work())
+        .isLessThan(100);
+  }
+
+  @Test
+  void aViewThatNoLongerReadsMuchOfALabelStopsWatchingAllOfIt() {
+    Watched watched = warehouse.watch("MATCH (:Site {id: 1})-[:HAS]->(i:Item) RETURN sum(i.price)");
+    for (int i = 1; i < ITEMS; i += 50) {
+      warehouse.commit(
+          IntStream.range(i, Math.min(ITEMS, i + 50))
+              .mapToObj(each -> unlink(SITE, "HAS", item(each)))
+              .toArray(Change[]::new));
+      watched.catchUp();
+    }
+    int advances = watched.advances;
+
+    warehouse.commit(put(item(1), Map.of("price", 5L)));
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(0L));
+    assertThat(watched.advances).isEqualTo(advances);
   }
 
   @Test

@@ -32,8 +32,13 @@ final class FoundVertices {
   private static final long WATCHED = 1L << 32;
 
   private final @Nullable Name label;
-  private final long limit;
   private long mask;
+
+  /** How many vertices it may watch one by one, as of the last look at the label's size. */
+  private long limit;
+
+  /** How many ways lead to a vertex, over all of them. */
+  private long ways;
 
   /** Null once the whole label is watched. */
   private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
@@ -41,18 +46,19 @@ final class FoundVertices {
   /** Vertices whose watch may have to begin or end when the advance does. */
   private @Nullable IntArrayList unsettled;
 
-  FoundVertices(@Nullable Name label, long mask, Run run) {
+  FoundVertices(@Nullable Name label, long mask) {
     this.label = label;
     this.mask = mask;
-    this.limit =
-        Math.clamp(
-            run.graph().estimateVertices(label) / LABEL_SHARE,
-            run.pipeline.tuning.fewVertices(),
-            VERY_MANY);
+  }
+
+  /** Whether it watches the label for what has become too small a share of it. */
+  boolean isTooCoarse(Run run) {
+    return entries == null && ways < limit(run) / LABEL_SHARE;
   }
 
   /** One more or one fewer way leads from a source to a vertex. */
   void count(Run run, int vertex, int source, int change) {
+    ways += change;
     if (entries == null) {
       return;
     }
@@ -65,6 +71,7 @@ final class FoundVertices {
       unsettled.add(vertex);
     }
     run.hold((long) VERTEX_BYTES * (entries.size() - size));
+    limit = entries.size() > limit ? limit(run) : limit;
     if (entries.size() > limit) {
       Watches watches = requireNonNull(run.watches);
       watches.watch(Keys.label(label), mask);
@@ -120,6 +127,11 @@ final class FoundVertices {
 
   void release(Watches watches) {
     forEachKey(key -> watches.unwatch(key, mask));
+  }
+
+  private long limit(Run run) {
+    long share = run.graph().estimateVertices(label) / LABEL_SHARE;
+    return Math.clamp(share, run.pipeline.tuning.fewVertices(), VERY_MANY);
   }
 
   private void forEachKey(LongConsumer visitor) {

@@ -130,7 +130,10 @@ abstract class Lookup extends Operator {
     for (int i = 0; i < touches.size() && !busy; i++) {
       busy = mayConcern(touches.key(i), touches.mask(i), touches.detail(i));
     }
-    suspects = busy ? new Suspects(touches) : null;
+    if (busy) {
+      suspects = new Suspects(touches);
+      run.mustStartOver |= found != null && found.isTooCoarse(run);
+    }
   }
 
   @Override
@@ -292,7 +295,7 @@ abstract class Lookup extends Operator {
   private void countFound(Run run, Object source, int vertex, int change) {
     if (change != 0 && vertexMask != 0 && watchesFound(source)) {
       if (found == null) {
-        found = new FoundVertices(step.label, vertexMask, run);
+        found = new FoundVertices(step.label, vertexMask);
       }
       found.count(run, vertex, source instanceof Integer origin ? origin : 0, change);
     }

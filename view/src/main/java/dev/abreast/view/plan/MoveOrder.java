@@ -35,8 +35,8 @@ final class MoveOrder {
   private final Map<Variable, Node> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
 
-  /** A seek, and the pattern's variables that its value needs. */
-  private record Anchor(Move.Seek seek, Set<Variable> needs) {}
+  /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
+  private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
 
   /** A move, and how many vertices or edges it visits for each row. */
   private record Option(Move move, double visits) {}
@@ -79,6 +79,7 @@ final class MoveOrder {
   private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
     if (side instanceof Expr.Property(Variable owner, String property)
         && nodes.containsKey(owner)
+        && !node(owner).bound()
         && (node(owner).label() != null || property.equals(Entities.ID))
         && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
       Set<Variable> needs =
@@ -86,7 +87,8 @@ final class MoveOrder {
               .filter(Variable.class::isInstance)
               .map(Variable.class::cast)
               .collect(Collectors.toSet());
-      anchors.add(new Anchor(new Move.Seek(node(owner), condition, property, value, anyOf), needs));
+      Move.Seek seek = new Move.Seek(node(owner), condition, property, value, anyOf);
+      anchors.add(new Anchor(seek, visits(seek), needs));
     }
   }
 
@@ -98,7 +100,7 @@ final class MoveOrder {
     double each =
         seek.property().equals(Entities.ID)
             ? 1
-            : statistics.verticesPerValue(requireNonNull(seek.node().label()));
+            : statistics.verticesPerValue(requireNonNull(seek.node().label()), seek.property());
     return seek.anyOf() ? each * LIST_LENGTH : each;
   }
 
@@ -130,7 +132,7 @@ final class MoveOrder {
       for (Anchor anchor : anchors) {
         if (unbound.contains(anchor.seek.node().variable())
             && anchor.needs.stream().noneMatch(unbound::contains)) {
-          options.add(new Option(anchor.seek, visits(anchor.seek)));
+          options.add(new Option(anchor.seek, anchor.visits));
         }
       }
       for (Node node : match.nodes()) {
@@ -181,7 +183,7 @@ final class MoveOrder {
     private double shareKept(Node node) {
       return anchors.stream()
           .filter(anchor -> anchor.seek.node().equals(node))
-          .mapToDouble(anchor -> visits(anchor.seek) / statistics.vertices(node.label()))
+          .mapToDouble(anchor -> anchor.visits / statistics.vertices(node.label()))
           .min()
           .orElse(1);
     }

@@ -1,8 +1,11 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Statistics(Snapshot graph) {
   private static final double FEW = 100;
+  private static final int SAMPLE = 256;
+  private static final double LEAST_PER_VALUE = 4;
+  private static final double GREATEST_SHARE = 0.1;
 
   double vertices(@Nullable String label) {
     return FEW
@@ -18,9 +24,21 @@ record Statistics(Snapshot graph) {
         + (label == null ? FEW : 0);
   }
 
-  /** How many vertices share one value of a property. No index exists yet to ask. */
-  double verticesPerValue(String label) {
-    return Math.sqrt(vertices(label));
+  /**
+   * How many vertices share one value of a property, from how often two in a sample do. One plan
+   * serves every value, rare or common, so even a flag is taken to rule out most of its label.
+   */
+  double verticesPerValue(String label, String property) {
+    Name name = Name.of(property);
+    Map<Object, Integer> seen = new HashMap<>();
+    Cursor cursor = graph.vertices(Name.of(label), new Cursor());
+    double equalPairs = 0;
+    for (int i = 0; i < SAMPLE && cursor.next(); i++) {
+      Object value = graph.vertexProperty(cursor.vertex(), name);
+      equalPairs += value == null ? 0 : seen.merge(value, 1, Integer::sum) - 1;
+    }
+    double share = equalPairs / (SAMPLE * (SAMPLE - 1) / 2.0);
+    return Math.max(LEAST_PER_VALUE, vertices(label) * Math.min(share, GREATEST_SHARE));
   }
 
   /** The edges of these types, or of any, for each vertex of a label. */
