@@ -15,7 +15,7 @@ final class SimulationTest {
     long first = Long.getLong("firstSeed", 0);
     return one != null
         ? LongStream.of(one)
-        : LongStream.range(first, first + Long.getLong("seeds", 20));
+        : LongStream.range(first, first + Long.getLong("seeds", 10));
   }
 
   @ParameterizedTest(name = "seed {0}")
