@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -20,6 +22,7 @@ final class Shell implements AutoCloseable {
   static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
   static final Path LAUNCHER = ROOT.resolve("cli/target/dist/bin/abreast");
   static final int PATIENCE_SECONDS = 180;
+  private static final Set<Integer> CLAIMED_PORTS = ConcurrentHashMap.newKeySet();
 
   /** A program that has been started. Its standard output and error go to one file each. */
   record Program(Process process, Path stdout, Path stderr) {
@@ -89,8 +92,9 @@ final class Shell implements AutoCloseable {
   /** The first of 20 ports in a row that are free, below those that the kernel hands out. */
   static int freePorts() {
     return ThreadLocalRandom.current()
-        .ints(350, 495)
+        .ints(10_000, 350, 495)
         .map(block -> block * 20)
+        .filter(CLAIMED_PORTS::add)
         .filter(first -> IntStream.range(first, first + 20).allMatch(Shell::isFree))
         .findFirst()
         .orElseThrow();
