@@ -70,7 +70,9 @@ class RaceTest {
     race(
         () -> write(graph, 400_000 * SCALE, RaceTest::slide),
         () -> {
-          graph.buildIndex(TRUCK, NUMBER);
+          if (!graph.pinNewest().hasIndex(TRUCK, NUMBER)) {
+            graph.buildIndex(TRUCK, NUMBER);
+          }
           for (int i = 0; i < 100; i++) {
             checkSlide(pinAny(graph));
           }
