@@ -27,9 +27,29 @@ class AgreementTest {
   private static final int QUERIES = 12;
   private static final int ADVANCES = 30;
 
+  /** Queries for the paths that random ones seldom take. Each seed runs some of them. */
+  private static final List<String> RARE =
+      List.of(
+          "MATCH (a:A) WITH collect(a) AS xs RETURN [x IN xs | COUNT { (x)-->(y) WHERE 6 / y.n > 1 }]",
+          "MATCH p = (a:A)-[*1..2]->() RETURN [x IN nodes(p) | [(x)-[:R]->(y) | y]]",
+          "MATCH (a:B) WHERE any(x IN [a] WHERE EXISTS { (x)--(y) WHERE y.t < timestamp() }) RETURN a.id",
+          "MATCH ()-[r:R]->() WITH r ORDER BY r.n LIMIT 3 MATCH (a)-[r]-(b) RETURN a.n, r, b.id",
+          "MATCH (a:A), (b:B) WHERE b.n = 6 / a.n AND b.m > 1 RETURN a.id, b.id",
+          "MATCH (a:A), (b:B) WHERE b.id IN CASE WHEN a.n > 3 THEN a.n ELSE [a.n, 1.0] END RETURN b.n",
+          "MATCH (a:A) WITH a, count(*) AS c MATCH (b:B {n: a.n})-[r]-(x {id: 1}) RETURN c, r.n, x.n",
+          "MATCH (a) WITH a, timestamp() - a.t AS age WHERE age > 300 RETURN a.id, age / 1000 AS s",
+          "WITH timestamp() - 500 AS since MATCH (a:A) CALL { WITH a, since MATCH (a)-->(b)"
+              + " WHERE b.t > since RETURN count(b) AS n, since AS s } RETURN a.id, n, s",
+          "MATCH (a) WHERE round((timestamp() - a.t) / 400.0) = a.n RETURN a.id",
+          "MATCH (a:A) CALL { WITH a RETURN count(*) AS n UNION ALL"
+              + " WITH a MATCH (a)-->(b) RETURN sum(DISTINCT b.n) AS n } RETURN a.id, n",
+          "MATCH (a)-[r]->() WITH a, sum(r.n) AS total WHERE total > 2 RETURN a, a.n / total",
+          "MATCH (a)-[r]->(b) WITH b, count(r) AS n WHERE n >= 2 MATCH (b)-->(c) RETURN count(DISTINCT c)",
+          "MATCH (a)-[:R]->(b)-[:S|T]-(c)-->(a) RETURN a.id, c.n ORDER BY b.n DESC SKIP 1 LIMIT 2");
+
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 60));
+    return LongStream.range(first, first + Long.getLong("seeds", 40));
   }
 
   @ParameterizedTest
@@ -72,10 +92,13 @@ class AgreementTest {
       for (int i = 0; i < QUERIES; i++) {
         subjects.add(new Subject(queries.next()));
       }
+      for (int i = 0; i < 4; i++) {
+        subjects.add(new Subject(new Member(RARE.get((int) ((4 * seed + i) % RARE.size())))));
+      }
       for (int step = 0; step < ADVANCES; step++) {
         subjects.stream().filter(_ -> random.nextInt(5) > 0).forEach(Subject::check);
         if (random.nextInt(10) == 0) {
-          subjects.get(random.nextInt(QUERIES)).watched.buildIndexes();
+          subjects.get(random.nextInt(subjects.size())).watched.buildIndexes();
         }
         apply(step == 0 ? commits.population(timeMillis) : commits.next(naive.newest()));
         while (random.nextInt(3) == 0) {
