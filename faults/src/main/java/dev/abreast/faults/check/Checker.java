@@ -27,6 +27,7 @@ public final class Checker implements Consumer<Event> {
     final Map<Long, Asked> calls = new HashMap<>();
     String node = "no node";
     boolean stalls;
+    long backlogMillis;
     @Nullable GroupChecker group;
     @Nullable FeedChecker feed;
   }
@@ -66,7 +67,11 @@ public final class Checker implements Consumer<Event> {
     var seen = new Seen(event, position++, client.node, newestRevision, acknowledgedRevision);
     switch (event.kind()) {
       case SENT -> onSent(client, seen);
-      case RECEIVED -> onReceived(client, seen);
+      case RECEIVED -> {
+        onReceived(client, seen);
+        client.backlogMillis = 0;
+      }
+      case BACKLOG -> client.backlogMillis = Long.parseLong(event.text());
       case OPENED -> {
         client.node = event.text();
         if (client.group != null) {
@@ -145,7 +150,7 @@ public final class Checker implements Consumer<Event> {
     } else if (client.group != null) {
       client.group.onResponse(response, seen);
       if (!client.stalls) {
-        client.group.checkLive(seen);
+        client.group.checkLive(seen, seen.millis() - client.backlogMillis);
       }
       if (response instanceof Response.Push push) {
         newestRevision = Math.max(newestRevision, push.revision());

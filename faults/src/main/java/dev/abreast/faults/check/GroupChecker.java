@@ -139,13 +139,13 @@ final class GroupChecker {
   }
 
   /** A message has come, which makes the group look live. Checks that it has the right to. */
-  void checkLive(Seen seen) {
-    long dueMillis = seen.millis() - CHANGE_DUE_MILLIS;
+  void checkLive(Seen seen, long arrivedMillis) {
+    long dueMillis = arrivedMillis - CHANGE_DUE_MILLIS;
     if (revision == Protocol.NONE || dueMillis < excusedAtMillis) {
       return;
     }
     long held = revision;
-    long heartbeatDue = acknowledgedByMillis.applyAsLong(seen.millis() - HEARTBEAT_DUE_MILLIS);
+    long heartbeatDue = acknowledgedByMillis.applyAsLong(arrivedMillis - HEARTBEAT_DUE_MILLIS);
     verdict.check(
         Promise.OLD_DATA_NEVER_LOOKS_LIVE,
         held >= heartbeatDue,

@@ -29,7 +29,9 @@ public record Event(Kind kind, int client, long millis, byte[] body) {
     /** The client library gave up on a commit while a majority was up. */
     COMMIT_FAILED,
     /** All faults are over, and the consoles have had time to reach the last commit. */
-    SETTLED
+    SETTLED,
+    /** The client's next message has waited for the client's own thread, for the body's millis. */
+    BACKLOG
   }
 
   public String text() {

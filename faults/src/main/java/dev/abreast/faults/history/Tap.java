@@ -86,6 +86,7 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
 
     @Override
     public void onBacklog(long millis) {
+      recorder.note(Event.Kind.BACKLOG, client, Long.toString(millis));
       listener.onBacklog(millis);
     }
 
