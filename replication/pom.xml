@@ -10,6 +10,10 @@
   <description>The Raft log on the voters, and the feed that carries it to replicas.</description>
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-graph</artifactId>
     </dependency>

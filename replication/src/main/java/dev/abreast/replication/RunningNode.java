@@ -35,7 +35,7 @@ final class RunningNode implements Replication {
   private static final long MAX_RING_BYTES = 1L << 30;
 
   /** Each batch wakes three threads, which a single core would spend much of its time on. */
-  private static final long ONE_CORE_BATCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long ONE_CORE_BATCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final long HAND_OVER_MILLIS = 5_000;
 

@@ -3,23 +3,27 @@ package dev.abreast.replication.feed;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Head;
 import dev.abreast.model.BrokenInvariant;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** The newest blocks, up to a size. It always holds the last block added, however large. */
+/**
+ * The newest blocks, up to a size. It always holds the last block added, however large. The bytes
+ * lie outside the heap, where every one of them would survive, and be copied by, a young
+ * collection.
+ */
 final class BlockRing {
-  /** What a block costs on the heap beyond its bytes. */
-  private static final int OVERHEAD_BYTES = 96;
+  private static final int INDEX_BYTES = 2 * Long.BYTES;
 
   private final long capacityBytes;
+  private final PagedBytes stored = new PagedBytes();
 
-  /** Dropped blocks leave nulls before {@code oldest}, until they are half of the list. */
-  private final List<@Nullable Block> blocks = new ArrayList<>();
-
+  // For each block, the revision before it and where its bytes start. Entries before the oldest
+  // are of dropped blocks, and stay until they are half of the lists.
+  private final LongArrayList bases = new LongArrayList();
+  private final LongArrayList starts = new LongArrayList();
   private int oldest;
-  private long bytes;
   private Head head = Head.EMPTY;
 
   BlockRing(long capacityBytes) {
@@ -28,9 +32,10 @@ final class BlockRing {
 
   /** Forgets every block, and goes on from another point in history. */
   void reset(Head start) {
-    blocks.clear();
+    bases.clear();
+    starts.clear();
     oldest = 0;
-    bytes = 0;
+    stored.forgetBefore(stored.end());
     head = start;
   }
 
@@ -40,15 +45,17 @@ final class BlockRing {
           "%s, after digest %d, does not continue this node's history, which ends at %s"
               .formatted(block, block.previousDigest(), head));
     }
-    blocks.add(block);
+    bases.add(head.revision());
+    starts.add(stored.end());
+    stored.append(block.bytes());
     head = block.head();
-    bytes += block.bytes().length + OVERHEAD_BYTES;
-    while (bytes > capacityBytes && oldest < blocks.size() - 1) {
-      bytes -= at(oldest).bytes().length + OVERHEAD_BYTES;
-      blocks.set(oldest++, null);
+    while (bytes() > capacityBytes && oldest < bases.size() - 1) {
+      oldest++;
     }
-    if (oldest > blocks.size() / 2) {
-      blocks.subList(0, oldest).clear();
+    stored.forgetBefore(start(oldest));
+    if (oldest > bases.size() / 2) {
+      bases.removeElements(0, oldest);
+      starts.removeElements(0, oldest);
       oldest = 0;
     }
   }
@@ -58,54 +65,42 @@ final class BlockRing {
   }
 
   long bytes() {
-    return bytes;
+    return stored.end() - start(oldest) + (long) INDEX_BYTES * (bases.size() - oldest);
   }
 
   /** Whether no block after this revision has been dropped. */
   boolean reaches(long revision) {
-    return revision >= (blocks.isEmpty() ? head.revision() : at(oldest).firstRevision() - 1);
+    return revision >= (bases.isEmpty() ? head.revision() : bases.getLong(oldest));
   }
 
   /** Whether the history passes through this point, which the ring must reach. */
   boolean passesThrough(Head point) {
-    int next = indexAfter(point.revision());
-    return next < blocks.size()
-        ? at(next).follows(point)
+    return point.revision() < head.revision()
+        ? at(indexAfter(point.revision())).follows(point)
         : point.revision() == head.revision() && point.digest() == head.digest();
   }
 
   /** The blocks after a revision that it reaches, up to the first that passes the size. */
   List<Block> after(long revision, long maxBytes) {
     List<Block> found = new ArrayList<>();
-    long size = 0;
-    for (int i = indexAfter(revision); i < blocks.size() && size < maxBytes; i++) {
+    int first = revision < head.revision() ? indexAfter(revision) : bases.size();
+    for (int i = first; i < bases.size() && start(i) - start(first) < maxBytes; i++) {
       found.add(at(i));
-      size += at(i).bytes().length;
     }
     return found;
   }
 
-  /** Gallops back from the end, since nearly every reader is a block or two behind. */
+  /** The block that holds the next revision. */
   private int indexAfter(long revision) {
-    int high = blocks.size();
-    int step = 1;
-    while (high - step > oldest && at(high - step).lastRevision() > revision) {
-      high -= step;
-      step *= 2;
-    }
-    int low = Math.max(oldest, high - step);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (at(middle).lastRevision() > revision) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    int found = Arrays.binarySearch(bases.elements(), oldest, bases.size(), revision);
+    return found >= 0 ? found : -found - 2;
   }
 
   private Block at(int index) {
-    return Objects.requireNonNull(blocks.get(index));
+    return Block.of(stored.read(start(index), start(index + 1)));
+  }
+
+  private long start(int index) {
+    return index < starts.size() ? starts.getLong(index) : stored.end();
   }
 }

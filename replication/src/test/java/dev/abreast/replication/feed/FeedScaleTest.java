@@ -33,7 +33,7 @@ class FeedScaleTest {
     try (SimCluster cluster = new SimCluster(Long.getLong("feed.seed", 1), 3)) {
       cluster.voterFanOut = Integer.parseInt(shape.split("x", -1)[0]);
       cluster.replicaFanOut = Integer.parseInt(shape.split("x", -1)[1]);
-      cluster.ringBytes = 100 << 10;
+      cluster.ringBytes = 48 << 10;
       cluster.add(10).network.run(20_000);
       figures.put("leader messages/s at 10 nodes", leaderMessagesPerSecond(cluster));
 
@@ -73,7 +73,7 @@ class FeedScaleTest {
       cluster.settleAndCheck();
       System.out.println("SIM " + shape + " " + figures);
 
-      assertThat(fromVoters).isLessThan(NODES / 10);
+      assertThat(fromVoters).isBetween(1L, NODES / 10L);
       assertThat(figures.get("ms to fresh after kills")).isLessThan(1_500);
       assertThat(figures.get("ms to fresh after pauses")).isLessThan(2_500);
       assertThat(figures.get("ms to fresh after a partition")).isLessThan(2_500);
