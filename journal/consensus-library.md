@@ -28,10 +28,10 @@ entry, does the same with no disk.
 **A long timeout and a fast path, not a short timeout.** The trial used 300 ms. We use 700 ms, and when the leader's links
 close, the followers compare logs and the best one stands at once. Writes through a follower's HTTP port resumed after:
 
-| 3 voters, 12 trials, load average 41 to 68 on 32 cores | least | median | most |
+| 3 voters, 10 trials, load average 16 to 26 on 32 cores | least | median | most |
 | --- | --- | --- | --- |
-| `kill -9` of the leader | 104 ms | 270 ms | 405 ms |
-| `SIGSTOP` of the leader | 733 ms | 777 ms | 891 ms |
+| `kill -9` of the leader | 58 ms | 144 ms | 218 ms |
+| `SIGSTOP` of the leader | 758 ms | 786 ms | 843 ms |
 
 **Entries are 1 ms apart under load.** Cost follows entries, since each wakes about ten threads and flushes three disks. At
 10,000 commits/s, one run each on the busy machine, pacing took entries from about 1,450 to 960 a second, the leader from
