@@ -26,7 +26,7 @@ public final class Console {
   private final ArrayDeque<Subscription> blocked = new ArrayDeque<>(0);
 
   private @Nullable ReadGate reads;
-  private int drains;
+  private boolean noticeQueued;
   private boolean unflushed;
   private boolean closed;
 
@@ -47,7 +47,7 @@ public final class Console {
 
   /** Tells that the outlet has room again. */
   public void onWritable() {
-    drains++;
+    noticeQueued = false;
     if (!closed && (!blocked.isEmpty() || reads != null)) {
       lane.execute(this::unblock);
     }
@@ -152,9 +152,14 @@ public final class Console {
     }
   }
 
-  /** How many times the outlet has had room again. */
-  int drains() {
-    return drains;
+  /** A full outlet takes one notice each time that it drains, so notices never crowd out pushes. */
+  boolean takeRoomForNotice() {
+    if (isWritable()) {
+      return true;
+    }
+    boolean room = !noticeQueued;
+    noticeQueued = true;
+    return room;
   }
 
   boolean isWritable() {

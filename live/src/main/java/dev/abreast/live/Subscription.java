@@ -49,7 +49,6 @@ final class Subscription {
   private final LongSortedSet syncs = new LongAVLTreeSet();
   private long pushedMillis;
   private long lagNoticeMillis;
-  private int drainsAtNotice = -1;
   private boolean starting = true;
   private boolean behind;
   private boolean ended;
@@ -238,14 +237,12 @@ final class Subscription {
     tellOfLag(Math.max(nodeLagMillis, Math.max(ownLagMillis, blockedMillis)));
   }
 
-  /** A full socket gets a notice too, but only one for each time that it has drained. */
   private void tellOfLag(long lagMillis) {
     long sinceNotice = lane.nowMillis() - lagNoticeMillis;
     if (lagMillis > LAGGING_MILLIS
         && sinceNotice >= LAGGING_MILLIS - LiveEngine.TIMER_MILLIS
-        && (console.isWritable() || console.drains() != drainsAtNotice)) {
+        && console.takeRoomForNotice()) {
       lagNoticeMillis = lane.nowMillis();
-      drainsAtNotice = console.drains();
       context.counters.laggingNotices.increment();
       console.send(new Response.Lagging(id, lagMillis));
     }
