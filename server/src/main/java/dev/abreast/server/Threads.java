@@ -9,7 +9,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A node's own threads, sized from its cores. They start on first use and end with the process. */
 final class Threads {
-  private static final int MAX_SOCKET_THREADS = 8;
+  private static final int MAX_SOCKET_THREADS = 4;
+  private static final int MAX_WORKERS = 6;
 
   private final int cores;
 
@@ -25,7 +26,7 @@ final class Threads {
   Host host() {
     return new Host(
         pool("coordinator", 1),
-        pool("worker", cores),
+        pool("worker", Math.min(cores, MAX_WORKERS)),
         pool("slow-lane", half()),
         half(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
