@@ -114,7 +114,8 @@ final class Forwarder {
   }
 
   void onTick(boolean leaderLost) {
-    giveUpFlights(leaderLost ? Timing.LOST : FLIGHT_TIMEOUT);
+    // While the route itself is alive, the leader may only be busy, such as with these commits.
+    giveUpFlights(leaderLost && upstream == null ? Timing.LOST : FLIGHT_TIMEOUT);
     refuseQueued(QUEUE_TIMEOUT);
   }
 
