@@ -18,6 +18,7 @@ final class Context {
   final Planner planner;
   final SlowLane slowLane;
   final MemoryMeter memory;
+  final RequestMemory requests;
   final Counters counters = new Counters();
   final WatchIndex watches = new WatchIndex();
 
@@ -43,6 +44,7 @@ final class Context {
             new ViewLimits(
                 Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()));
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
+    requests = new RequestMemory(options.memoryBytes() / 4);
     memory = new MemoryMeter(options.memoryBytes());
   }
 

@@ -85,7 +85,7 @@ public final class LiveEngine {
   }
 
   public LiveStats stats() {
-    return context.counters.read(context.memory.bytes());
+    return context.counters.read(context.memory.bytes() + context.requests.bytes());
   }
 
   /**

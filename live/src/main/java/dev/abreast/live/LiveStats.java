@@ -8,7 +8,7 @@ package dev.abreast.live;
  * @param views distinct views, including those that outlive their last group
  * @param viewsAway views that a worker or the slow lane holds
  * @param watches entries of the watch index
- * @param memoryBytes the estimated memory of views, their watches, and running reads
+ * @param memoryBytes the estimated memory of views, their watches, running reads and requests
  * @param reads reads that wait or run
  * @param batches runs of revisions routed to views
  * @param advances times that a view was brought to a newer revision

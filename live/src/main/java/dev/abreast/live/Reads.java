@@ -44,7 +44,7 @@ final class Reads {
    * @param gate passes its evaluation on to the slow lane, when the asker has room for the answer
    */
   Call query(Request.Query query, Executor gate, Consumer<Response> answer) {
-    Call call = start(query.id(), query.freshness(), answer);
+    Call call = start(query.id(), query.members(), query.freshness(), answer);
     plan(
         query.members(),
         call,
@@ -57,7 +57,7 @@ final class Reads {
   }
 
   Call explain(Request.Explain explain, Executor gate, Consumer<Response> answer) {
-    Call call = start(explain.id(), new Freshness.Latest(), answer);
+    Call call = start(explain.id(), explain.members(), new Freshness.Latest(), answer);
     Runnable describe =
         () -> {
           var plans = new LinkedHashMap<String, @Nullable Object>();
@@ -114,13 +114,21 @@ final class Reads {
     }
   }
 
-  private Call start(long id, Freshness freshness, Consumer<Response> answer) {
+  private Call start(
+      long id, Map<String, Member> members, Freshness freshness, Consumer<Response> answer) {
+    long bytes = RequestMemory.weigh(members.values());
+    boolean fits = context.requests.reserve(bytes);
     var call =
         new Call(
             failure -> answer.accept(Refusals.answer(context, id, reword(failure, freshness))),
-            context.counters.reads::decrementAndGet);
+            () -> {
+              context.counters.reads.decrementAndGet();
+              context.requests.release(fits ? bytes : 0);
+            });
     if (context.counters.reads.incrementAndGet() > MOST_READS) {
       call.fail(Refusals.overloaded("this node has too many reads in progress"));
+    } else if (!fits) {
+      call.fail(Refusals.outOfMemory());
     }
     return call;
   }

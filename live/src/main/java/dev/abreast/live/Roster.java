@@ -57,6 +57,10 @@ record Roster(List<Panel> panels) {
     return panels.get(slot);
   }
 
+  long bytes() {
+    return RequestMemory.weigh(panels.stream().map(Panel::member).toList());
+  }
+
   boolean readsClock() {
     return panels.stream().anyMatch(panel -> panel.key().readsClock());
   }

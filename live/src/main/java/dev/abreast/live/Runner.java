@@ -1,10 +1,12 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Member;
 import dev.abreast.view.View;
 import dev.abreast.view.ViewKey;
 import dev.abreast.view.Watches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,10 @@ final class Runner implements Watches {
 
   private final Context context;
   private final ViewKey key;
+  private final Member member;
   private final int id;
   private @Nullable View view;
+  private long memberBytes;
   private long watches;
   private long countedWatches;
   private long chargedBytes;
@@ -26,7 +30,8 @@ final class Runner implements Watches {
   /** While not null, gets the key and mask of each new watch. */
   @Nullable LongArrayList newWatches;
 
-  Runner(Context context, ViewKey key, int id) {
+  Runner(Context context, ViewKey key, Member member, int id) {
+    this.member = member;
     this.context = context;
     this.key = key;
     this.id = id;
@@ -35,6 +40,7 @@ final class Runner implements Watches {
   /** The operators, which the first call plans with the statistics of {@code snapshot}. */
   View view(Snapshot snapshot) {
     if (view == null) {
+      memberBytes = RequestMemory.weigh(List.of(member));
       view = context.planner.watch(key, snapshot, this);
     }
     return view;
@@ -59,7 +65,7 @@ final class Runner implements Watches {
   /** Reports the view's size to the node, which throws if it has no room for it. */
   long account(View running) {
     countWatches();
-    long bytes = running.memoryBytes() + watches * BYTES_A_WATCH;
+    long bytes = running.memoryBytes() + memberBytes + watches * BYTES_A_WATCH;
     chargedBytes = context.memory.charge(chargedBytes, bytes);
     return bytes;
   }

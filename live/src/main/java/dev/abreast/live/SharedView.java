@@ -100,7 +100,7 @@ final class SharedView {
     this.key = key;
     this.member = member;
     this.parts = parts;
-    runner = new Runner(context, key, id);
+    runner = new Runner(context, key, member, id);
   }
 
   /** Reads from both ends of this object. The result means nothing. */

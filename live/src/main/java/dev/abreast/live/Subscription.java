@@ -2,12 +2,14 @@ package dev.abreast.live;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class Subscription {
   private final ArrayDeque<Request> modifies = new ArrayDeque<>(0);
 
   private final LongSortedSet syncs = new LongAVLTreeSet();
+  private long reservedBytes;
   private long pushedMillis;
   private long lagNoticeMillis;
   private boolean starting = true;
@@ -68,7 +71,27 @@ final class Subscription {
     lagNoticeMillis = pushedMillis - LAGGING_MILLIS;
   }
 
+  /** Takes room for the members of a request, or ends the group. */
+  private boolean reserve(Map<String, Member> members) {
+    long bytes = RequestMemory.weigh(members.values());
+    boolean fits = context.requests.reserve(bytes);
+    if (fits) {
+      reservedBytes += bytes;
+    } else {
+      fail(Refusals.outOfMemory());
+    }
+    return fits;
+  }
+
+  private void release(long bytes) {
+    reservedBytes -= bytes;
+    context.requests.release(bytes);
+  }
+
   void open(Request.Subscribe request) {
+    if (!reserve(request.members())) {
+      return;
+    }
     Call opening = newCall(failure -> fail(Refusals.unlessCompacted(failure)));
     new Opening(context, lane.engine.reads, request, opening, c -> onLane(() -> opened(c))).start();
   }
@@ -116,7 +139,7 @@ final class Subscription {
   void modify(Request request) {
     if (modifies.size() == MOST_MODIFIES) {
       fail(Refusals.overloaded("this group has too many modifies in progress"));
-    } else {
+    } else if (!(request instanceof Request.Modify modify) || reserve(modify.set())) {
       modifies.add(request);
       nextModify();
     }
@@ -128,13 +151,15 @@ final class Subscription {
       Request request = modifies.remove();
       if (request instanceof Request.Modify modify) {
         Roster old = at.roster();
+        long setBytes = RequestMemory.weigh(modify.set().values());
         lane.engine.reads.plan(
             modify.set(),
-            newCall(this::refuseModify),
+            newCall(failure -> refuseModify(failure, setBytes)),
             set -> {
               Roster next = old.modified(set, modify.drop());
               String fingerprint = next.fingerprint(context.cluster.clusterId());
-              onLane(() -> acceptModify(at, next, fingerprint));
+              long freedBytes = old.bytes() + setBytes - next.bytes();
+              onLane(() -> acceptModify(at, next, fingerprint, freedBytes));
             });
       } else if (request instanceof Request.Invalid invalid) {
         console.send(invalid.answer());
@@ -142,14 +167,16 @@ final class Subscription {
     }
   }
 
-  private void acceptModify(Cursor at, Roster next, String fingerprint) {
+  private void acceptModify(Cursor at, Roster next, String fingerprint, long freedBytes) {
+    release(freedBytes);
     call = null;
     at.modify(next, fingerprint);
     openGroup(at);
     nextModify();
   }
 
-  private void refuseModify(Failure failure) {
+  private void refuseModify(Failure failure, long freedBytes) {
+    release(freedBytes);
     call = null;
     console.send(Response.Refused.modify(id, Refusals.unlessCompacted(failure)));
     nextModify();
@@ -272,6 +299,7 @@ final class Subscription {
     context.counters.groups.decrementAndGet();
     context.counters.groupsStarting.addAndGet(starting ? -1 : 0);
     noteBehind(false);
+    release(reservedBytes);
     if (call != null) {
       var _ = call.end();
     }

@@ -12,6 +12,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.Response.Delta;
@@ -169,6 +170,24 @@ final class IsolationTest {
       assertThat(refusals(flood)).isNotEmpty().allMatch(IsolationTest::saysWhenToRetry);
       assertThat(node.engine.stats().memoryBytes()).isLessThan(limit * 3 / 2);
       assertThat(screen.rows(1, "fuel")).containsExactly(List.of(7L));
+    }
+  }
+
+  @Test
+  void waitingRequestsWithLargeParametersAreRefusedWhileSmallOnesAreServed() {
+    try (var node = loaded(LiveOptions.forHeap(64 << 20))) {
+      Screen screen = node.connect();
+      var large = Map.of("m", new Member("RETURN size($s)", Map.of("s", "x".repeat(1 << 20))));
+
+      for (long id = 10; id < 30; id += 2) {
+        screen.send(new Request.Query(id, large, new Freshness.AtLeast(99), 60_000));
+        screen.send(new Request.Subscribe(id + 1, large, 99, Protocol.NONE, null, 60_000));
+      }
+      screen.subscribe(1, Map.of("fuel", fuelOf(1)));
+      node.settle();
+
+      assertThat(refusals(screen)).hasSize(18).allMatch(IsolationTest::saysWhenToRetry);
+      assertThat(screen.state(1)).isNotNull();
     }
   }
 

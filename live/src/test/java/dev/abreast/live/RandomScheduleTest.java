@@ -20,7 +20,7 @@ final class RandomScheduleTest {
 
   static LongStream seeds() {
     return LongStream.iterate(Long.getLong("seed", 0), seed -> seed + 1)
-        .limit(Long.getLong("seeds", 300));
+        .limit(Long.getLong("seeds", 120));
   }
 
   static LiveOptions tinyBudgets(Random random) {

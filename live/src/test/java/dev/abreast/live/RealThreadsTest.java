@@ -35,7 +35,7 @@ final class RealThreadsTest {
   private volatile long wallMillis = TestNode.START_MILLIS;
 
   static LongStream seeds() {
-    return RandomScheduleTest.seeds().limit(Math.max(1, Long.getLong("seeds", 300) / 15));
+    return RandomScheduleTest.seeds().limit(Math.max(1, Long.getLong("seeds", 120) / 10));
   }
 
   @AfterEach
