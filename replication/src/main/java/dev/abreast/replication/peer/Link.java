@@ -20,9 +20,6 @@ public interface Link {
   /** Whether both ends have proved themselves, and the link has not closed since. */
   boolean isOpen();
 
-  /** The bytes given to {@link #send} that the socket has not yet taken. */
-  long queuedBytes();
-
   /** The bytes read so far, which grow while a long message is still on its way. */
   long receivedBytes();
 

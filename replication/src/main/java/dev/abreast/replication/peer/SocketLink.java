@@ -110,11 +110,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
-  public long queuedBytes() {
-    return queuedBytes.get();
-  }
-
-  @Override
   public long receivedBytes() {
     return receivedBytes.get();
   }

@@ -199,11 +199,6 @@ public final class SimNetwork {
     }
 
     @Override
-    public long queuedBytes() {
-      return 0;
-    }
-
-    @Override
     public long receivedBytes() {
       return receivedBytes;
     }
