@@ -18,6 +18,7 @@ final class Runner implements Watches {
   private static final int BYTES_A_WATCH = 32;
 
   private final Context context;
+  private final WatchIndex index;
   private final ViewKey key;
   private final Member member;
   private final int id;
@@ -30,9 +31,10 @@ final class Runner implements Watches {
   /** While not null, gets the key and mask of each new watch. */
   @Nullable LongArrayList newWatches;
 
-  Runner(Context context, ViewKey key, Member member, int id) {
+  Runner(Context context, WatchIndex index, ViewKey key, Member member, int id) {
     this.member = member;
     this.context = context;
+    this.index = index;
     this.key = key;
     this.id = id;
   }
@@ -48,7 +50,7 @@ final class Runner implements Watches {
 
   @Override
   public void watch(long key, long mask) {
-    context.watches.add(key, mask, id);
+    index.add(key, mask, id);
     watches++;
     if (newWatches != null) {
       newWatches.add(key);
@@ -58,7 +60,7 @@ final class Runner implements Watches {
 
   @Override
   public void unwatch(long key, long mask) {
-    context.watches.remove(key, mask, id);
+    index.remove(key, mask, id);
     watches--;
   }
 
