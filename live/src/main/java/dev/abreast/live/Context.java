@@ -20,6 +20,7 @@ final class Context {
   final MemoryMeter memory;
   final RequestMemory requests;
   final Counters counters = new Counters();
+  final WatchIndex watches = new WatchIndex();
 
   /**
    * Replaced when the node catches up by checkpoint. Handles mean nothing across that, but its

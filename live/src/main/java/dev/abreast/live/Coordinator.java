@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ final class Coordinator {
   private static final int EXPIRIES_IN_TICK = 256;
 
   private final Context context;
-  private final Executor thread;
   private final Waits waits;
   private final Frontier frontier;
   private final Views views;
@@ -47,8 +45,7 @@ final class Coordinator {
   private volatile long finishedRevision;
   private volatile long finishedMillis;
 
-  Coordinator(Context context, Waits waits, Executor thread) {
-    this.thread = thread;
+  Coordinator(Context context, Waits waits) {
     this.context = context;
     this.waits = waits;
     frontier = new Frontier(context.graph);
@@ -60,7 +57,7 @@ final class Coordinator {
   void askForTurn() {
     if (!turnAsked.get() && turnAsked.compareAndSet(false, true)) {
       askedMillis = context.nowMillis();
-      thread.execute(turn);
+      context.host.coordinator().execute(turn);
     }
   }
 

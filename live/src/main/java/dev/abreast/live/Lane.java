@@ -27,7 +27,6 @@ public final class Lane {
   private static final int SAMPLE_EVERY = 16;
 
   final LiveEngine engine;
-  final Coordinator coordinator;
   final PushWriter writer = new PushWriter();
   final byte[][] bodies = new byte[Limits.MEMBERS_IN_GROUP][];
   private final Executor thread;
@@ -44,8 +43,7 @@ public final class Lane {
   /** The coordinator's own: mailboxes that it has filled, and not yet told this lane about. */
   private List<Mailbox> post = new ArrayList<>();
 
-  Lane(LiveEngine engine, Coordinator coordinator, Executor thread) {
-    this.coordinator = coordinator;
+  Lane(LiveEngine engine, Executor thread) {
     this.engine = engine;
     this.thread = thread;
   }

@@ -23,23 +23,21 @@ public final class LiveEngine {
   private static final int FEW_GROUPS = 100;
 
   final Context context;
-  private final Waits waits;
-  private final List<Coordinator> coordinators = new CopyOnWriteArrayList<>();
+  final Coordinator coordinator;
   final Reads reads;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private volatile LongConsumer delayObserver = _ -> {};
 
   public LiveEngine(Graph graph, LiveOptions options, Host host, ClusterLink cluster) {
     context = new Context(graph, options, host, cluster);
-    waits = new Waits(context);
+    var waits = new Waits(context);
+    coordinator = new Coordinator(context, waits);
     reads = new Reads(context, waits);
   }
 
   /** Makes the lane of one socket thread, whose executor must queue tasks and run them in order. */
   public Lane lane(Executor thread) {
-    var coordinator = new Coordinator(context, waits, thread);
-    coordinators.add(coordinator);
-    var lane = new Lane(this, coordinator, thread);
+    var lane = new Lane(this, thread);
     lanes.add(lane);
     return lane;
   }
@@ -47,12 +45,12 @@ public final class LiveEngine {
   /** Tells that the graph has a new revision. It costs at most the waking of one thread. */
   public void onRevision() {
     context.promoteSuccessor();
-    coordinators.forEach(Coordinator::askForTurn);
+    coordinator.askForTurn();
   }
 
   /** Drives waits, heartbeats, notices of lag and time thresholds. */
   public void onTimer() {
-    coordinators.forEach(Coordinator::tick);
+    coordinator.tick();
     lanes.forEach(Lane::tick);
   }
 
@@ -63,7 +61,7 @@ public final class LiveEngine {
    */
   public void replaceGraph(Graph graph) {
     context.replaceGraph(graph);
-    coordinators.forEach(Coordinator::askForTurn);
+    coordinator.askForTurn();
   }
 
   /**
@@ -83,7 +81,7 @@ public final class LiveEngine {
 
   /** Lists the views that have done the most work. {@code answer} must return at once. */
   public void mostExpensive(int count, Consumer<List<ViewCost>> answer) {
-    coordinators.getFirst().mostExpensive(count, answer);
+    coordinator.mostExpensive(count, answer);
   }
 
   public LiveStats stats() {
@@ -102,17 +100,13 @@ public final class LiveEngine {
     delayObserver.accept(millis);
   }
 
-  private long stalledMillis() {
-    return coordinators.stream().mapToLong(Coordinator::stalledMillis).max().orElse(0);
-  }
-
   boolean isCutOff() {
     return context.cluster.silenceMillis() >= CUT_OFF_MILLIS;
   }
 
   /** How far the whole node is behind the cluster. */
   long lagMillis() {
-    return Math.max(context.cluster.lagMillis(), stalledMillis());
+    return Math.max(context.cluster.lagMillis(), coordinator.stalledMillis());
   }
 
   @Nullable Failure reasonToRefuseGroups() {
@@ -124,7 +118,8 @@ public final class LiveEngine {
       return Refusals.overloaded("this node serves its limit of " + groups + " groups");
     } else if (context.memory.isFull()) {
       return Refusals.outOfMemory();
-    } else if (stalledMillis() > STALLED_MILLIS || (behind > FEW_GROUPS && behind > groups / 2)) {
+    } else if (coordinator.stalledMillis() > STALLED_MILLIS
+        || (behind > FEW_GROUPS && behind > groups / 2)) {
       return Refusals.overloaded("this node cannot keep the groups that it has fresh");
     }
     return null;

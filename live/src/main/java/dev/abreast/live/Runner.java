@@ -18,7 +18,6 @@ final class Runner implements Watches {
   private static final int BYTES_A_WATCH = 32;
 
   private final Context context;
-  private final WatchIndex index;
   private final ViewKey key;
   private final Member member;
   private final int id;
@@ -31,10 +30,9 @@ final class Runner implements Watches {
   /** While not null, gets the key and mask of each new watch. */
   @Nullable LongArrayList newWatches;
 
-  Runner(Context context, WatchIndex index, ViewKey key, Member member, int id) {
+  Runner(Context context, ViewKey key, Member member, int id) {
     this.member = member;
     this.context = context;
-    this.index = index;
     this.key = key;
     this.id = id;
   }
@@ -50,7 +48,7 @@ final class Runner implements Watches {
 
   @Override
   public void watch(long key, long mask) {
-    index.add(key, mask, id);
+    context.watches.add(key, mask, id);
     watches++;
     if (newWatches != null) {
       newWatches.add(key);
@@ -60,7 +58,7 @@ final class Runner implements Watches {
 
   @Override
   public void unwatch(long key, long mask) {
-    index.remove(key, mask, id);
+    context.watches.remove(key, mask, id);
     watches--;
   }
 

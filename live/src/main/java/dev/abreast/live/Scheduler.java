@@ -73,7 +73,7 @@ final class Scheduler {
     pacing = context.options.pacing();
     inboxes = new Inboxes(context.options);
     reconciler = new Reconciler(context, frontier, handBack);
-    router = new Router(views.watches, views, reconciler.recent, this::touch);
+    router = new Router(context.watches, views, reconciler.recent, this::touch);
     toWorkers = new Errands(context, context.host.workers(), handBack);
     toSlowLane = new Errands(context, context.slowLane, handBack);
     cutter = new Cutter(context, frontier, this::await);

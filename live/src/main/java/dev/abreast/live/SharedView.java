@@ -95,18 +95,12 @@ final class SharedView {
   /** The only field that other threads read: it stops an advance that nobody needs. */
   volatile boolean dropped;
 
-  SharedView(
-      Context context,
-      WatchIndex index,
-      int id,
-      ViewKey key,
-      Member member,
-      List<SharedView> parts) {
+  SharedView(Context context, int id, ViewKey key, Member member, List<SharedView> parts) {
     this.id = id;
     this.key = key;
     this.member = member;
     this.parts = parts;
-    runner = new Runner(context, index, key, member, id);
+    runner = new Runner(context, key, member, id);
   }
 
   /** Reads from both ends of this object. The result means nothing. */

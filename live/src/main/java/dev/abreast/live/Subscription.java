@@ -64,7 +64,7 @@ final class Subscription {
     this.console = console;
     this.lane = lane;
     context = lane.engine.context;
-    coordinator = lane.coordinator;
+    coordinator = lane.engine.coordinator;
     context.counters.groups.incrementAndGet();
     context.counters.groupsStarting.incrementAndGet();
     pushedMillis = context.nowMillis();

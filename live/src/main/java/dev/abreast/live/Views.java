@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Views {
   static final long LINGER_MILLIS = 30_000;
 
-  final WatchIndex watches = new WatchIndex();
   private final Context context;
   private final Map<ViewKey, SharedView> byKey = new HashMap<>();
 
@@ -66,7 +65,7 @@ final class Views {
       parts.add(acquire(part, member));
     }
     int id = freeIds.isEmpty() ? nextId++ : freeIds.popInt();
-    view = new SharedView(context, watches, id, key, member, List.copyOf(parts));
+    view = new SharedView(context, id, key, member, List.copyOf(parts));
     for (SharedView part : parts) {
       part.addDependent(view);
     }
