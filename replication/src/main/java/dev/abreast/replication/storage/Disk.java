@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -17,6 +19,9 @@ import java.util.zip.CRC32C;
 
 /** File calls that do their whole job: all the bytes, and names that survive a power loss. */
 public final class Disk {
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private Disk() {}
 
   /** The CRC32C of the remaining bytes, which stay unconsumed. */
@@ -63,11 +68,11 @@ public final class Disk {
     syncFolder(parent(to));
   }
 
-  /** Creates the folder and its parents where they are missing, durably. */
+  /** Creates the folder and its parents where they are missing, durably, for this user alone. */
   public static Path createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = createFolder(parent(folder));
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, OWNER_ONLY);
       syncFolder(parent);
     }
     return folder;

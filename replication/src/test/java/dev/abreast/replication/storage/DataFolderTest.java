@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +20,16 @@ class DataFolderTest {
       assertThatThrownBy(() -> DataFolder.open(path)).hasMessageContaining("in use");
     }
     DataFolder.open(path).close();
+  }
+
+  @Test
+  void otherUsersCannotLookInside() throws IOException {
+    Path data = path.resolve("data");
+    DataFolder.open(data).close();
+    for (Path folder : List.of(data, data.resolve("checkpoints"))) {
+      assertThat(Files.getPosixFilePermissions(folder))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   @Test
