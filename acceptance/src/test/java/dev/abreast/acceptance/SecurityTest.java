@@ -130,6 +130,7 @@ class SecurityTest extends InShell {
         .contains("revision 1");
     assertThat(shell.abreast("status", "--url", replica, "--token-file", "token").exitCode())
         .isEqualTo(4);
+    assertThat(shell.abreast("status", url, "--ca-cert", "cert.pem").exitCode()).isEqualTo(2);
   }
 
   private String token(String role) throws Exception {

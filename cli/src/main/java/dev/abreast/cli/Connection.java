@@ -64,7 +64,7 @@ final class Connection {
   /** A client that stays with the nodes that were named. */
   Client client() throws IOException {
     ClientBuilder builder =
-        Client.builder(urls).followHints(false).timeout(Duration.ofSeconds(timeoutSeconds));
+        Client.builder(nodes()).followHints(false).timeout(Duration.ofSeconds(timeoutSeconds));
     String bearer = token();
     if (bearer != null) {
       builder.token(bearer);
@@ -77,12 +77,20 @@ final class Connection {
 
   /** The same nodes, for the load generator. */
   Target target() throws IOException {
-    return new Target(
-        urls.stream().map(url -> URI.create(withScheme(url))).toList(), token(), trusted);
+    return new Target(nodes().stream().map(URI::create).toList(), token(), trusted);
   }
 
-  private static String withScheme(String url) {
-    return url.contains("://") ? url : "http://" + url;
+  private List<String> nodes() {
+    return urls.stream().map(this::withScheme).toList();
+  }
+
+  /** Whoever names an authority expects TLS, and must not have a token sent without it. */
+  private String withScheme(String url) {
+    String whole = url.contains("://") ? url : (trusted == null ? "http://" : "https://") + url;
+    if (trusted != null && !whole.matches("(?i)(https|wss)://.*")) {
+      throw new IllegalArgumentException("--ca-cert needs an https:// URL, not " + url);
+    }
+    return whole;
   }
 
   /** The body of an HTTP answer, from the first node that can be reached. */
