@@ -4,7 +4,6 @@ import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
-import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,11 +49,6 @@ public final class Freight implements Workload {
       members.put(panel.memberName(), panel.member(company.key(panel.scope(), console)));
     }
     return members;
-  }
-
-  /** The depot whose {@code open} property the hot commits flip. */
-  public VertexId hotDepot() {
-    return Company.depot(company.hubOf(Company.MAINLAND));
   }
 
   /** Counts the groups that the first {@code commits} commits change. */
