@@ -119,6 +119,18 @@ class ClientPortTest {
   }
 
   @Test
+  void aChangeFeedCannotShareAGroupsId() throws Exception {
+    try (Wire client = new Wire(VOTER)) {
+      client.expect("hello");
+      client.send("{\"op\":\"subscribe\",\"id\":1,\"members\":{\"m\":{\"query\":\"RETURN 1\"}}}");
+      client.expect("subscribed");
+      client.expect("snapshot");
+      client.send("{\"op\":\"changes\",\"id\":1,\"after\":0}");
+      assertThat(client.expect("error").toString()).contains("\"id\":1", "bad_request");
+    }
+  }
+
+  @Test
   void aRequestPastTheLimitIsRefused() throws Exception {
     String huge = "{\"do\":[" + " ".repeat(Limits.REQUEST_BYTES) + "]}";
     var answer = http(VOTER, "/v1/commit", huge);

@@ -84,7 +84,12 @@ final class Metrics {
             "The node holds every commit acknowledged this long ago",
             replication.lagMillis() / 1000.0),
         gauge("connections", "Open client connections", backend.traffic().connections()),
-        gauge("consoles", "Open WebSockets", backend.traffic().consoles()));
+        gauge("consoles", "Open WebSockets", backend.traffic().consoles()),
+        gauge("request_bytes", "Set aside for large requests", backend.traffic().requestBytes()),
+        gauge(
+            "unsent_bytes",
+            "Large answers and pushes that clients have not taken",
+            backend.traffic().unsentBytes()));
   }
 
   private static List<MetricSnapshot> voter(Voter.@Nullable Stats voter) {

@@ -38,10 +38,14 @@ public final class Node implements AutoCloseable {
   /** Opens the data folder and the ports, and returns. Catching up goes on in the background. */
   public Node(NodeConfig config) throws IOException {
     Secret secret = config.secret();
-    if (secret == null && !InetAddress.getByName(config.listen().host()).isLoopbackAddress()) {
+    boolean isLocal = InetAddress.getByName(config.listen().host()).isLoopbackAddress();
+    if (secret == null && !isLocal) {
       throw new IllegalArgumentException(
           config.listen()
               + " is not on loopback, so the node needs --secret-file; make one for the whole cluster with: openssl rand -hex 32 > secret");
+    }
+    if (config.tls() == null && !isLocal) {
+      LOG.warn("Without --tls-cert and --tls-key, data and tokens cross the network in the clear");
     }
     SslContext clientTls = clientTls(config.tls());
     PrometheusRegistry registry = new PrometheusRegistry();

@@ -24,7 +24,14 @@ public record Backend(
   /** A request of this size or more is decoded in the background. */
   static final int LARGE_REQUEST_BYTES = 64 << 10;
 
+  /** An answer or push of this size or more needs a share of the node's {@link Allowance}. */
+  static final int LARGE_ANSWER_BYTES = 64 << 10;
+
   private static final long RETRY_MILLIS = 500;
+
+  static final Failure TOO_MUCH_UNSENT =
+      new Failure(ErrorCode.OVERLOADED, "too many large answers wait for slow clients on this node")
+          .retryAfter(RETRY_MILLIS);
 
   /** Whether clients should be sent here. */
   public boolean isReady() {

@@ -1,8 +1,10 @@
 package dev.abreast.server.port;
 
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
+import dev.abreast.server.access.Gate;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
@@ -11,12 +13,13 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects a request's body. One that is too large is passed on as a failed request, so that its
- * answer keeps its turn, and the rest of it is discarded.
+ * Collects a request's body. One that is too large, or is long and comes with no valid token, is
+ * passed on as a failed request, so that its answer keeps its turn, and the rest is discarded.
  */
 final class BodyAggregator extends HttpObjectAggregator {
   static final Failure TOO_LARGE =
@@ -24,8 +27,19 @@ final class BodyAggregator extends HttpObjectAggregator {
           ErrorCode.TOO_LARGE,
           "the request is past the limit of " + Limits.REQUEST_BYTES + " bytes");
 
-  BodyAggregator() {
+  private final Gate gate;
+
+  BodyAggregator(Gate gate) {
     super(Limits.REQUEST_BYTES);
+    this.gate = gate;
+  }
+
+  @Override
+  protected boolean isContentLengthInvalid(HttpMessage start, int maxBytes) {
+    boolean isLong =
+        HttpUtil.isTransferEncodingChunked(start)
+            || super.isContentLengthInvalid(start, Intake.STRANGER_BYTES);
+    return isLong && (super.isContentLengthInvalid(start, maxBytes) || !isAdmitted(start));
   }
 
   @Override
@@ -43,5 +57,13 @@ final class BodyAggregator extends HttpObjectAggregator {
     failed.headers().set(oversized.headers());
     failed.setDecoderResult(DecoderResult.failure(new TooLongHttpContentException()));
     context.fireChannelRead(failed);
+  }
+
+  private boolean isAdmitted(HttpMessage start) {
+    try {
+      return gate.admit(start.headers()).isPresent();
+    } catch (AbreastException refused) {
+      return false;
+    }
   }
 }

@@ -93,13 +93,15 @@ public final class ClientPort implements AutoCloseable {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
+    Intake intake = new Intake(channel, backend.traffic().requests, thread);
     channel
         .pipeline()
         .addLast(
+            intake,
             new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
             new HttpServerCodec(),
-            new BodyAggregator(),
-            new HttpConnection(backend, routes, thread));
+            new BodyAggregator(backend.gate()),
+            new HttpConnection(backend, routes, thread, intake));
   }
 
   /**

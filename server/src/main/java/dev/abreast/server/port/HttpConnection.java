@@ -31,19 +31,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Backend backend;
   private final List<Route> routes;
   private final SocketThread thread;
+  private final Intake intake;
   private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
   private @Nullable CompletableFuture<Reply> running;
 
-  HttpConnection(Backend backend, List<Route> routes, SocketThread thread) {
+  HttpConnection(Backend backend, List<Route> routes, SocketThread thread, Intake intake) {
     this.backend = backend;
     this.routes = routes;
     this.thread = thread;
+    this.intake = intake;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    waiting.add((FullHttpRequest) message);
-    next(context);
+    if (message instanceof FullHttpRequest request) {
+      intake.requestRead();
+      waiting.add(request);
+      next(context);
+    } else {
+      SocketConnection.refuseEarlyBytes(context, message);
+    }
   }
 
   @Override
@@ -69,7 +76,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void next(ChannelHandlerContext context) {
     FullHttpRequest request = running == null ? waiting.poll() : null;
-    context.channel().config().setAutoRead(waiting.isEmpty());
+    intake.setPaused(!waiting.isEmpty());
     if (request == null) {
       return;
     }
@@ -79,14 +86,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Reply> reply;
     try {
       if (readable && path(request).equals(Protocol.WEBSOCKET_PATH)) {
-        SocketConnection.open(context, request, backend, thread);
+        SocketConnection.open(context, request, backend, thread, intake);
         return;
       }
       reply = answer(request);
     } catch (AbreastException e) {
       reply = CompletableFuture.failedFuture(e);
     } catch (WebSocketHandshakeException e) {
-      reply = refuse(426, Protocol.WEBSOCKET_PATH + " takes only a WebSocket handshake");
+      reply =
+          refuse(426, Protocol.WEBSOCKET_PATH + " takes only a WebSocket handshake")
+              .thenApply(r ->
+                  r.with(HttpHeaderNames.UPGRADE, "websocket")
+                      .with(HttpHeaderNames.SEC_WEBSOCKET_VERSION, SocketConnection.VERSION));
     } finally {
       request.release();
     }
@@ -94,6 +105,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var _ =
         reply.whenComplete((done, problem) ->
             thread.execute(() -> {
+              intake.release();
               if (problem == null) {
                 send(context, done, origin, keepAlive);
               } else if (!(problem instanceof CancellationException)) {
@@ -108,6 +120,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private CompletableFuture<Reply> answer(FullHttpRequest request) {
     Throwable unreadable = request.decoderResult().cause();
     if (unreadable instanceof TooLongHttpContentException) {
+      require(backend.gate().admit(request.headers()), Role.READ);
       throw new AbreastException(BodyAggregator.TOO_LARGE);
     } else if (unreadable != null) {
       return refuse(400, "this is not a well-formed HTTP request");
@@ -130,11 +143,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Role role = route.role();
     if (role != null) {
-      grant
-          .orElseThrow(() ->
-              new AbreastException(
-                  ErrorCode.UNAUTHORIZED, "send a token as 'Authorization: Bearer TOKEN'"))
-          .require(role);
+      require(grant, role);
     }
     byte[] body = ByteBufUtil.getBytes(request.content());
     return body.length < Backend.LARGE_REQUEST_BYTES
@@ -150,7 +159,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     reply.with(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
     Reply.Body longBody = reply.longBody();
-    if (longBody == null) {
+    int bytes = reply.response().content().readableBytes();
+    if (bytes >= Backend.LARGE_ANSWER_BYTES) {
+      Allowance.Share share = backend.traffic().answers.tryTake(context.channel(), bytes);
+      if (share == null) {
+        send(context, Reply.of(Backend.TOO_MUCH_UNSENT), origin, keepAlive);
+      } else {
+        ChannelFuture sent = context.writeAndFlush(reply.response());
+        afterReply(context, sent.addListener(_ -> share.release()), keepAlive);
+      }
+    } else if (longBody == null) {
       afterReply(context, context.writeAndFlush(reply.response()), keepAlive);
     } else {
       Download.start(
@@ -164,14 +182,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void afterReply(ChannelHandlerContext context, ChannelFuture sent, boolean keepAlive) {
     var _ =
-        sent.addListener(_ -> {
-          if (keepAlive) {
+        sent.addListener(written -> {
+          if (!written.isSuccess()) {
+            var _ = context.close();
+          } else if (keepAlive) {
             running = null;
             next(context);
           } else {
             thread.linger(context.channel());
           }
         });
+  }
+
+  private static void require(Optional<Grant> grant, Role role) {
+    grant
+        .orElseThrow(() ->
+            new AbreastException(
+                ErrorCode.UNAUTHORIZED, "send a token as 'Authorization: Bearer TOKEN'"))
+        .require(role);
   }
 
   private static String path(FullHttpRequest request) {

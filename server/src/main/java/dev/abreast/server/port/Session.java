@@ -29,6 +29,8 @@ final class Session {
   private static final long AUTH_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FULL_RETRY_MILLIS = 1000;
   private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
+  private static final Failure NO_TOKEN =
+      new Failure(ErrorCode.UNAUTHORIZED, "send {\"op\":\"auth\",\"token\":\"...\"} first");
 
   /** What a session asks of its connection. */
   interface Socket {
@@ -37,6 +39,9 @@ final class Session {
 
     /** Flushes after the thread's other queued tasks, so that a run of answers is one write. */
     void flushSoon();
+
+    /** The client has a grant, so it may send long requests. */
+    void trust();
 
     void close(WebSocketCloseStatus status);
   }
@@ -79,8 +84,12 @@ final class Session {
   /** Any thread may call this. */
   Decoded decode(byte[] json, int length) {
     Request request = RequestJson.decode(json, 0, length, cluster);
-    return new Decoded(
-        request, request instanceof Request.Commit c ? CommitCodec.encode(c.commit()) : null);
+    try {
+      return new Decoded(
+          request, request instanceof Request.Commit c ? CommitCodec.encode(c.commit()) : null);
+    } catch (AbreastException e) {
+      return new Decoded(new Request.Invalid(request.id(), null, e.failure()), null);
+    }
   }
 
   boolean hasRoom() {
@@ -93,10 +102,7 @@ final class Session {
     if (request instanceof Request.Auth auth) {
       authenticate(auth);
     } else if (allowed == null) {
-      refuseAndClose(
-          request.id(),
-          new Failure(ErrorCode.UNAUTHORIZED, "send {\"op\":\"auth\",\"token\":\"...\"} first"),
-          WebSocketCloseStatus.POLICY_VIOLATION);
+      refuseAndClose(request.id(), NO_TOKEN, WebSocketCloseStatus.POLICY_VIOLATION);
     } else if (!endIfExpired(request.id())) {
       try {
         dispatch(decoded, allowed);
@@ -114,6 +120,10 @@ final class Session {
       allowed.require(Role.WRITE);
       commit(request.id(), commit);
       return;
+    }
+    if (request instanceof Request.Changes && console.hasGroup(request.id())) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, "id: this was a group's, which has now ended; give each its own");
     }
     if (feeds.handle(request)) {
       return;
@@ -160,6 +170,7 @@ final class Session {
     if (greeted) {
       return;
     }
+    socket.trust();
     Traffic traffic = backend.traffic();
     if (traffic.isDraining() || traffic.isFull()) {
       traffic.connectionRefused();
@@ -220,6 +231,10 @@ final class Session {
     if (openCommits == 0) {
       socket.close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
     }
+  }
+
+  void refuseStranger() {
+    fail(NO_TOKEN, WebSocketCloseStatus.POLICY_VIOLATION);
   }
 
   /** Tells the client why the whole connection ends. */

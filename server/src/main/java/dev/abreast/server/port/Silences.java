@@ -81,7 +81,7 @@ final class Silences {
   private void sweepLater() {
     sweeping = freeSlots.size() < slots;
     if (sweeping) {
-      var _ = thread.schedule(SWEEP_NANOS, () -> thread.execute(this::sweep));
+      var _ = thread.schedule(SWEEP_NANOS, this::sweep);
     }
   }
 }

@@ -15,6 +15,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -24,13 +25,17 @@ import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Session.Socket {
@@ -40,29 +45,47 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
           .closeOnProtocolViolation(false)
           .build();
 
+  static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
+
+  /** A client's control frame has two bytes of header and four of mask. */
+  private static final int CONTROL_HEADER_BYTES = 6;
+
   private static final long CLOSE_NANOS = MILLISECONDS.toNanos(10_000);
 
   private final Channel channel;
   private final Backend backend;
   private final SocketThread thread;
+  private final Intake intake;
   private final int timerSlot;
   private final SocketOutlet outlet;
   private final Session session;
   private final Queue<WebSocketFrame> waiting = new ArrayDeque<>(2);
 
-  private boolean decoding;
+  /** No frame is taken before the session has started, or while one is decoded elsewhere. */
+  private boolean busy = true;
+
   private boolean flushQueued;
   private boolean closing;
 
   /** Answers the handshake, and puts a WebSocket in the place of an HTTP connection. */
   static void open(
-      ChannelHandlerContext http, FullHttpRequest request, Backend backend, SocketThread thread) {
+      ChannelHandlerContext http,
+      FullHttpRequest request,
+      Backend backend,
+      SocketThread thread,
+      Intake intake) {
     Optional<Grant> grant = backend.gate().admit(request.headers());
+    if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+      throw new WebSocketHandshakeException("another version");
+    }
     String cluster = backend.replication().clusterId();
     if (cluster == null) {
       throw new AbreastException(backend.notReady());
     }
     var _ = new WebSocketServerHandshaker13(null, null, FRAMES).handshake(http.channel(), request);
+    if (!http.channel().isActive()) {
+      return;
+    }
     ChannelPipeline pipeline = http.pipeline();
     pipeline.remove(IdleStateHandler.class);
     pipeline.remove(http.handler());
@@ -71,29 +94,52 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
             Objects.requireNonNull(pipeline.context(WebSocketFrameEncoder.class)),
             cluster,
             backend,
-            thread);
+            thread,
+            intake);
     pipeline.addLast(new WebSocketFrameAggregator(Limits.REQUEST_BYTES), connection);
     thread.sockets().add(connection);
     backend.traffic().addConsoles(1);
     // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
     thread.execute(() -> {
-      connection.session.start(grant.orElse(null));
+      connection.start(grant.orElse(null));
     });
   }
 
+  /** Ends a connection that sent on without waiting for the answer to its handshake. */
+  static void refuseEarlyBytes(ChannelHandlerContext context, Object message) {
+    ReferenceCountUtil.release(message);
+    var _ = context.close();
+  }
+
   private SocketConnection(
-      ChannelHandlerContext encoder, String cluster, Backend backend, SocketThread thread) {
+      ChannelHandlerContext encoder,
+      String cluster,
+      Backend backend,
+      SocketThread thread,
+      Intake intake) {
     this.channel = encoder.channel();
     this.backend = backend;
     this.thread = thread;
+    this.intake = intake;
     timerSlot = thread.silences().add(this::onTimer);
-    outlet = new SocketOutlet(encoder, thread.silences(), timerSlot);
+    outlet =
+        new SocketOutlet(
+            encoder, thread.silences(), timerSlot, backend.traffic().answers, this::onNoRoom);
     session = new Session(this, outlet, cluster, backend, thread);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    waiting.add((WebSocketFrame) message);
+    if (!(message instanceof WebSocketFrame frame)) {
+      refuseEarlyBytes(context, message);
+      return;
+    }
+    if (frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame) {
+      intake.disregard(CONTROL_HEADER_BYTES + frame.content().readableBytes());
+    } else {
+      intake.requestRead();
+    }
+    waiting.add(frame);
     resume();
   }
 
@@ -144,7 +190,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   public void resume() {
     while (!waiting.isEmpty()
-        && (closing || (!decoding && session.hasRoom() && channel.isWritable()))) {
+        && (closing || (!busy && session.hasRoom() && channel.isWritable()))) {
       WebSocketFrame frame = waiting.remove();
       try {
         take(frame);
@@ -152,12 +198,17 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
         frame.release();
       }
     }
-    if (channel.config().isAutoRead() != waiting.isEmpty()) {
-      channel.config().setAutoRead(waiting.isEmpty());
-      if (!waiting.isEmpty()) {
-        backend.traffic().connectionPaused();
-      }
+    if (waiting.isEmpty() && !busy) {
+      intake.release();
     }
+    if (intake.setPaused(!waiting.isEmpty()) && !waiting.isEmpty()) {
+      backend.traffic().connectionPaused();
+    }
+  }
+
+  @Override
+  public void trust() {
+    intake.onLongRequest(null);
   }
 
   @Override
@@ -176,6 +227,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     if (!closing) {
       closing = true;
       outlet.end();
+      intake.discardTheRest();
       var _ =
           channel
               .writeAndFlush(new CloseWebSocketFrame(status))
@@ -184,6 +236,17 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       thread.closeAfter(CLOSE_NANOS, channel);
       thread.execute(session::end);
     }
+  }
+
+  private void start(@Nullable Grant grant) {
+    intake.onLongRequest(session::refuseStranger);
+    session.start(grant);
+    busy = false;
+    resume();
+  }
+
+  private void onNoRoom() {
+    session.fail(Backend.TOO_MUCH_UNSENT, WebSocketCloseStatus.TRY_AGAIN_LATER);
   }
 
   private void take(WebSocketFrame frame) {
@@ -208,12 +271,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       return;
     }
     byte[] bytes = ByteBufUtil.getBytes(message);
-    decoding = true;
+    busy = true;
     var _ =
         CompletableFuture.supplyAsync(() -> session.decode(bytes, length), backend.background())
             .whenComplete((decoded, problem) ->
                 thread.execute(() -> {
-                  decoding = false;
+                  busy = false;
+                  intake.release();
                   if (problem != null) {
                     SocketThread.drop(channel, problem);
                   } else if (!closing) {

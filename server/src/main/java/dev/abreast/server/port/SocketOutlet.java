@@ -19,16 +19,29 @@ final class SocketOutlet implements Outlet {
   private final ChannelHandlerContext encoder;
   private final Silences silences;
   private final int timerSlot;
+  private final Allowance allowance;
+  private final Runnable onNoRoom;
   private @Nullable ByteBuf gathered;
   private boolean unflushed;
   private boolean ended;
 
-  /** Writes from {@code encoder}'s place in the pipeline, which passes that frame encoder by. */
-  SocketOutlet(ChannelHandlerContext encoder, Silences silences, int timerSlot) {
+  /**
+   * Writes from {@code encoder}'s place in the pipeline, which passes that frame encoder by.
+   *
+   * @param onNoRoom must end this outlet, since a large message has been dropped
+   */
+  SocketOutlet(
+      ChannelHandlerContext encoder,
+      Silences silences,
+      int timerSlot,
+      Allowance allowance,
+      Runnable onNoRoom) {
     this.channel = encoder.channel();
     this.encoder = encoder;
     this.silences = silences;
     this.timerSlot = timerSlot;
+    this.allowance = allowance;
+    this.onNoRoom = onNoRoom;
   }
 
   @Override
@@ -41,6 +54,26 @@ final class SocketOutlet implements Outlet {
     if (ended) {
       return;
     }
+    if (length >= Backend.LARGE_ANSWER_BYTES) {
+      sendLarge(bytes, offset, length);
+    } else if (gather(bytes, offset, length).readableBytes() >= GATHER_BYTES) {
+      handOver();
+    }
+  }
+
+  private void sendLarge(byte[] bytes, int offset, int length) {
+    Allowance.Share share = allowance.tryTake(channel, length);
+    if (share == null) {
+      onNoRoom.run();
+      return;
+    }
+    handOver();
+    ByteBuf frame = gather(bytes, offset, length);
+    gathered = null;
+    var _ = encoder.write(frame).addListener(_ -> share.release());
+  }
+
+  private ByteBuf gather(byte[] bytes, int offset, int length) {
     ByteBuf frames = gathered;
     if (frames == null) {
       frames = gathered = channel.alloc().ioBuffer(MAX_HEADER_BYTES + length);
@@ -54,11 +87,8 @@ final class SocketOutlet implements Outlet {
     } else {
       frames.writeByte(127).writeLong(length);
     }
-    frames.writeBytes(bytes, offset, length);
     unflushed = true;
-    if (frames.readableBytes() >= GATHER_BYTES) {
-      handOver();
-    }
+    return frames.writeBytes(bytes, offset, length);
   }
 
   @Override

@@ -3,9 +3,11 @@ package dev.abreast.server.port;
 import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -50,24 +52,17 @@ final class SocketThread implements Executor {
     return scratch;
   }
 
-  /** Netty would log what a task throws and go on, so it is passed to the handler that halts. */
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(() -> {
-        try {
-          task.run();
-        } catch (RuntimeException | Error fault) {
-          escalate(fault);
-        }
-      });
+      loop.execute(guarded(task));
     } catch (RejectedExecutionException stopped) {
       LOG.trace("Dropped a task after closing", stopped);
     }
   }
 
   Future<?> schedule(long delayNanos, Runnable task) {
-    return loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    return loop.schedule(guarded(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /**
@@ -75,8 +70,17 @@ final class SocketThread implements Executor {
    * client could lose our last message.
    */
   void linger(Channel channel) {
-    var _ = ((SocketChannel) channel).shutdownOutput();
-    channel.config().setAutoRead(true);
+    if (!channel.isActive()) {
+      return;
+    }
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    // Without its close_notify, a TLS client takes the end of the stream for a truncation.
+    ChannelFuture ended = tls == null ? channel.newSucceededFuture() : tls.closeOutbound();
+    var _ =
+        ended.addListener(_ -> {
+          var _ = ((SocketChannel) channel).shutdownOutput();
+        });
+    channel.pipeline().get(Intake.class).discardTheRest();
     closeAfter(LINGER_NANOS, channel);
   }
 
@@ -101,6 +105,17 @@ final class SocketThread implements Executor {
       LOG.error("Closed the connection from {} after a fault", channel.remoteAddress(), problem);
     }
     var _ = channel.close();
+  }
+
+  /** Netty would log what a task throws and go on, so it is passed to the handler that halts. */
+  private static Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error fault) {
+        escalate(fault);
+      }
+    };
   }
 
   private static void escalate(Throwable fault) {

@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -10,6 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Counts what passes through the client port. Safe for any thread. */
 public final class Traffic {
+  /** Decoding a request can take many times its size of the heap. */
+  final Allowance requests =
+      new Allowance(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
+
+  /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
+  final Allowance answers = new Allowance(Runtime.getRuntime().maxMemory() / 4);
+
   private final AtomicInteger connections = new AtomicInteger();
   private final AtomicInteger consoles = new AtomicInteger();
   private final int maxConnections;
@@ -55,6 +63,16 @@ public final class Traffic {
   /** Open WebSockets. */
   public int consoles() {
     return consoles.get();
+  }
+
+  /** What is set aside for large requests that are being read or decoded. */
+  public long requestBytes() {
+    return requests.usedBytes();
+  }
+
+  /** The large answers and pushes that clients have not yet taken. */
+  public long unsentBytes() {
+    return answers.usedBytes();
   }
 
   /** Whether new WebSockets are sent elsewhere because the node is stopping. */
