@@ -1,0 +1,101 @@
+// What is promised of a cluster in trouble.
+import { isStalling, NOT_APPLIED } from "../load.js";
+import { json } from "../values.js";
+import { commits, isPlain, SLACK_MS, spoil, wasLive } from "./common.js";
+
+/** The spans of over `ms` in which no new commit was acknowledged. */
+const stalls = (h, ms) =>
+  h.acks.slice(2).flatMap(({ t }, i) => {
+    const from = h.acks[i + 1].t;
+    return t - from > ms && from > h.notes("loading")[0].t ? [{ from, to: t }] : [];
+  });
+
+export const FAILURES = {
+  unavailable: {
+    promise: "a node with no confirmed leader for 3 s ends its groups",
+    cases: (h) =>
+      stalls(h, 5000 + SLACK_MS).flatMap(({ from }) =>
+        h.subscriptions
+          .filter((s) => wasLive(s, from, from + 2500))
+          .map((subscription) => ({ ...subscription, t: from })),
+      ),
+    breach: (s) => wasLive(s, s.t, s.t + 3000 + SLACK_MS) && "the group ran on",
+    plant: (s) => ({
+      ...s,
+      end: undefined,
+      leaving: undefined,
+      connection: { ...s.connection, heard: [0, 1500, 3000, 4500].map((ms) => s.t + ms) },
+    }),
+  },
+  quorum: {
+    promise: "without a majority that has caught up, no commit or plain read succeeds",
+    cases: (h) =>
+      h
+        .notes("outage")
+        .flatMap(({ t, until }) =>
+          [...commits(h).map((commit) => commit.attempts[0]), ...h.reads].filter(
+            (r) => r.t > t && r.answered < until && isPlain(r) && !r.commit?.original,
+          ),
+        ),
+    breach: ({ answer: got }) => got.op !== "error" && `${got.op} at ${got.revision}`,
+    plant: spoil("answer", () => ({ op: "committed" })),
+  },
+  "local-reads": {
+    promise: "reads with min 0 still work on a node that has lost its leader",
+    cases: (h) =>
+      stalls(h, 4000).flatMap(({ from, to }) =>
+        h.reads.filter(
+          ({ t, body, connection }) => body.min === 0 && t > from && t < to && connection.t < from,
+        ),
+      ),
+    breach: ({ answer: got }) => got.op !== "result" && json(got),
+    plant: spoil("answer", () => ({ op: "error" })),
+  },
+  failover: {
+    promise: "with a majority up, commits go on within 5 s",
+    cases: (h) =>
+      h
+        .notes("fault")
+        .filter((fault) => fault.isMinority)
+        .map((fault) => ({ ...fault, stalls: stalls(h, 5000) })),
+    breach: ({ name, from, t, stalls: all }) =>
+      all.some((stall) => stall.from > from - 1000 && stall.from < t) && name,
+    plant: (fault) => ({ ...fault, stalls: [fault] }),
+  },
+  drain: {
+    promise: "on SIGTERM a node closes its consoles with code 1001",
+    cases: (h) =>
+      h
+        .notes("signal")
+        .filter(({ signal }) => signal === "SIGTERM")
+        .flatMap(({ t, url }) =>
+          [...h.connections.values()].filter(
+            (c) =>
+              c.url === url &&
+              c.heard[0] < t &&
+              c.closed?.t >= t &&
+              !c.closed.byClient &&
+              !isStalling(c.who),
+          ),
+        ),
+    breach: ({ who, closed }) => closed.code !== 1001 && `${who} got ${closed.code}`,
+    plant: spoil("closed", () => ({ code: 1006 })),
+  },
+  converge: {
+    promise: "no node exits unasked, and at the end each commit and console has caught up",
+    cases: (h) => [
+      ...new Map(h.pushes.map((push) => [push.connection.who, push])).values(),
+      ...commits(h).filter(
+        (c) => !c.original && !c.attempts.every((a) => NOT_APPLIED.includes(a.answer?.code)),
+      ),
+      ...h.notes("exited"),
+      ...h.notes("aborted"),
+    ],
+    breach: (c, h) => {
+      if (c.kind) return json(c);
+      if (c.attempts) return !c.outcome && `no outcome for ${json(c.body)}`;
+      return c.message.revision < h.acks.at(-1).revision && `ended at ${c.message.revision}`;
+    },
+    plant: spoil("message", () => ({ revision: 0 })),
+  },
+};

@@ -1,0 +1,197 @@
+// A cluster of real processes on this machine, and the faults that it is put through.
+import { execFile, spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { closeSync, openSync } from "node:fs";
+import { cp, open, readdir, rm, stat, writeFile } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { below, pick, times } from "./values.js";
+import { http, note, now } from "./wire.js";
+
+const ENV = { ABREAST_JAVA_OPTS: "-Xmx1g -XX:ActiveProcessorCount=3", ...process.env };
+const children = new Set();
+process.on("exit", () => {
+  for (const child of children) child.kill("SIGKILL");
+});
+
+/** Runs a command of `abreast` to its end. */
+export function abreast({ program, token }, ...args) {
+  return promisify(execFile)(program, args, {
+    env: { ...ENV, ABREAST_TOKEN: token },
+    maxBuffer: 1 << 28,
+  });
+}
+
+export class Node {
+  #child;
+
+  constructor(target, name, port, voterPorts = [port]) {
+    const voters = voterPorts.map((voter) => `127.0.0.1:${voter}`).join();
+    this.program = target.program;
+    this.url = `http://127.0.0.1:${port}`;
+    this.data = `${target.dir}/${name}`;
+    this.args = ["node", "--name", name, "--data", this.data, "--listen", `127.0.0.1:${port}`];
+    this.args.push("--voters", voters, "--secret-file", target.secretFile);
+  }
+
+  start() {
+    const log = openSync(`${this.data}.log`, "a");
+    const child = spawn(this.program, this.args, { env: ENV, stdio: ["ignore", log, log] });
+    closeSync(log);
+    this.#child = child;
+    children.add(child);
+    child.on("exit", (code) => {
+      children.delete(child);
+      if (this.#child !== child) return;
+      note("exited", { url: this.url, code });
+      this.start();
+    });
+  }
+
+  async stop(signal = "SIGKILL") {
+    const child = this.#child;
+    this.#child = null;
+    note("signal", { url: this.url, signal });
+    child.kill(signal);
+    await once(child, "exit");
+  }
+
+  async pause(ms) {
+    note("signal", { url: this.url, signal: "SIGSTOP" });
+    this.#child.kill("SIGSTOP");
+    await sleep(ms);
+    this.#child.kill("SIGCONT");
+  }
+
+  /** Stops the node, lets `meanwhile` do its harm, and starts it again. */
+  async restart(signal, meanwhile = () => sleep(1000)) {
+    await this.stop(signal);
+    await meanwhile(this.data);
+    this.start();
+  }
+}
+
+export async function untilReady(urls) {
+  const deadline = now() + 60_000;
+  for (const url of urls) {
+    while ((await http(`${url}/readyz`)).status !== 200) {
+      if (now() > deadline) throw new Error(`${url} was not ready within 60 s`);
+      await sleep(100);
+    }
+  }
+}
+
+const empty = (data) => rm(data, { recursive: true, force: true });
+const keep = (data) =>
+  empty(`${data}.old`).then(() => cp(data, `${data}.old`, { recursive: true }));
+const rollBack = (data) => empty(data).then(() => cp(`${data}.old`, data, { recursive: true }));
+
+/** Overwrites a few bytes in each large file. */
+async function damage(data) {
+  for (const name of await readdir(data, { recursive: true })) {
+    const { size } = await stat(`${data}/${name}`);
+    if (size < 100_000) continue;
+    const file = await open(`${data}/${name}`, "r+");
+    await file.write(randomBytes(8), 0, 8, below(Math.min(size - 8, 2_000_000)));
+    await file.close();
+  }
+}
+
+const all = (nodes, act) => Promise.all(nodes.map(act));
+
+/** While these last, a majority is up. */
+const MINORITY_FAULTS = {
+  "kill the leader": ({ leader }) => leader.restart(),
+  "pause the leader": ({ leader }) => leader.pause(4500),
+  "stop the leader and a replica gently": ({ leader, replicas }) =>
+    all([leader, pick(replicas)], (node) => node.restart("SIGTERM")),
+  "empty a follower's disk, and pause a replica": ({ followers, replicas }) =>
+    Promise.all([pick(followers).restart("SIGKILL", empty), pick(replicas).pause(4000)]),
+  "give the leader and a replica old disks": ({ leader, replicas }) =>
+    all([leader, pick(replicas)], (node) => node.restart("SIGKILL", rollBack)),
+  "damage the leader's files, and empty a replica's disk": ({ leader, replicas }) =>
+    Promise.all([leader.restart("SIGKILL", damage), pick(replicas).restart("SIGKILL", empty)]),
+};
+
+const MAJORITY_FAULTS = {
+  "kill every node": ({ nodes }) => all(nodes, (node) => node.restart("SIGKILL", keep)),
+  "pause both followers": async ({ followers }) => {
+    const paused = all(followers, (node) => node.pause(7000));
+    await sleep(100);
+    note("outage", { until: now() + 6800 });
+    await paused;
+  },
+  "leave the only full copy down": async ({ leader, followers: [forgetful, absent] }) => {
+    await absent.stop();
+    await sleep(2000);
+    await all([leader, forgetful], (node) => node.stop());
+    await rollBack(forgetful.data);
+    for (const node of [forgetful, absent]) node.start();
+    note("outage", { until: now() + 7000 });
+    await sleep(7000);
+    leader.start();
+  },
+};
+
+/** Abreast says that it can't survive this, so the audit must report breaches after it. */
+const rollBackAll = async ({ nodes }) => {
+  await all(nodes, (node) => node.stop());
+  await all(nodes, (node) => rollBack(node.data));
+  for (const node of nodes) node.start();
+};
+
+export class Cluster {
+  /** Starts three voters and two replicas, and fills in the target's addresses and token. */
+  static async start(target) {
+    target.secretFile = `${target.dir}/secret`;
+    await writeFile(target.secretFile, randomBytes(32).toString("hex"), { mode: 0o600 });
+    const args = ["token", "--secret-file", target.secretFile, "--role", "admin"];
+    target.token = (await abreast(target, ...args)).stdout.trim();
+    const ports = times(5, (i) => target.port + 3 * i);
+    const nodes = ports.map((port, i) => new Node(target, `node-${i}`, port, ports.slice(0, 3)));
+    target.urls = nodes.map((node) => node.url);
+    // A short history brings on `compacted`, and snapshots in place of deltas.
+    nodes[4].args.push("--history-seconds", "2");
+    note("forgetful", { url: nodes[4].url });
+    for (const node of nodes) node.start();
+    return Object.assign(new Cluster(), { nodes, target });
+  }
+
+  /** Every fault, again and again in a new order, for at least `seconds` and at least once. */
+  async suffer(seconds) {
+    const end = now() + 1000 * seconds;
+    const faults = { ...MINORITY_FAULTS, ...MAJORITY_FAULTS };
+    const shuffled = () =>
+      Object.keys(faults)
+        .map((name) => [Math.random(), name])
+        .sort()
+        .map(([, name]) => name);
+    // This one goes first, because it keeps the copies that serve as old disks.
+    const first = "kill every node";
+    for (const name of new Set([first, ...shuffled()])) await this.#suffer(name, faults[name]);
+    for (let next = []; now() < end; next.pop()) {
+      if (!next.length) next = shuffled();
+      await this.#suffer(next.at(-1), faults[next.at(-1)]);
+    }
+    if (this.target.sabotage) await this.#suffer("roll every node back", rollBackAll);
+  }
+
+  async #suffer(name, fault) {
+    await sleep(1500 + below(1000));
+    const voters = this.nodes.slice(0, 3);
+    const statuses = await all(voters, (node) => http(`${node.url}/v1/status`, this.target.token));
+    const leader = voters[statuses.findIndex(({ role }) => role === "leader")] ?? voters[0];
+    const followers = voters.filter((node) => node !== leader);
+    const from = now();
+    console.error(`${new Date(from).toISOString()} ${name}`);
+    await fault({ nodes: this.nodes, leader, followers, replicas: this.nodes.slice(3) });
+    await sleep(300);
+    await untilReady(this.target.urls);
+    note("fault", { name, from, isMinority: name in MINORITY_FAULTS });
+  }
+
+  stop() {
+    return all(this.nodes, (node) => node.stop());
+  }
+}

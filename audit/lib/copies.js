@@ -1,0 +1,45 @@
+// Backups, and the new clusters that `restore` and `recover` make.
+import { existsSync } from "node:fs";
+import { abreast, Node, untilReady } from "./cluster.js";
+import { WHOLE_GRAPH } from "./panels.js";
+import { expect } from "./probes.js";
+import { json, pick } from "./values.js";
+import { http, note, now, parse } from "./wire.js";
+
+/** Records a backup's content. One that a fault interrupts may fail, but must say so. */
+export async function backUp(target) {
+  const file = `${target.dir}/backup`;
+  const from = now();
+  const taken = await abreast(target, "backup", "--url", pick(target.urls), file).catch(() => null);
+  if (!taken) return;
+  const { stdout, stderr } = await abreast(target, "export", "--backup", file);
+  const revision = Number(stderr.match(/revision ([\d,]+)/)[1].replaceAll(",", ""));
+  note("backup", { from, revision, commits: stdout.trim().split("\n").map(parse) });
+}
+
+/** Starts a cluster of one voter on a folder, and records its whole graph. */
+async function inspect(target, node, how, oldCluster, atLeast) {
+  node.start();
+  await untilReady([node.url]);
+  const ask = (body) => http(`${node.url}/v1/query`, target.token, json(body));
+  const { revision, members } = await ask({ members: WHOLE_GRAPH });
+  note("copy", { how, atLeast, revision, members });
+  const stale = await ask({ cluster: oldCluster, members: WHOLE_GRAPH });
+  expect("errors", `the old cluster's id after ${how}`, stale, { code: "wrong_cluster" });
+  await node.stop();
+}
+
+export async function restore(target, oldCluster) {
+  const file = `${target.dir}/backup`;
+  if (!existsSync(file)) return;
+  const node = new Node(target, "restored", target.port + 20);
+  const { stdout, stderr } = await abreast(target, "restore", file, "--data", node.data);
+  const revision = Number((stdout + stderr).match(/revision ([\d,]+)/)[1].replaceAll(",", ""));
+  await inspect(target, node, "restore", oldCluster, revision);
+}
+
+export async function recover(target, oldCluster, revision) {
+  const node = new Node(target, "node-0", target.port + 23);
+  await abreast(target, "recover", "--data", node.data);
+  await inspect(target, node, "recover", oldCluster, revision);
+}

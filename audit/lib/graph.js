@@ -1,0 +1,116 @@
+// The data model of docs/protocol.md, written the plainest way.
+import { json, same } from "./values.js";
+
+const isEdge = (thing) => Array.isArray(thing[0]) || thing[0] === null;
+
+/** One revision's graph. It never changes: a commit makes a new one, which shares its tables. */
+export class Graph {
+  /** Both arguments map a label or a type to a Map of its vertices or edges. */
+  constructor(labels = {}, types = {}) {
+    this.labels = labels;
+    this.types = types;
+  }
+
+  vertices(label) {
+    if (label) return [...(this.labels[label]?.values() ?? [])];
+    return Object.keys(this.labels).flatMap((name) => this.vertices(name));
+  }
+
+  edges(type) {
+    if (type) return [...(this.types[type]?.values() ?? [])];
+    return Object.keys(this.types).flatMap((name) => this.edges(name));
+  }
+
+  vertex([label, id]) {
+    return this.labels[label]?.get(id);
+  }
+
+  /** The edges that an edge pattern matches. */
+  matches([from, type, to, key]) {
+    const fits = (end, wanted) => !wanted || (end[1] === wanted[1] && end[0] === wanted[0]);
+    return this.edges(type).filter(
+      (edge) => fits(edge.from, from) && fits(edge.to, to) && (key ?? edge.key) === edge.key,
+    );
+  }
+
+  /** The vertex at the far end of each edge of a type that leaves a vertex. */
+  out({ label, id }, type) {
+    return this.matches([[label, id], type, null]).map((edge) => this.vertex(edge.to));
+  }
+
+  into({ label, id }, type) {
+    return this.matches([null, type, [label, id]]).map((edge) => this.vertex(edge.from));
+  }
+
+  equals(other) {
+    const sameTables = (a, b) =>
+      Object.keys({ ...a, ...b }).every(
+        (name) =>
+          a[name] === b[name] ||
+          ((a[name]?.size ?? 0) === (b[name]?.size ?? 0) &&
+            [...(a[name] ?? [])].every(([key, value]) => same(value, b[name].get(key)))),
+      );
+    return sameTables(this.labels, other.labels) && sameTables(this.types, other.types);
+  }
+
+  /** Gives `{graph}` if the commit is accepted, and else `{code, index}`. */
+  commit(body) {
+    const failed = (body.if ?? []).findIndex((guard) => !this.#holds(guard));
+    if (failed >= 0) return { code: "guard_failed", index: failed };
+    const graph = new Graph({ ...this.labels }, { ...this.types });
+    for (const [index, change] of (body.do ?? []).entries()) {
+      const code = graph.#change(change);
+      if (code) return { code, index };
+    }
+    return { graph };
+  }
+
+  #holds(guard) {
+    const thing = guard.exists ?? guard.absent;
+    const found = isEdge(thing) ? this.matches(thing) : [this.vertex(thing)].filter(Boolean);
+    const wanted = Object.entries(guard.with ?? {});
+    const exists = found.some(({ properties }) =>
+      wanted.every(([name, value]) => same(properties[name] ?? null, value)),
+    );
+    return exists === Boolean(guard.exists);
+  }
+
+  #change(change) {
+    if (change.put) {
+      const [label, id] = change.put;
+      return upsert(this.labels, label, id, { label, id }, change);
+    }
+    if (change.link) {
+      const [from, type, to, key = ""] = change.link;
+      if (!this.vertex(from) || !this.vertex(to)) return change.if_exists ? null : "missing_vertex";
+      return upsert(this.types, type, json([from, to, key]), { type, from, to, key }, change);
+    }
+    const vertex = change.delete;
+    const touches = (edge) => same(edge.from, vertex) || same(edge.to, vertex);
+    for (const edge of vertex ? this.edges().filter(touches) : this.matches(change.unlink)) {
+      copy(this.types, edge.type).delete(json([edge.from, edge.to, edge.key]));
+    }
+    if (vertex) copy(this.labels, vertex[0]).delete(vertex[1]);
+    return null;
+  }
+}
+
+function copy(tables, name) {
+  tables[name] = new Map(tables[name]);
+  return tables[name];
+}
+
+function upsert(tables, name, key, identity, change) {
+  const old = tables[name]?.get(key);
+  if (!old && change.if_exists) return null;
+  const properties = { ...(change.replace ? {} : old?.properties), ...change.set };
+  for (const [property, value] of Object.entries(properties)) {
+    if (value === null) delete properties[property];
+  }
+  for (const [property, amount] of Object.entries(change.add ?? {})) {
+    if (typeof (properties[property] ?? 0) !== "number") return "bad_value";
+    properties[property] = (properties[property] ?? 0) + amount;
+  }
+  copy(tables, name).set(key, { ...identity, properties });
+  return null;
+}

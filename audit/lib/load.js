@@ -1,0 +1,222 @@
+// The clients. They make traffic and judge nothing: the checks read the record afterwards.
+import { setTimeout as sleep } from "node:timers/promises";
+import { bulkyBody, marked, randomBody } from "./commits.js";
+import { member, randomGroup, randomMember, WHOLE_GRAPH } from "./panels.js";
+import { below, chance, pick, times } from "./values.js";
+import { Connection, http, note, now, post } from "./wire.js";
+
+export const NOT_APPLIED = ["overloaded", "unavailable", "behind"];
+export const isOutcome = (answer) =>
+  answer.op === "committed" ||
+  (answer.op === "error" && ![...NOT_APPLIED, "unknown_outcome"].includes(answer.code));
+
+/** Whether a console is one that often stops reading its socket. */
+export const isStalling = (who) => who.startsWith("stalling");
+
+export class Load {
+  #newest = 0;
+  #isWriting = true;
+  #isRunning = true;
+  #settled = [];
+  #open = new Set();
+  #writers;
+  #others;
+
+  constructor({ urls, token }) {
+    this.urls = urls;
+    this.token = token;
+    this.#writers = [
+      ...times(8, (i) => this.#write(`writer-${i}`, randomBody, 120)),
+      this.#write("bulky", bulkyBody, 90),
+      this.#repeat(),
+    ];
+    this.#others = [
+      ...urls.map((url, i) => this.#read(`reader-${i}`, url)),
+      ...times(25, (i) => this.#watch(`console-${i}`, urls[i % urls.length], i % 2 === 0)),
+      ...[urls[0], urls.at(-1)].map((url, i) => this.#watch(`stalling-${i}`, url, true)),
+      ...times(2, (i) => this.#follow(`feed-${i}`)),
+    ];
+  }
+
+  /** Sends thousands of commits down one connection at once. */
+  async flood() {
+    const writer = `flood-${now()}`;
+    const connection = await this.#connect(writer);
+    const send = (seq) => this.#settle(marked(randomBody(), writer, seq + 1), connection);
+    this.#writers.push(...times(3000, send));
+  }
+
+  /** Lets the commits and the consoles finish, then reads the whole graph from every node. */
+  async stop() {
+    this.#isWriting = false;
+    await Promise.race([Promise.all(this.#writers), sleep(30_000, null, { ref: false })]);
+    note("settled");
+    const whole = async (url) => {
+      for (let tries = 0; tries < 20; tries++) {
+        const answer = await post(url, "last", this.token, "query", { members: WHOLE_GRAPH });
+        if (answer.op === "result") break;
+        await sleep(500);
+      }
+      const { revision, empty_commits } = await http(`${url}/v1/status`, this.token);
+      note("status", { url, revision, emptyCommits: empty_commits });
+    };
+    await Promise.all([...this.urls.map(whole), sleep(6500)]);
+    this.#isRunning = false;
+    for (const connection of this.#open) connection.close();
+    await Promise.all(this.#others);
+  }
+
+  /** A connection to `url`, or to any node. It is already closed if the load has stopped. */
+  async #connect(who, url, patienceMs) {
+    for (;;) {
+      const connection = new Connection(url ?? pick(this.urls), who, this.token, patienceMs);
+      this.#open.add(connection);
+      connection.closed.then(() => this.#open.delete(connection));
+      if (this.#isRunning && (await connection.hello).op === "hello") return connection;
+      connection.close();
+      if (!this.#isRunning) return connection;
+      await sleep(50 + below(200));
+    }
+  }
+
+  #post(who, op, body) {
+    return post(pick(this.urls), who, this.token, op, body);
+  }
+
+  async #write(writer, makeBody, meanGapMs) {
+    const pending = new Set();
+    let seq = 0;
+    while (this.#isWriting) {
+      const connection = await this.#connect(writer);
+      while (this.#isWriting && connection.isOpen) {
+        const seqs = times(makeBody === bulkyBody ? 1 : 1 + below(4), () => ++seq);
+        for (const next of chance(0.2) ? seqs.reverse() : seqs) {
+          const sent = this.#settle(marked(makeBody(), writer, next), connection);
+          pending.add(sent);
+          sent.then(() => pending.delete(sent));
+        }
+        await sleep(below(2 * meanGapMs));
+        while (pending.size > 12 && this.#isWriting) await sleep(20);
+        if (chance(0.01)) connection.close();
+      }
+    }
+    await Promise.all(pending);
+  }
+
+  /** Sends a commit until it has an outcome, or gives up on one that surely did not apply. */
+  async #settle(body, connection) {
+    const twin = chance(0.03) && this.#post("twin", "commit", body);
+    let answer = await connection.request("commit", body);
+    if (!twin && NOT_APPLIED.includes(answer.code) && chance(0.5)) return;
+    while (!isOutcome(answer) && this.#isRunning) {
+      await sleep(100 + below(300));
+      answer = await this.#post("retry", "commit", body);
+    }
+    if (answer.op === "committed") this.#newest = Math.max(this.#newest, answer.revision);
+    if (answer.revision !== undefined && body.writer !== "bulky") this.#settled.push(body);
+  }
+
+  /** Sends old commits again through any node, some with another body. */
+  async #repeat() {
+    while (this.#isWriting) {
+      await sleep(50);
+      const body = pick(this.#settled.slice(-pick([20, 8000])));
+      if (!body) continue;
+      this.#post("repeat", "commit", chance(0.2) ? marked(body, body.writer, body.seq) : body);
+    }
+  }
+
+  async #read(who, url) {
+    while (this.#isRunning) {
+      const connection = await this.#connect(who, url, 20_000);
+      // Reads don't wait for each other, so a node that wakes from a pause finds some queued.
+      while (connection.isOpen) {
+        const old = Math.max(0, this.#newest - below(pick([5, 500, 6000])));
+        const which = pick([{}, {}, { min: this.#newest + below(3) }, { min: 0 }, { at: old }]);
+        const body = { ...which, members: randomGroup() };
+        if (chance(0.1)) this.#post(who, "query", body);
+        else connection.request("query", body);
+        await sleep(below(80));
+      }
+    }
+  }
+
+  /** A console. One that stays keeps to its node through any silence; the others move. */
+  async #watch(who, home, stays) {
+    const group = { members: randomGroup() };
+    if (isStalling(who)) group.members.bulky = member("bulky");
+    if (who === "console-0" || who === "console-1") group.members = { m0: member("quiet") };
+    while (this.#isRunning) {
+      const connection = await this.#connect(who, stays ? home : null, stays ? 20_000 : 2000);
+      const id = connection.nextId();
+      const modifies = [];
+      let versions = 0;
+      connection.onMessage = (message) => {
+        if (message.op === "error" && message.request !== "modify") connection.close();
+        if (message.op === "unsubscribed") setTimeout(() => connection.close(), 200);
+        if (message.op !== "snapshot" && message.op !== "delta") return;
+        while (versions < (message.version ?? 0)) {
+          group.members = modified(group.members, modifies[versions++]);
+        }
+        group.after = message.revision;
+        group.fingerprint = message.fingerprint ?? group.fingerprint;
+      };
+      const min = chance(0.3) ? { min: pick([0, this.#newest]) } : {};
+      const start = chance(0.15) ? { members: group.members } : group;
+      if ((await connection.request("subscribe", { ...start, ...min }, id)).op === "subscribed") {
+        await this.#fidget(who, connection, id, modifies, stays);
+      }
+      // A resume with other members must not be given a delta.
+      if (!stays && chance(0.2)) group.members = randomGroup();
+      await sleep(below(pick([20, 200, 1500])));
+    }
+  }
+
+  async #fidget(who, connection, id, modifies, stays) {
+    const isQuiet = who === "console-0" || who === "console-1";
+    while (connection.isOpen) {
+      await Promise.race([sleep(below(pick([50, 3000]))), connection.closed]);
+      if (isStalling(who)) {
+        connection.setStalled(this.#isWriting);
+        await sleep(below(this.#isWriting ? 6000 : 100));
+        connection.setStalled(false);
+      } else if (who === "console-0" || !this.#isWriting) {
+        await connection.closed;
+      } else if (isQuiet || chance(0.3)) {
+        connection.send({ op: "sync", id, min: this.#newest + below(3) });
+      } else if (chance(0.15)) {
+        connection.send({ op: "modify", id, set: { m0: { query: "RETURN nothing" } } });
+      } else if (stays || chance(0.5)) {
+        const hasExtra = modifies.at(-1)?.set.extra;
+        const set = { [hasExtra ? "m0" : pick(["m1", "extra"])]: randomMember() };
+        modifies.push({ set, drop: hasExtra ? ["extra"] : [] });
+        connection.send({ op: "modify", id, ...modifies.at(-1) });
+      } else if (chance(0.25)) {
+        connection.send({ op: "unsubscribe", id });
+        await connection.closed;
+      } else {
+        connection.close();
+      }
+    }
+  }
+
+  async #follow(who) {
+    let after = 0;
+    while (this.#isRunning) {
+      const connection = await this.#connect(who);
+      connection.onMessage = (message) => {
+        if (message.op === "changed") after = message.revisions.at(-1).revision;
+        if (message.code === "compacted" && chance(0.2)) after = Math.max(after, this.#newest);
+        if (message.op === "error" || chance(0.001)) connection.close();
+      };
+      connection.request("changes", { after });
+      await connection.closed;
+      await sleep(100);
+    }
+  }
+}
+
+export function modified(members, { set, drop }) {
+  const kept = Object.entries(members).filter(([name]) => !drop?.includes(name));
+  return { ...Object.fromEntries(kept), ...set };
+}
