@@ -2,6 +2,7 @@ package dev.abreast.acceptance;
 
 import static dev.abreast.acceptance.Wire.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Limits;
@@ -22,12 +23,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Clients that together send, or leave unread, more than the node's 1 GiB could hold. */
 class CrowdTest extends InShell {
   private static final int CLIENTS = 80;
+  private static final String NOTES =
+      "\"members\":{\"m\":{\"query\":\"MATCH (n:Note) RETURN n.text AS text\"}}";
   private static final String HANDSHAKE =
       """
       GET /v1/ws HTTP/1.1\r
@@ -87,20 +91,34 @@ class CrowdTest extends InShell {
   @Test
   void stalledReadersOfLargeSnapshotsGiveWay() throws Exception {
     shell.cluster(port, "--voters", 1);
-    http(
-        port,
-        "/v1/commit",
-        "{\"do\":[{\"put\":[\"Note\",1],\"set\":{\"text\":\"%s\"}}]}"
-            .formatted("x".repeat(15 << 20)));
-    String members = "\"members\":{\"m\":{\"query\":\"MATCH (n:Note) RETURN n.text AS text\"}}";
-    byte[] subscribe = frame("{\"op\":\"subscribe\",\"id\":1," + members + "}");
+    putLongNote(1);
+    byte[] subscribe = frame("{\"op\":\"subscribe\",\"id\":1," + NOTES + "}");
     for (int i = 0; i < CLIENTS; i++) {
       Socket stalled = openWebSocket();
       stalled.getOutputStream().write(subscribe);
       assertThat(readThrough(stalled, "snapshot", "overloaded"))
           .containsAnyOf("snapshot", "overloaded");
     }
-    Shell.await(() -> http(port, "/v1/query", "{" + members + "}").statusCode() == 200);
+    Shell.await(() -> http(port, "/v1/query", "{" + NOTES + "}").statusCode() == 200);
+  }
+
+  @Test
+  void moreThanFitsOneMessageIsSplitInAFeedAndRefusedInARead() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    for (int id = 1; id <= 5; id++) {
+      putLongNote(id);
+    }
+    try (Wire mirror = new Wire(port)) {
+      mirror.expect("hello");
+      mirror.send("{\"op\":\"changes\",\"id\":1,\"after\":0}").expect("subscribed");
+      for (int revisions = 0; revisions < 5; ) {
+        revisions += mirror.expect("changed").path("revisions").size();
+      }
+    }
+    String each = "\"%d\":{\"query\":\"MATCH (n:Note {id: %<d}) RETURN n.text\"}";
+    String members = IntStream.rangeClosed(1, 5).mapToObj(each::formatted).collect(joining(","));
+    assertThat(http(port, "/v1/query", "{\"members\":{" + members + "}}").body())
+        .contains("too_large");
   }
 
   @Test
@@ -132,6 +150,13 @@ class CrowdTest extends InShell {
     send(connect(), HANDSHAKE + "too early").getInputStream().readAllBytes();
     assertThat(http(port, "/readyz", null).statusCode()).isEqualTo(200);
     assertThat(Files.readString(shell.folder.resolve("data/voter-1.log"))).doesNotContain("ERROR");
+  }
+
+  private void putLongNote(int id) throws Exception {
+    String put =
+        "{\"do\":[{\"put\":[\"Note\",%d],\"set\":{\"text\":\"%s\"}}]}"
+            .formatted(id, "x".repeat(15 << 20));
+    assertThat(http(port, "/v1/commit", put).statusCode()).isEqualTo(200);
   }
 
   private Socket connect() throws IOException {

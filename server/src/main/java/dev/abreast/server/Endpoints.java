@@ -90,8 +90,10 @@ final class Endpoints {
   private CompletableFuture<Reply> query(byte[] body) {
     Request.Query query = RequestJson.decodeQuery(body, 0, body.length, replication.clusterId());
     backend.requireVerified();
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    Runnable cancel = backend.engine().read(query, response -> reply.complete(Reply.of(response)));
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    // A result that is too large to encode fails the reply.
+    CompletableFuture<Reply> reply = response.thenApply(Reply::of);
+    Runnable cancel = backend.engine().read(query, response::complete);
     var _ =
         reply.whenComplete((_, _) -> {
           if (reply.isCancelled()) {
@@ -112,17 +114,14 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> views() {
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    backend
-        .engine()
-        .mostExpensive(
-            LISTED_VIEWS,
-            views ->
-                reply.complete(
-                    Reply.json(
-                        ValueJson.encode(
-                            Map.of("views", views.stream().map(Endpoints::describe).toList())))));
-    return reply;
+    CompletableFuture<List<ViewCost>> costs = new CompletableFuture<>();
+    backend.engine().mostExpensive(LISTED_VIEWS, costs::complete);
+    return costs.thenApplyAsync(
+        views ->
+            Reply.json(
+                ValueJson.encode(
+                    Map.of("views", views.stream().map(Endpoints::describe).toList()))),
+        backend.background());
   }
 
   private static Map<String, Object> describe(ViewCost view) {

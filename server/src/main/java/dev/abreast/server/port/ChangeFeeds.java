@@ -9,11 +9,11 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
-import dev.abreast.model.Limits;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class ChangeFeeds {
   private static final int MAX_FEEDS = 16;
 
-  /** A message ends at the first revision that takes it past this many changes and revisions. */
-  private static final int ITEMS_IN_MESSAGE = 2000;
+  /** A message ends at the first revision that takes it past about this length. */
+  private static final int FULL_MESSAGE_BYTES = 256 << 10;
+
+  private static final int ITEM_BYTES = 64;
+  private static final int VALUE_BYTES = 16;
 
   /** A feed that has nothing to send looks again this often, which costs commits nothing. */
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
@@ -103,7 +106,8 @@ final class ChangeFeeds {
       long after = feed.sent;
       var _ =
           CompletableFuture.supplyAsync(() -> read(graph, feed.id, after), backend.background())
-              .whenCompleteAsync((message, problem) -> deliver(feed, message, problem), thread);
+              .whenComplete(
+                  (message, problem) -> thread.execute(() -> deliver(feed, message, problem)));
     } else {
       if (graph.revision() == feed.sent) {
         accept(feed);
@@ -115,22 +119,39 @@ final class ChangeFeeds {
   private static Message read(Graph graph, long id, long after) {
     List<Response.Revision> revisions = new ArrayList<>();
     long last = graph.revision();
-    int items = 0;
-    for (long revision = after + 1; revision <= last && items < ITEMS_IN_MESSAGE; revision++) {
+    long bytes = 0;
+    for (long revision = after + 1; revision <= last && bytes < FULL_MESSAGE_BYTES; revision++) {
       List<Change> changes = graph.effectsOf(revision);
       revisions.add(new Response.Revision(revision, graph.pin(revision).timeMillis(), changes));
-      items += 1 + changes.size();
+      bytes += ITEM_BYTES + changes.stream().mapToLong(ChangeFeeds::weigh).sum();
     }
-    byte[] json = ResponseJson.encode(new Response.Changed(id, revisions));
-    while (json.length > Limits.PUSH_BYTES && revisions.size() > 1) {
-      revisions = revisions.subList(0, revisions.size() / 2);
-      json = ResponseJson.encode(new Response.Changed(id, revisions));
+    return encode(id, revisions);
+  }
+
+  /** Only the last revision can be large, so the others fit without it. */
+  private static Message encode(long id, List<Response.Revision> revisions) {
+    long last = revisions.getLast().revision();
+    try {
+      return new Message(ResponseJson.encode(new Response.Changed(id, revisions)), last);
+    } catch (AbreastException tooLarge) {
+      if (revisions.size() == 1) {
+        throw new AbreastException(
+            ErrorCode.TOO_LARGE, "the changes of revision " + last + " don't fit one message");
+      }
+      return encode(id, revisions.subList(0, revisions.size() - 1));
     }
-    if (json.length > Limits.PUSH_BYTES) {
-      throw new AbreastException(
-          ErrorCode.TOO_LARGE, "the changes of revision " + (after + 1) + " don't fit one message");
-    }
-    return new Message(json, after + revisions.size());
+  }
+
+  /** Roughly the length of a change, or of a value in one. */
+  private static long weigh(@Nullable Object part) {
+    return switch (part) {
+      case Change.Put put -> ITEM_BYTES + weigh(put.update().set().values());
+      case Change.Link link -> ITEM_BYTES + weigh(link.update().set().values());
+      case Change _ -> ITEM_BYTES;
+      case Collection<?> values -> values.stream().mapToLong(ChangeFeeds::weigh).sum();
+      case String text -> VALUE_BYTES + text.length();
+      case null, default -> VALUE_BYTES;
+    };
   }
 
   private void deliver(Feed feed, Message message, @Nullable Throwable problem) {
