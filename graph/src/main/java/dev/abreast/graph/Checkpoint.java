@@ -54,6 +54,7 @@ public final class Checkpoint implements AutoCloseable {
     header.writeLong(withRetries ? writer.clockMillis() : head.timeMillis());
     header.writeLong(withRetries ? retries.ageMillis() : 0);
     header.writeLong(withRetries ? retries.leaderTimeMillis() : 0);
+    header.writeLong(writer.ownEmptyCommits.get());
     for (int limit : limits) {
       header.writeInt(limit);
     }

@@ -17,6 +17,7 @@ final class CheckpointLoader {
   final Store store;
   private final RetryTable retries;
   private final long clockMillis;
+  private final long ownEmptyCommits;
   private final List<Cells> tables;
 
   /** Reads the header. */
@@ -28,6 +29,7 @@ final class CheckpointLoader {
     clockMillis = header.readLong();
     long ageMillis = header.readLong();
     long leaderTimeMillis = header.readLong();
+    ownEmptyCommits = header.readLong();
     store = new Store(options, head, header.intAt(header.at));
     retries = new RetryTable(store, ageMillis, leaderTimeMillis);
     tables = List.of(store.entities.cells, store.parts, retries.writers.cells);
@@ -57,7 +59,9 @@ final class CheckpointLoader {
       cells.collectEmptyCells();
       cells.keepHistory(true);
     }
-    return new Writer(store, retries, clockMillis);
+    Writer writer = new Writer(store, retries, clockMillis);
+    writer.ownEmptyCommits.set(ownEmptyCommits);
+    return writer;
   }
 
   private void loadCells(Bytes frame) {

@@ -78,6 +78,14 @@ public final class CommitCodec {
     return new CommitCodec().write(commit);
   }
 
+  /**
+   * A commit with no changes that the cluster makes of its own accord. A spare byte ends its body,
+   * so that every node can count it.
+   */
+  public static byte[] ownEmptyCommit() {
+    return new byte[] {VERSION, 0, 4, 0, 0, 0, 0, 0};
+  }
+
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
   public static boolean hasRetryKey(byte[] commit) {
     return (commit[1] & HAS_RETRY_KEY) != 0;

@@ -75,6 +75,11 @@ final class EncodedCommit {
     readBody();
   }
 
+  /** Whether it is {@link CommitCodec#ownEmptyCommit}. */
+  boolean isClustersOwn() {
+    return changeCount == 0 && changesAt < guardsAt;
+  }
+
   private void readBody() {
     sizeAt = in.at;
     int size = in.readVarint();

@@ -154,7 +154,8 @@ public final class Graph implements AutoCloseable {
         store.history.bytes(),
         Math.max(0, revision() - oldestRevision() + 1),
         writer.retries.size(),
-        store.indexes.count());
+        store.indexes.count(),
+        writer.ownEmptyCommits.get());
   }
 
   /**

@@ -6,6 +6,7 @@ package dev.abreast.graph;
  * @param memoryBytes all off-heap memory in use, history and retry table included
  * @param retryOutcomes how many outcomes the retry table holds
  * @param indexes property indexes, built or being built
+ * @param ownEmptyCommits how many of all revisions the cluster made of its own accord
  */
 public record GraphStats(
     long vertices,
@@ -14,4 +15,5 @@ public record GraphStats(
     long historyBytes,
     long historyRevisions,
     long retryOutcomes,
-    int indexes) {}
+    int indexes,
+    long ownEmptyCommits) {}

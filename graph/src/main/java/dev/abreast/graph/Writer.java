@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Turns log entries and blocks into revisions. Its caller holds the graph's lock. */
 final class Writer {
@@ -32,6 +33,9 @@ final class Writer {
 
   private long revision;
   private long digest;
+
+  /** How many revisions the cluster made of its own accord. Any thread may read it. */
+  final AtomicLong ownEmptyCommits = new AtomicLong();
 
   Writer(Store store, RetryTable retries, long clockMillis) {
     this.store = store;
@@ -150,6 +154,9 @@ final class Writer {
     long body = Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt);
     digest = Hashes.combine(Hashes.combine(digest + clockMillis, body), editor.effect());
     store.history.addRevision(clockMillis);
+    if (commit.isClustersOwn()) {
+      ownEmptyCommits.incrementAndGet();
+    }
     return new Committed(++revision, clockMillis);
   }
 

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,18 @@ class CheckpointTest {
       assertThatIOException()
           .isThrownBy(() -> Graphs.load(cut, DEFAULT))
           .withMessageContaining("cut");
+    }
+  }
+
+  @Test
+  void theClustersOwnCommitsAreCountedOnEveryCopy() throws IOException {
+    Graph replica = Graphs.load(Graphs.bytes(graph.checkpoint(false)), DEFAULT);
+    byte[] own = CommitCodec.ownEmptyCommit();
+    replica.replay(graph.apply(6, List.of(own, CommitCodec.encode(Commit.of()), own)).block());
+    Graph restarted = Graphs.load(Graphs.bytes(replica.checkpoint(false)), DEFAULT);
+    for (Graph copy : List.of(graph, replica, restarted)) {
+      assertThat(copy.revision()).isEqualTo(4);
+      assertThat(copy.stats().ownEmptyCommits()).isEqualTo(2);
     }
   }
 

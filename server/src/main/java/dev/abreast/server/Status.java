@@ -101,7 +101,7 @@ public record Status(
         backend.traffic().consoles(),
         graph.vertices(),
         graph.edges(),
-        all.emptyCommits(),
+        graph.ownEmptyCommits(),
         replication.voters().stream().map(Address::toString).toList(),
         new Fleet(
             all.nodes(),

@@ -35,7 +35,7 @@ final class History {
 
   History(Verdict verdict) {
     this.verdict = verdict;
-    onProposed(CommitCodec.encode(Commit.of()), Commit.of());
+    onProposed(CommitCodec.ownEmptyCommit(), Commit.of());
   }
 
   /** A node is about to send these bytes to the log, for a client's commit. */

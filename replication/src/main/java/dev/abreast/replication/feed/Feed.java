@@ -3,8 +3,6 @@ package dev.abreast.replication.feed;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
-import dev.abreast.model.Commit;
-import dev.abreast.model.Committed;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
@@ -13,7 +11,6 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -43,8 +40,6 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   final Freshness freshness;
   final Census census;
   final Downstream downstream;
-
-  private final AtomicLong emptyCommits = new AtomicLong();
 
   private @Nullable Parent parent;
   private @Nullable Upstream upstream;
@@ -99,14 +94,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   public void requestEmptyCommit() {
     if (!emptyCommitOpen) {
       emptyCommitOpen = true;
-      submit(
-          List.of(CommitCodec.encode(Commit.of())),
-          outcomes -> {
-            emptyCommitOpen = false;
-            if (outcomes.getFirst() instanceof Committed) {
-              emptyCommits.incrementAndGet();
-            }
-          });
+      submit(List.of(CommitCodec.ownEmptyCommit()), _ -> emptyCommitOpen = false);
     }
   }
 
@@ -179,7 +167,6 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
         lagMillis(),
         depth(),
         downstream.replicas(),
-        emptyCommits.get(),
         host.load());
   }
 

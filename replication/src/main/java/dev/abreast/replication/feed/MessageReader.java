@@ -91,7 +91,6 @@ final class MessageReader {
         number(),
         number(),
         number(),
-        number(),
         list(this::node),
         list(this::node),
         list(() -> new Offer(text(), integer(), in.getFloat())));
@@ -107,7 +106,6 @@ final class MessageReader {
         number(),
         integer(),
         integer(),
-        number(),
         new Load(integer(), integer(), flag()));
   }
 

@@ -79,7 +79,6 @@ final class MessageWriter {
   private MessageWriter summary(Summary summary) {
     number(summary.replicas()).number(summary.ready()).number(summary.depth());
     number(summary.consoles()).number(summary.groups()).number(summary.maxLagMillis());
-    number(summary.emptyCommits());
     list(summary.voters(), this::node).list(summary.worstReplicas(), this::node);
     return list(summary.offers(), this::offer);
   }
@@ -87,7 +86,6 @@ final class MessageWriter {
   private void node(NodeStatus node) {
     text(node.name()).text(node.url()).text(node.role().name()).flag(node.ready());
     number(node.revision()).number(node.lagMillis()).number(node.depth()).number(node.children());
-    number(node.emptyCommits());
     number(node.load().consoles()).number(node.load().groups()).flag(node.load().full());
   }
 

@@ -6,7 +6,6 @@ package dev.abreast.replication.feed;
  * @param url where clients reach it
  * @param depth its distance from a voter along the feed, which is 0 for a voter itself
  * @param children the replicas that it feeds
- * @param emptyCommits those that it has made of its own accord since it started
  */
 public record NodeStatus(
     String name,
@@ -17,5 +16,4 @@ public record NodeStatus(
     long lagMillis,
     int depth,
     int children,
-    long emptyCommits,
     Load load) {}

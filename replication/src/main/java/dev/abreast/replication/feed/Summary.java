@@ -21,7 +21,6 @@ public record Summary(
     long consoles,
     long groups,
     long maxLagMillis,
-    long emptyCommits,
     List<NodeStatus> voters,
     List<NodeStatus> worstReplicas,
     List<Offer> offers) {
@@ -53,7 +52,6 @@ public record Summary(
         load.consoles(),
         load.groups(),
         node.lagMillis(),
-        node.emptyCommits(),
         replica ? List.of() : List.of(node),
         replica ? List.of(node) : List.of(),
         node.ready() && !load.full()
@@ -74,7 +72,6 @@ public record Summary(
         consoles + other.consoles,
         groups + other.groups,
         Math.max(maxLagMillis, other.maxLagMillis),
-        emptyCommits + other.emptyCommits,
         least(voters, other.voters, Comparator.comparing(NodeStatus::name)),
         least(worstReplicas, other.worstReplicas, WORST_FIRST),
         least(offers, other.offers, Comparator.comparingDouble(Offer::ticket)));
