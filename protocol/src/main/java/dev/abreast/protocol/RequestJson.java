@@ -101,19 +101,11 @@ public final class RequestJson {
     }
   }
 
-  /** A WebSocket message for any cluster. */
+  /** A WebSocket message. */
   public static byte[] encode(Request request) {
-    return encode(request, null);
-  }
-
-  /** A WebSocket message that only {@code cluster} accepts, if that is given. */
-  public static byte[] encode(Request request, @Nullable String cluster) {
     return JsonOutput.object(out -> {
       out.writeStringProperty("op", op(request));
       JsonOutput.id(out, request.id());
-      if (cluster != null) {
-        out.writeStringProperty("cluster", cluster);
-      }
       fields(out, request);
     });
   }

@@ -244,7 +244,7 @@ public final class Saboteur {
         case 1 -> wipe(forgetful);
         case 2 -> node.pause();
         case 3, 4 -> {
-          Node other = any(cluster.nodes);
+          Node other = any(except(cluster.nodes, List.of(node)));
           log.accept("cutting " + node + " to " + other);
           cluster.network.cut(node.number, other.number);
         }
