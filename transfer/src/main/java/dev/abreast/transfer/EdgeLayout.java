@@ -65,7 +65,10 @@ final class EdgeLayout implements CsvSource.Layout {
             .orElseThrow(() ->
                 header.lacks(
                     "columns that tell the ends of an edge and their labels; call them as in"
-                        + " :START_ID(Load),:END_ID(Truck)"));
+                        + " :START_ID(Load),:END_ID(Truck)"
+                        + (census.labels().isEmpty()
+                            ? ", or give the vertex files with --nodes in the same command"
+                            : "")));
     end.labels().forEach(label -> census.declareIdType(label, end.column()));
     return end;
   }

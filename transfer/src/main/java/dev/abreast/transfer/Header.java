@@ -87,15 +87,22 @@ final class Header {
         properties.stream().map(Column::describe).flatMap(Optional::stream).collect(joining(", "));
     List<String> lines = new ArrayList<>(list.isEmpty() ? List.of() : List.of("  " + list));
     properties.forEach(column -> column.note().ifPresent(note -> lines.add("  note: " + note)));
-    properties.stream()
-        .map(Column::name)
-        .filter(name -> !name.isEmpty() && Character.isUpperCase(name.charAt(0)))
-        .findFirst()
-        .ifPresent(name ->
-            lines.add(
-                "  note: names keep their letter case, so queries must write "
-                    + TextFile.shown(name)));
+    String awkward =
+        properties.stream()
+            .map(Column::name)
+            .filter(name -> !name.isEmpty() && !name.matches("[\\p{Ll}_][\\p{L}\\p{N}_]*"))
+            .map(name -> "x." + inCypher(name))
+            .collect(joining(", "));
+    if (!awkward.isEmpty()) {
+      lines.add("  note: names are kept as written, so queries must write " + awkward);
+    }
     return lines;
+  }
+
+  private static String inCypher(String name) {
+    return name.matches("\\p{L}[\\p{L}\\p{N}_]*")
+        ? name
+        : "`" + name.replace("`", "``").replaceAll("\\p{Cc}", "?") + "`";
   }
 
   static int chars(List<String> row) {

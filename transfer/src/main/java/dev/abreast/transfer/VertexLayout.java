@@ -35,8 +35,10 @@ final class VertexLayout implements CsvSource.Layout {
             .or(() ->
                 header.take(
                     heading -> !givenLabel.isEmpty() && heading.isCalled(givenLabel + "id")))
-            .orElseThrow(
-                () -> header.lacks("id column; call one \"id\", or add \":ID\" to its name"));
+            .orElseThrow(() ->
+                header.lacks(
+                    "id column; call one \"id\", or add \":ID\" to its name"
+                        + (givenLabel.isEmpty() ? ", and write --nodes LABEL=FILE" : "")));
     idIsProperty = !idColumn.name().isEmpty() && !idColumn.isCalled("id");
     labelColumn = header.takeType("label").map(Heading::index).orElse(-1);
     if (givenLabel.isEmpty() && labelColumn < 0) {

@@ -110,6 +110,13 @@ class ImportTest {
   }
 
   @Test
+  void namesThatAreEasyToMisspellAreShownAsAQueryWritesThem() throws IOException {
+    addVertices("Ward", "id,Floor,beds,Ward name\n1,2,3,East");
+    load();
+    assertThat(summary).anyMatch(line -> line.endsWith("must write x.Floor, x.`Ward name`"));
+  }
+
+  @Test
   void decimalCommasAreReadWhenAskedFor() throws IOException {
     decimalComma = true;
     addVertices("A", "id;kg;n:double\n1;1.234,5;0,5\n");
