@@ -15,6 +15,10 @@ and guards, so applying a line twice or out of order is a wrong answer.
 Only the last was built. One guard gives order, exactly-once and resuming. A test kills the import and then the leader, over 40,000
 lines that are each guarded on the line before.
 
+At first a refused line deleted the bookmark, and the corrected file, being another input, started over and doubled each earlier `add`.
+Now a refusal leaves a bookmark named for the input *before* that line. Always leaving one was rejected: the usual correction of a CSV
+is to add the missing vertex to an earlier file, and there starting over is both harmless and what is wanted.
+
 Files are read twice. The first pass costs about a quarter of the time, and means that a faulty file loads nothing, and that a
 column's type doesn't depend on its first rows. Id types are decided value by value, not by column: a column's type could differ
 between the vertex file and an edge file loaded a day later.

@@ -22,6 +22,7 @@ import tools.jackson.databind.JsonNode;
 /** Import, export, backup, restore and the change feed, on real clusters. */
 class DataTest extends InShell {
   private static final int ACCOUNTS = 20_000;
+  private static final String COUNT = quoted("{'do':[{'put':['Counter',1],'add':{'n':1}}]}");
 
   @Test
   void anImportAppliesEachLineOnceThroughItsOwnDeathAndALeaders() throws Exception {
@@ -41,6 +42,10 @@ class DataTest extends InShell {
     Shell.await(() -> status(port).path("revision").asLong() > 500);
     first.process().destroyForcibly().waitFor();
     long stoppedAt = status(port).path("revision").asLong();
+
+    write("edited/counts.jsonl", 1, _ -> COUNT);
+    var edited = shell.abreast("import", all, "edited/counts.jsonl");
+    assertThat(edited.awaitOutput("has not finished").exitCode()).isEqualTo(2);
 
     var second = shell.abreast("import", all, "--timeout", 60, "counts.jsonl");
     Shell.await(() -> status(port).path("revision").asLong() > stoppedAt + 500);
@@ -73,6 +78,32 @@ class DataTest extends InShell {
     var twins = shell.abreast("import", url, "--nodes=Van=trucks.csv");
     assertThat(twins.exitCode()).isEqualTo(2);
     assertThat(twins.err()).contains("--id-type Van=string");
+  }
+
+  @Test
+  void anImportThatIsRunAgainAfterARefusalAppliesNoLineTwice() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    String dangling = quoted("{'do':[{'link':[['Counter',1],'R',['Counter',9]]}]}");
+    String counter = "MATCH (c:Counter) RETURN c.n";
+    write("counters.csv", 2, i -> i == 0 ? "id,n" : "1,100");
+    write("a.jsonl", 3000, i -> i == 1500 || i == 2000 ? dangling : COUNT);
+    Object[] command = {"import", url, "--nodes=Counter=counters.csv", "a.jsonl"};
+    for (int run = 0; run < 2; run++) {
+      assertThat(shell.abreast(command).awaitOutput("line 1501: ").exitCode()).isEqualTo(3);
+      assertThat(rows(port, counter)).isEqualTo("[[1600]]");
+    }
+
+    write("a.jsonl", 3000, i -> i == 0 ? "" : COUNT);
+    write("copy.jsonl", 3000, _ -> COUNT);
+    for (Object[] changed : List.of(command, new Object[] {"import", url, "copy.jsonl"})) {
+      assertThat(shell.abreast(changed).awaitOutput("could apply twice").exitCode()).isEqualTo(2);
+    }
+
+    write("a.jsonl", 3000, i -> i == 2000 ? dangling : COUNT);
+    assertThat(shell.abreast(command).awaitOutput("line 2001: ").exitCode()).isEqualTo(3);
+    write("a.jsonl", 3000, _ -> COUNT);
+    shell.abreast(command).result();
+    assertThat(rows(port, "MATCH (v) RETURN v.n")).isEqualTo("[[3100]]");
   }
 
   @Test
@@ -176,6 +207,7 @@ class DataTest extends InShell {
   }
 
   private void write(String name, int lines, IntFunction<String> line) throws IOException {
+    Files.createDirectories(shell.folder.resolve(name).getParent());
     Files.writeString(
         shell.folder.resolve(name),
         IntStream.range(0, lines).mapToObj(line).collect(joining("\n")));

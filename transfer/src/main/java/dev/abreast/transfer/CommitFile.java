@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Update;
 import dev.abreast.protocol.RequestJson;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ final class CommitFile implements Source {
   private final TextFile file;
   private long commits;
   private long changes;
+  private long firstUnrepeatableLine = Long.MAX_VALUE;
 
   CommitFile(TextFile file) {
     this.file = file;
@@ -35,8 +38,20 @@ final class CommitFile implements Source {
         parsed -> {
           commits++;
           changes += parsed.commit().changes().size();
+          if (!isRepeatable(parsed.commit())) {
+            firstUnrepeatableLine = Math.min(firstUnrepeatableLine, parsed.number());
+          }
         });
     return changes;
+  }
+
+  TextFile file() {
+    return file;
+  }
+
+  /** After {@link #check}: whether loading the lines before this one a second time does no harm. */
+  boolean isRepeatableBefore(long line) {
+    return line <= firstUnrepeatableLine;
   }
 
   @Override
@@ -46,12 +61,19 @@ final class CommitFile implements Source {
 
   @Override
   public void read(Consumer<Batch> out) throws IOException {
+    readFrom(1, out);
+  }
+
+  void readFrom(long firstLine, Consumer<Batch> out) throws IOException {
     var packer = new Batch.Packer(file::at, out);
     forEachLine(
         line -> parse(line, false),
         line -> {
           Commit commit = line.commit();
-          if (commit.equals(new Commit(List.of(), commit.changes()))) {
+          if (line.number() < firstLine) {
+            return;
+          }
+          if (hasOnlyChanges(commit)) {
             packer.add(line.number(), commit.changes(), line.chars());
           } else {
             packer.flush();
@@ -59,6 +81,25 @@ final class CommitFile implements Source {
           }
         });
     packer.flush();
+  }
+
+  private static boolean hasOnlyChanges(Commit commit) {
+    return commit.equals(new Commit(List.of(), commit.changes()));
+  }
+
+  private static boolean isRepeatable(Commit commit) {
+    return hasOnlyChanges(commit)
+        && commit.changes().stream()
+            .allMatch(change ->
+                switch (change) {
+                  case Change.Put put -> isRepeatable(put.update());
+                  case Change.Link link -> isRepeatable(link.update());
+                  case Change.Delete _, Change.Unlink _ -> false;
+                });
+  }
+
+  private static boolean isRepeatable(Update update) {
+    return update.add().isEmpty() && !update.ifExists();
   }
 
   private Parsed parse(Line line, boolean checkLimits) {

@@ -62,16 +62,20 @@ public final class Export {
    * the last revision.
    */
   public long loadInto(Client client) {
-    Loader loader = new Loader(client, "backup " + graph.head().digest(), newProgress());
-    if (!loader.isResuming()
+    Bookmark bookmark =
+        Bookmark.of("backup " + graph.head().digest(), List.of(), Bookmark.readAll(client));
+    Loader loader = new Loader(client, bookmark, newProgress());
+    if (bookmark.batches() == 0
         && Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
         && count > 0) {
       throw new IllegalArgumentException(
           "the cluster holds %,d vertices, and a backup is restored only into an empty one"
               .formatted(count));
     }
-    forEachCommit(commit -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
-    return loader.finish();
+    forEachCommit(
+        commit -> Batch.of(commit, 0, _ -> "the backup"),
+        batch -> loader.add(batch, _ -> List.of()));
+    return loader.finish(List.of());
   }
 
   private Progress newProgress() {

@@ -1,6 +1,7 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Loads files into a cluster: those of vertices first, then of edges, then of commits. */
 public final class Import {
@@ -35,6 +37,7 @@ public final class Import {
   private final Input input;
   private final Census census;
   private final List<Source> sources = new ArrayList<>();
+  private final Reruns reruns = new Reruns();
   private final StringBuilder fingerprint = new StringBuilder();
   private long changes;
 
@@ -54,7 +57,10 @@ public final class Import {
       sources.add(new CsvSource(file, header -> new EdgeLayout(header, csv.name(), census, comma)));
     }
     for (Path path : input.commits()) {
-      sources.add(new CommitFile(open("commits", path)));
+      String before = fingerprint.toString();
+      CommitFile file = new CommitFile(open("commits", path));
+      reruns.add(sources.size(), before, file);
+      sources.add(file);
     }
     for (Source source : sources) {
       changes += source.check();
@@ -74,19 +80,42 @@ public final class Import {
   }
 
   /**
-   * Applies what an interrupted run on the same input has not, and returns the last revision.
+   * Applies what an interrupted or refused run on this input has not, and returns the last
+   * revision.
    *
    * @param report takes lines of progress
    */
   public long load(Client client, Consumer<String> report) throws IOException {
-    Loader loader = new Loader(client, fingerprint.toString(), new Progress(changes, report));
-    if (loader.isResuming()) {
+    List<Bookmark> existing = Bookmark.readAll(client);
+    Reruns.Start start = reruns.findStart(existing);
+    String work = fingerprint + (start == null ? "" : " after " + start.refusal().id());
+    Bookmark bookmark = Bookmark.of(work, reruns.unrepeatableFiles(), existing);
+    if (bookmark.batches() > 0) {
       report.accept("Going on where an earlier run stopped");
     } else {
-      census.labels().forEach(label -> refuseTwins(client, label));
+      reruns.refuseRepeats(existing, start);
+      if (start == null) {
+        census.labels().forEach(label -> refuseTwins(client, label));
+      } else {
+        report.accept("Going on from " + start + ", where an earlier run was refused");
+      }
     }
-    read(loader::add);
-    return loader.finish();
+    List<Change> done = start == null ? List.of() : List.of(start.refusal().delete());
+    Loader loader = new Loader(client, bookmark, new Progress(changes, report));
+    for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
+      int source = i;
+      Consumer<Batch> out =
+          batch ->
+              loader.add(
+                  batch,
+                  line -> Stream.concat(done.stream(), reruns.markRefusal(source, line)).toList());
+      if (start != null && source == start.source()) {
+        start.file().readFrom(start.refusal().refusedLine(), out);
+      } else {
+        sources.get(source).read(out);
+      }
+    }
+    return loader.finish(done);
   }
 
   void read(Consumer<Batch> out) throws IOException {

@@ -1,7 +1,5 @@
 package dev.abreast.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -13,117 +11,122 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
-import dev.abreast.model.Update;
-import dev.abreast.model.VertexId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies batches in order and exactly once, with several in flight.
  *
- * <p>A <b>bookmark</b> in the graph, named for the input, counts the batches applied. Each commit
+ * <p>A {@link Bookmark} in the graph, named for the input, counts the batches applied. Each commit
  * is guarded on the count before it, and raises it. So a batch that overtakes another is refused
  * and sent again, and a later run on the same input goes on where an interrupted one stopped. The
  * bookmark is deleted at the end.
  */
 final class Loader {
-  static final String BOOKMARK_LABEL = "_Import";
-
   private static final int MAX_IN_FLIGHT = 16;
 
   /** After a sign of another writer, batches go one at a time for this long. */
   private static final long YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
+   * @param atRefusal gives the changes that record the refusal of one of the batch's lines
+   */
+  private record Step(long number, Batch batch, LongFunction<List<Change>> atRefusal) {}
+
+  /**
    * @param isFirstInFlight whether every batch before it had been acknowledged when it was sent
    */
-  private record Sent(
-      long number, Batch batch, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
+  private record Sent(Step step, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
 
   private final Client client;
-  private final VertexId bookmark;
+  private final Bookmark bookmark;
   private final Progress progress;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
-  private final long batchesOfEarlierRun;
   private long batches;
   private long lastRevision = Long.MAX_VALUE;
   private long yieldUntilNanos = System.nanoTime();
 
-  /** {@code input} stands for the content of the files, and for all that decides their batches. */
-  Loader(Client client, String input, Progress progress) {
+  Loader(Client client, Bookmark bookmark, Progress progress) {
     this.client = client;
+    this.bookmark = bookmark;
     this.progress = progress;
-    String layout = Batch.MAX_CHANGES + "/" + Batch.MAX_CHARS;
-    bookmark =
-        new VertexId(
-            BOOKMARK_LABEL, UUID.nameUUIDFromBytes((layout + input).getBytes(UTF_8)).toString());
-    String query = "MATCH (b:`%s` {id: $id}) RETURN b.batches".formatted(BOOKMARK_LABEL);
-    batchesOfEarlierRun =
-        firstValue(client, query, Map.of("id", bookmark.id())) instanceof Long done ? done : 0;
+  }
+
+  static List<List<@Nullable Object>> rows(
+      Client client, String query, Map<String, @Nullable Object> params) {
+    return switch (client.query(Map.of("q", new Member(query, params))).join().members().get("q")) {
+      case Rows rows -> rows.rows();
+      case Failure failure -> throw new AbreastException(failure);
+      case null -> List.of();
+    };
   }
 
   /** The first value of a query's first row, if it has a row. */
   static @Nullable Object firstValue(
       Client client, String query, Map<String, @Nullable Object> params) {
-    return switch (client.query(Map.of("q", new Member(query, params))).join().members().get("q")) {
-      case Rows rows -> rows.rows().isEmpty() ? null : rows.rows().getFirst().getFirst();
-      case Failure failure -> throw new AbreastException(failure);
-      case null -> null;
-    };
+    List<List<@Nullable Object>> rows = rows(client, query, params);
+    return rows.isEmpty() ? null : rows.getFirst().getFirst();
   }
 
-  boolean isResuming() {
-    return batchesOfEarlierRun > 0;
-  }
-
-  void add(Batch batch) {
-    if (++batches <= batchesOfEarlierRun) {
+  /** If the data refuses a line, {@code atRefusal}'s changes commit with the lines before it. */
+  void add(Batch batch, LongFunction<List<Change>> atRefusal) {
+    Step step = new Step(++batches, batch, atRefusal);
+    if (batches <= bookmark.batches()) {
       progress.add(batch.commit().changes().size());
       return;
     }
     if (batch.commit().retryKey() == null) {
       awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
-      send(batches, batch);
+      send(step);
       return;
     }
     // Its own key makes it safe to repeat, but only if its body stays as it is.
     awaitFewerThan(1);
     if (commit(batch.commit()).join() instanceof Failure failure) {
-      throw stop(batch, failure);
+      throw stop(step, failure);
     }
     progress.add(batch.commit().changes().size());
-    send(batches, new Batch(Commit.of(), batch.lines(), batch.origin()));
+    send(new Step(batches, new Batch(Commit.of(), batch.lines(), batch.origin()), atRefusal));
   }
 
-  /** Waits for every batch, and returns a revision that holds them all. */
-  long finish() {
+  /** Waits for every batch, and returns a revision that holds them all and {@code last}. */
+  long finish(List<Change> last) {
     awaitFewerThan(1);
-    return client.commit(Commit.of(new Change.Delete(bookmark))).join().revision();
+    return client.commit(closing(List.of(), last)).join().revision();
   }
 
-  private void send(long number, Batch batch) {
-    inFlight.add(
-        new Sent(number, batch, inFlight.isEmpty(), commit(chained(number, batch.commit()))));
+  private Commit closing(List<Guard> guards, List<Change> changes) {
+    List<Change> all = new ArrayList<>(changes);
+    all.add(bookmark.delete());
+    return new Commit(guards, all);
+  }
+
+  private void send(Step step) {
+    Commit commit = chained(step.number(), step.batch().commit());
+    inFlight.add(new Sent(step, inFlight.isEmpty(), commit(commit)));
+  }
+
+  private Guard isTurnOf(long number) {
+    return number == 1
+        ? new Guard.Absent(bookmark.vertex())
+        : new Guard.Exists(bookmark.vertex(), Map.of("batches", number - 1));
   }
 
   private Commit chained(long number, Commit commit) {
     List<Guard> guards = new ArrayList<>();
-    guards.add(
-        number == 1
-            ? new Guard.Absent(bookmark)
-            : new Guard.Exists(bookmark, Map.of("batches", number - 1)));
+    guards.add(isTurnOf(number));
     guards.addAll(commit.guards());
     List<Change> changes = new ArrayList<>(commit.changes().size() + 1);
     changes.addAll(commit.changes());
-    changes.add(new Change.Put(bookmark, Update.setting(Map.of("batches", number))));
+    changes.add(bookmark.put(number));
     return new Commit(guards, changes, null, commit.deadlineMillis());
   }
 
@@ -147,7 +150,7 @@ final class Loader {
       switch (oldest.outcome().join()) {
         case Committed done -> {
           inFlight.removeFirst();
-          progress.add(oldest.batch().commit().changes().size());
+          progress.add(oldest.step().batch().commit().changes().size());
           if (done.revision() - 1 > lastRevision) {
             yieldUntilNanos = System.nanoTime() + YIELD_NANOS;
           }
@@ -161,7 +164,7 @@ final class Loader {
           }
           sendAllAgain();
         }
-        case Failure failure -> throw stop(oldest.batch(), failure);
+        case Failure failure -> throw stop(oldest.step(), failure);
       }
     }
   }
@@ -171,11 +174,12 @@ final class Loader {
     List<Sent> refused = List.copyOf(inFlight);
     refused.forEach(sent -> sent.outcome().join());
     inFlight.clear();
-    refused.forEach(sent -> send(sent.number(), sent.batch()));
+    refused.forEach(sent -> send(sent.step()));
   }
 
   /** Leaves the graph in a state that the message can describe, and returns that message. */
-  private AbreastException stop(Batch batch, Failure failure) {
+  private AbreastException stop(Step step, Failure failure) {
+    Batch batch = step.batch();
     ErrorCode code = failure.code();
     if (code.isTransient() || code == ErrorCode.UNAUTHORIZED || code == ErrorCode.FORBIDDEN) {
       return new AbreastException(
@@ -184,11 +188,11 @@ final class Loader {
     long line = batch.lineOf(code == ErrorCode.GUARD_FAILED ? 0 : failure.index());
     List<Change> before = batch.commit().changes().subList(0, batch.lines().indexOf(line));
     List<Change> last = new ArrayList<>(before);
-    last.add(new Change.Delete(bookmark));
-    client.commit(new Commit(List.of(), last)).join();
+    last.addAll(step.atRefusal().apply(line));
+    client.commit(closing(List.of(isTurnOf(step.number())), last)).join();
     return new AbreastException(
         code,
-        "%s: %s. All before that line is loaded, and nothing from it on"
+        "%s: %s. All before that line is loaded, and nothing from it on; correct it and run the command again"
             .formatted(batch.origin().apply(line), failure.message()));
   }
 }

@@ -56,6 +56,18 @@ record TextFile(Path path) {
     }
   }
 
+  /** Stands for the text of the lines before this one. */
+  String fingerprintBefore(long line) throws IOException {
+    CRC32C sum = new CRC32C();
+    read(text ->
+        text.lines().limit(line - 1).forEach(each -> sum.update((each + "\n").getBytes(UTF_8))));
+    return line + ":" + sum.getValue();
+  }
+
+  String name() {
+    return String.valueOf(path.getFileName());
+  }
+
   String at(long line) {
     return path + ", line " + line;
   }
