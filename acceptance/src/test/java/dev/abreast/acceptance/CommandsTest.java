@@ -54,6 +54,10 @@ class CommandsTest extends InShell {
     putTruck(1, "kept");
     assertThat(shell.abreast("cluster", "--dir", "data").awaitOutput("in use").exitCode())
         .isEqualTo(1);
+    var samePorts = shell.abreast("cluster", "--dir", "other", "--port", port);
+    assertThat(samePorts.awaitOutput("another --port").exitCode()).isEqualTo(1);
+    var oneNode = shell.abreast("cluster", "--dir", "data/voter-1", "--port", port + 9);
+    assertThat(oneNode.awaitOutput("one node's data").exitCode()).isEqualTo(2);
     cluster.process().destroy();
     cluster.exitCode();
     assertThat(shell.abreast("cluster", "--dir", "data", "--voters", 5).exitCode()).isEqualTo(2);

@@ -1,6 +1,7 @@
 package dev.abreast.cli;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import dev.abreast.cli.LocalCluster.Layout;
 import java.io.IOException;
@@ -61,6 +62,11 @@ final class ClusterCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path saved = folder.resolve("layout.json");
     boolean exists = Files.exists(saved);
+    if (!exists && Files.isDirectory(folder.resolve("checkpoints"))) {
+      throw new IllegalArgumentException(
+          "%s holds one node's data, which a cluster would not read: move it to NEW/voter-1, and pass --dir NEW"
+              .formatted(folder));
+    }
     Layout before = exists ? Json.MAPPER.readValue(saved, Layout.class) : DEFAULT;
     Layout layout =
         new Layout(
@@ -79,7 +85,10 @@ final class ClusterCommand implements Callable<Integer> {
     for (LocalCluster.Node node : cluster.nodes()) {
       table.add(node.name(), node.url(), cluster.process(node).pid(), node.log());
     }
-    System.out.println(table + "The cluster is ready. Ctrl-C stops it.");
+    System.out.printf(
+        "%sFor commands that go on when a node fails: export ABREAST_URL=%s%n"
+            + "The cluster is ready. Ctrl-C stops it.%n",
+        table, cluster.nodes().stream().map(LocalCluster.Node::url).collect(joining(",")));
     return Foreground.await();
   }
 }

@@ -9,6 +9,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -59,6 +62,7 @@ final class LocalCluster implements AutoCloseable {
       String name, String role, String url, long pid, String data, List<String> command) {}
 
   private final Path folder;
+  private final Layout layout;
   private final FileChannel lock;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Node, Process> processes = new ConcurrentHashMap<>();
@@ -67,6 +71,7 @@ final class LocalCluster implements AutoCloseable {
 
   /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
   LocalCluster(Path folder, Layout layout, List<String> nodeOptions) throws IOException {
+    this.layout = layout;
     this.folder = Files.createDirectories(folder).toRealPath();
     lock = FileChannel.open(this.folder.resolve("cluster.lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
@@ -109,6 +114,7 @@ final class LocalCluster implements AutoCloseable {
   /** Starts every node, waits until all are ready, and writes {@code cluster.json}. */
   void start() throws IOException, InterruptedException {
     Path manifest = folder.resolve("cluster.json");
+    requireFreePorts();
     Files.deleteIfExists(manifest);
     for (Node node : nodes) {
       launch(node);
@@ -157,6 +163,21 @@ final class LocalCluster implements AutoCloseable {
       throw new IllegalStateException(node.name() + " was never started");
     }
     return process;
+  }
+
+  /** Else another cluster's nodes would report ready before ours had failed to bind. */
+  private void requireFreePorts() throws IOException {
+    int end = layout.port() + nodes.size() * PORTS_PER_NODE;
+    for (int port = layout.port(); port < end; port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1")).close();
+      } catch (BindException e) {
+        throw new IOException(
+            "cannot listen on port %d (%s), and the cluster needs %d to %d: stop what is there, or choose another --port"
+                .formatted(port, e.getMessage(), layout.port(), end - 1),
+            e);
+      }
+    }
   }
 
   private void requireAllRunning() throws IOException {
