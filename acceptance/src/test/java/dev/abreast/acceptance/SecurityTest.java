@@ -59,6 +59,8 @@ class SecurityTest extends InShell {
     }
 
     assertThat(shell.abreast("status", url).exitCode()).isEqualTo(5);
+    var noToken = shell.abreast("query", url, "RETURN 1");
+    assertThat(noToken.awaitOutput("ABREAST_TOKEN").exitCode()).isEqualTo(5);
     String status = shell.abreast("status", url, "--token", read, "--json").result();
     assertThat(
             status

@@ -68,6 +68,8 @@ final class Connection {
     String bearer = token();
     if (bearer != null) {
       builder.token(bearer);
+    } else {
+      requireOpenCluster();
     }
     if (trusted != null) {
       builder.sslContext(trust(trusted));
@@ -110,6 +112,22 @@ final class Connection {
     return readAll(
         exchange(
             HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), List.of(url), path));
+  }
+
+  /** A node that wants a token says so at once over HTTP, but on a WebSocket waits for one. */
+  private void requireOpenCluster() throws IOException {
+    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(1));
+    try {
+      readAll(exchange(request, urls.subList(0, 1), "/v1/status"));
+    } catch (AbreastException e) {
+      // Any other trouble is the client's to retry and report.
+      if (e.code() == ErrorCode.UNAUTHORIZED) {
+        throw new AbreastException(
+            e.code(), "this cluster needs a token: set ABREAST_TOKEN; see 'abreast token --help'");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private InputStream exchange(HttpRequest.Builder request, List<String> nodes, String path)
