@@ -2,6 +2,7 @@
 import { call } from "./call.js";
 import { report } from "./error.js";
 import { followChanges } from "./feed.js";
+import { checkGuards } from "./json.js";
 import { Session } from "./session.js";
 import { Watch } from "./watch.js";
 
@@ -43,6 +44,7 @@ export class Client {
    * @returns {Promise<Committed>}
    */
   async commit(commit) {
+    checkGuards(commit);
     const key = commit.writer === undefined && { writer: this.#writer, seq: ++this.#lastSeq };
     const request = { ...commit, ...key, op: "commit" };
     const { revision, time } = await call(this.#session, request, "committed");

@@ -1,15 +1,18 @@
 /** @import { Message } from "./messages.js" */
+/** @import { Commit } from "./types.js" */
 import { AbreastError } from "./error.js";
 
 const REQUEST_BYTES = 16 << 20;
 const MOST_BYTES_PER_CHARACTER = 3;
 
 /**
- * A request as text, with the numbers that JSON would lose wrapped.
+ * A request as text, with the numbers that JSON would lose wrapped. What JSON would silently turn
+ * into something else is refused.
  * @param {object} request
  */
 export function encode(request) {
-  const text = JSON.stringify(request, (_, value) => {
+  const text = JSON.stringify(request, function (key, value) {
+    refuseLoss(this, key, value);
     if (typeof value === "bigint") return { $int: String(value) };
     if (typeof value !== "number") return value;
     const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
@@ -23,6 +26,36 @@ export function encode(request) {
     }
   }
   return text;
+}
+
+/**
+ * @param {Record<string, unknown>} holder
+ * @param {string} key
+ * @param {unknown} value the holder's value for that key, after any `toJSON`
+ */
+function refuseLoss(holder, key, value) {
+  let message;
+  if (value === undefined && Array.isArray(holder)) {
+    message = `element ${key} of ${JSON.stringify(holder.map(String))} is undefined; write null if you mean that`;
+  } else if (holder[key] instanceof Date) {
+    message = `"${key}" is a Date; send date.getTime(), which compares with timestamp()`;
+  }
+  if (message) throw new AbreastError({ code: "bad_request", message });
+}
+
+/**
+ * Refuses a guard that JSON would weaken, by dropping an `undefined` value that it expects.
+ * @param {Commit} commit
+ */
+export function checkGuards(commit) {
+  for (const guard of Array.isArray(commit.if) ? commit.if : []) {
+    for (const [name, value] of Object.entries(guard?.with ?? {})) {
+      if (value === undefined) {
+        const message = `a guard expects "${name}" to be undefined; write null for an absent property`;
+        throw new AbreastError({ code: "bad_request", message });
+      }
+    }
+  }
 }
 
 /**

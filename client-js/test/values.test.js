@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { connect, records } from "../src/index.js";
-import { decode, encode } from "../src/json.js";
+import { checkGuards, decode, encode } from "../src/json.js";
 
 test("numbers that JSON would lose make the round trip", () => {
   const values = [9007199254740993n, -(2n ** 63n), Number.NaN, -Infinity, 2 ** 60, 1.5, 17];
@@ -20,6 +20,17 @@ test("a key named __proto__ is data", () => {
 
 test("a request past the limit is refused before it is sent", () => {
   expect(() => encode({ text: "é".repeat(9 << 20) })).toThrow(/past the limit/);
+});
+
+test("what JSON would turn into something else is refused", () => {
+  expect(() => encode({ unlink: [["Load", 5], "ON", undefined] })).toThrow(
+    /element 2 .* undefined/,
+  );
+  expect(() => encode({ set: { due: new Date() } })).toThrow(/"due" is a Date/);
+  const exists = ["Load", 5];
+  expect(() => checkGuards({ if: [{ exists, with: { v: undefined } }] })).toThrow(/"v"/);
+  checkGuards({ if: [{ exists, with: { v: null } }, { exists }] });
+  expect(encode({ unlink: [null, "ON", exists], min: undefined })).not.toContain("min");
 });
 
 test("records keep their identity with their rows, and throw a member's error", () => {
