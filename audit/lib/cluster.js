@@ -106,6 +106,12 @@ const MINORITY_FAULTS = {
   "pause the leader": ({ leader }) => leader.pause(4500),
   "stop the leader and a replica gently": ({ leader, replicas }) =>
     all([leader, pick(replicas)], (node) => node.restart("SIGTERM")),
+  "remove the leader from the voters, and add it again": async ({ leader, followers, target }) => {
+    const address = new URL(leader.url).host;
+    for (const verb of ["remove", "add"]) {
+      await abreast(target, "voters", verb, address, "--url", pick(followers).url);
+    }
+  },
   "empty a follower's disk, and pause a replica": ({ followers, replicas }) =>
     Promise.all([pick(followers).restart("SIGKILL", empty), pick(replicas).pause(4000)]),
   "give the leader and a replica old disks": ({ leader, replicas }) =>
@@ -185,7 +191,7 @@ export class Cluster {
     const followers = voters.filter((node) => node !== leader);
     const from = now();
     console.error(`${new Date(from).toISOString()} ${name}`);
-    await fault({ nodes: this.nodes, leader, followers, replicas: this.nodes.slice(3) });
+    await fault({ ...this, leader, followers, replicas: this.nodes.slice(3) });
     await sleep(300);
     await untilReady(this.target.urls);
     note("fault", { name, from, isMinority: name in MINORITY_FAULTS });

@@ -34,6 +34,9 @@ export class Load {
       ...urls.map((url, i) => this.#read(`reader-${i}`, url)),
       ...times(25, (i) => this.#watch(`console-${i}`, urls[i % urls.length], i % 2 === 0)),
       ...[urls[0], urls.at(-1)].map((url, i) => this.#watch(`stalling-${i}`, url, true)),
+      ...["idle", "syncing", "costly"].map((who, i) =>
+        this.#watch(who, urls[i % urls.length], true),
+      ),
       ...times(2, (i) => this.#follow(`feed-${i}`)),
     ];
   }
@@ -145,7 +148,8 @@ export class Load {
   async #watch(who, home, stays) {
     const group = { members: randomGroup() };
     if (isStalling(who)) group.members.bulky = member("bulky");
-    if (who === "console-0" || who === "console-1") group.members = { m0: member("quiet") };
+    if (who === "costly") group.members.costly = member("costly");
+    if (who === "idle" || who === "syncing") group.members = { m0: member("quiet") };
     while (this.#isRunning) {
       const connection = await this.#connect(who, stays ? home : null, stays ? 20_000 : 2000);
       const id = connection.nextId();
@@ -173,16 +177,15 @@ export class Load {
   }
 
   async #fidget(who, connection, id, modifies, stays) {
-    const isQuiet = who === "console-0" || who === "console-1";
     while (connection.isOpen) {
       await Promise.race([sleep(below(pick([50, 3000]))), connection.closed]);
       if (isStalling(who)) {
         connection.setStalled(this.#isWriting);
         await sleep(below(this.#isWriting ? 6000 : 100));
         connection.setStalled(false);
-      } else if (who === "console-0" || !this.#isWriting) {
+      } else if (who === "idle" || !this.#isWriting) {
         await connection.closed;
-      } else if (isQuiet || chance(0.3)) {
+      } else if (who === "syncing" || chance(0.3)) {
         connection.send({ op: "sync", id, min: this.#newest + below(3) });
       } else if (chance(0.15)) {
         connection.send({ op: "modify", id, set: { m0: { query: "RETURN nothing" } } });

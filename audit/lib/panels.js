@@ -146,6 +146,11 @@ const PANELS = {
     (g) => [["commits", "tickets"].map((name) => sum(present(g.vertices("Writer"), name)))],
   ],
   quiet: ["MATCH (d:Desk) RETURN count(d) AS desks", (g) => [[g.vertices("Desk").length]]],
+  costly: [
+    `MATCH (a:Load), (b:Load), (c:Load), (d:Load)
+     WHERE a.tons + b.tons + c.tons + d.tons > 0 RETURN count(*) AS ways`,
+    (g) => [[present(g.vertices("Load"), "tons").length ** 4]],
+  ],
   bulky: [
     "MATCH (b:Blob) RETURN b.id AS id, b.text AS text",
     (g) => sorted(g.vertices("Blob").map((b) => [b.id, get(b, "text")])),
@@ -174,7 +179,9 @@ const ANSWERS = new Map(
     return [query, { columns: [...aliases].map((alias) => alias[1]), rows }];
   }),
 );
-const SMALL = Object.keys(PANELS).slice(0, -3);
+const SMALL = Object.keys(PANELS).filter(
+  (name) => !["costly", "bulky", "vertices", "edges"].includes(name),
+);
 
 export function member(name, me = below(4)) {
   const [query] = PANELS[name];

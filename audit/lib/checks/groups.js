@@ -38,11 +38,12 @@ export const GROUPS = {
     ...exactPush,
   },
   overload: {
-    promise: "pushes stay exact for a console that stalls, and in a flood of commits",
+    promise: "pushes stay exact for a stalling console, a costly member and a flood of commits",
     cases: (h) =>
       h.pushes.filter(
         ({ connection, message }) =>
           isStalling(connection.who) ||
+          connection.who === "costly" ||
           h.owners[message.revision]?.body.writer?.startsWith("flood"),
       ),
     ...exactPush,
