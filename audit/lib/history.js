@@ -67,6 +67,7 @@ export class History {
     // `floor` is the newest revision that was acknowledged, anywhere, before this was sent.
     const request = { t, op, body, connection, floor: this.acks.at(-1).revision };
     const subscription = connection.requests.get(id);
+    if (connection.who === "probe" && op !== "commit") return;
     if (op === "sync") subscription.syncs.push(request);
     else if (op === "modify" && Object.values(body.set).every(isPanel))
       subscription.modifies.push(request);
@@ -74,7 +75,7 @@ export class History {
     else if (op === "unsubscribe") subscription.leaving = request;
     else connection.requests.set(id, request);
     if (op === "commit") this.#attempt(request);
-    if (op === "subscribe" && connection.who !== "probe") this.#subscribe(request);
+    if (op === "subscribe") this.#subscribe(request);
   }
 
   #attempt(request) {
@@ -105,7 +106,6 @@ export class History {
     request.answer ??= message;
     request.answered ??= t;
     if (request.op === "commit") this.#outcome(request.commit, t, message);
-    else if (connection.who === "probe") return;
     else if (request.op === "query") this.reads.push(request);
     else if (request.op === "subscribe") this.#watched(request, t, message);
     else if (message.op === "changed") {

@@ -146,6 +146,46 @@ async function clock({ urls, token }) {
   connection.close();
 }
 
+/** What a group hears when no commit comes. */
+async function stillGroups({ urls, token }) {
+  const [here, there] = await Promise.all([urls[0], urls.at(-1)].map((url) => connect(url, token)));
+  const hears = async (name, connection, request, ops) => {
+    const heard = [];
+    connection.onMessage = (message) => message.id === request.id && heard.push(message);
+    connection.send(request);
+    await sleep(600);
+    expect("still", name, { ops: heard.map((m) => m.code ?? m.op).join() }, { ops });
+    return heard.at(-1);
+  };
+  const subscribe = (id, more) => ({ op: "subscribe", id, ...trivial(1), ...more });
+  const { revision: after, fingerprint } = await hears(
+    "start",
+    here,
+    subscribe(1),
+    "subscribed,snapshot",
+  );
+  await Promise.all([
+    hears("sync to the same revision", here, { op: "sync", id: 1, min: after }, ""),
+    hears("resume", there, subscribe(1, { after, fingerprint }), "subscribed"),
+  ]);
+  await Promise.all([
+    hears(
+      "resume too far",
+      here,
+      subscribe(2, { after: 1e12, fingerprint, wait_ms: 50 }),
+      "behind",
+    ),
+    hears(
+      "resume other members",
+      there,
+      subscribe(2, { after, fingerprint, ...trivial(2) }),
+      "subscribed,snapshot",
+    ),
+  ]);
+  await hears("modify", there, { op: "modify", id: 2, drop: ["m1"] }, "delta");
+  for (const connection of [here, there]) connection.close();
+}
+
 async function tokens(target) {
   const [url] = target.urls;
   const args = ["token", "--secret-file", target.secretFile, "--signing-key", "--role"];
@@ -191,7 +231,7 @@ async function tokens(target) {
 export async function calmProbes(target) {
   await Promise.all(target.urls.map((url) => requests(target, url)));
   await Promise.all([
-    clock(target),
+    stillGroups(target).then(() => clock(target)),
     target.secretFile && tokens(target),
     ...target.urls.map((url) => heartbeats(target, url)),
   ]);

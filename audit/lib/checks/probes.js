@@ -12,6 +12,7 @@ export const PROBES = Object.fromEntries(
     limits: "a request within a stated limit works, and one past it is refused",
     values: "numbers, strings, nulls and their order are as the manual says",
     status: "hello, status and metrics describe the node",
+    still: "with no commit, a resume or a sync gets a push only where one is owed",
     heartbeat: "an idle connection hears alive every 0.5 to 1 s",
     clock: "time alone moves a row within a second, with at most one push a second",
     tokens: "a token gives its role's rights, until it expires",
