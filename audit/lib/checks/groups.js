@@ -166,8 +166,12 @@ export const GROUPS = {
   },
   progress: {
     promise: "while revisions advance, a group gets a push every 5 s, or is ended",
+    // Only an untouched group is promised this. A costly one may be late, which `lagging` checks.
     cases: (h) =>
-      moments(h).filter(({ t, subscription }) => wasLive(subscription, t - 5000 - SLACK_MS, t)),
+      moments(h).filter(
+        ({ t, push, subscription }) =>
+          !push.members.costly && wasLive(subscription, t - 5000 - SLACK_MS, t),
+      ),
     breach: ({ t, push }, h) =>
       h.acked(t - 5000 - SLACK_MS) > push.message.revision &&
       push.t < t - 5000 - SLACK_MS &&
