@@ -1,9 +1,9 @@
 package dev.abreast.cli;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,14 +14,13 @@ import java.util.Objects;
 /** A file that appears whole and durable, or not at all. An older one stays until then. */
 final class OutputFile implements AutoCloseable {
   private final Path file;
-  private final Path folder;
   private final Path draft;
   private final FileChannel channel;
 
   /** The draft, and so the file, can be read only by its owner. */
   OutputFile(Path file) throws IOException {
     this.file = file;
-    folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+    Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IOException(file + " is not a regular file");
     } else if (!Files.isDirectory(folder)) {
@@ -37,12 +36,10 @@ final class OutputFile implements AutoCloseable {
   }
 
   void publish() throws IOException {
-    try (FileChannel written = FileChannel.open(draft);
-        FileChannel directory = FileChannel.open(folder)) {
+    try (FileChannel written = FileChannel.open(draft)) {
       written.force(true);
-      Files.move(draft, file, ATOMIC_MOVE);
-      directory.force(true);
     }
+    Disk.rename(draft, file);
   }
 
   @Override

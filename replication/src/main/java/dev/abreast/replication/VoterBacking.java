@@ -8,6 +8,7 @@ import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.feed.FeedOptions;
 import dev.abreast.replication.feed.VoterFeed;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.Fatal;
 import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.storage.DataFolder;
@@ -118,7 +119,7 @@ final class VoterBacking implements Backing, Consensus {
 
     @Override
     public void onFatal(Throwable cause) {
-      PeerNetwork.escalate(cause);
+      Fatal.escalate(cause);
     }
   }
 }

@@ -92,7 +92,7 @@ public final class PeerNetwork implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(guarded(task));
+      loop.execute(Fatal.guarded(task));
     } catch (RejectedExecutionException e) {
       LOG.trace("Dropped a task after closing", e);
     }
@@ -101,7 +101,7 @@ public final class PeerNetwork implements Executor, AutoCloseable {
   /** Runs the task on the network's thread after a delay, or never if the network is closed. */
   public void schedule(long delayNanos, Runnable task) {
     try {
-      var _ = loop.schedule(guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+      var _ = loop.schedule(Fatal.guarded(task), delayNanos, TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       LOG.trace("Dropped a timer after closing", e);
     }
@@ -130,12 +130,6 @@ public final class PeerNetwork implements Executor, AutoCloseable {
     }
   }
 
-  /** Gives a fault that the node cannot survive to the uncaught-exception handler. */
-  public static void escalate(Throwable fault) {
-    Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, fault);
-  }
-
   private void connect(SocketLink link, InetSocketAddress to) {
     if (to.isUnresolved()) {
       link.fail("the name " + to.getHostString() + " is unknown");
@@ -160,17 +154,6 @@ public final class PeerNetwork implements Executor, AutoCloseable {
       @Override
       protected void initChannel(SocketChannel socket) {
         setUp.accept(socket);
-      }
-    };
-  }
-
-  /** Netty would log what a task throws and go on, with the task's owner in an unknown state. */
-  private static Runnable guarded(Runnable task) {
-    return () -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error fault) {
-        escalate(fault);
       }
     };
   }

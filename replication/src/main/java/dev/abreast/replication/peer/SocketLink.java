@@ -176,7 +176,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof Error) {
-      PeerNetwork.escalate(cause);
+      Fatal.escalate(cause);
     } else if (!(cause instanceof IOException) || cause instanceof ProtocolException) {
       network.warn(remote, reason, open ? cause : null);
     }

@@ -2,6 +2,7 @@ package dev.abreast.server.port;
 
 import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
+import dev.abreast.replication.peer.Fatal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -55,14 +56,14 @@ final class SocketThread implements Executor {
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(guarded(task));
+      loop.execute(Fatal.guarded(task));
     } catch (RejectedExecutionException stopped) {
       LOG.trace("Dropped a task after closing", stopped);
     }
   }
 
   Future<?> schedule(long delayNanos, Runnable task) {
-    return loop.schedule(guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return loop.schedule(Fatal.guarded(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /**
@@ -100,26 +101,10 @@ final class SocketThread implements Executor {
     if (problem instanceof IOException || problem instanceof DecoderException) {
       LOG.debug("Lost the connection from {}: {}", channel.remoteAddress(), problem.toString());
     } else if (problem instanceof Error && !(problem instanceof OutOfMemoryError)) {
-      escalate(problem);
+      Fatal.escalate(problem);
     } else {
       LOG.error("Closed the connection from {} after a fault", channel.remoteAddress(), problem);
     }
     var _ = channel.close();
-  }
-
-  /** Netty would log what a task throws and go on, so it is passed to the handler that halts. */
-  private static Runnable guarded(Runnable task) {
-    return () -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error fault) {
-        escalate(fault);
-      }
-    };
-  }
-
-  private static void escalate(Throwable fault) {
-    Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, fault);
   }
 }
