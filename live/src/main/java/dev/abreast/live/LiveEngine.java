@@ -74,11 +74,6 @@ public final class LiveEngine {
     return reads.query(query, context.slowLane, answer)::end;
   }
 
-  /** Gives one {@link Response.Explained} or {@link Response.Refused}, on any thread. */
-  public void explain(Request.Explain explain, Consumer<Response> answer) {
-    var _ = reads.explain(explain, context.slowLane, answer);
-  }
-
   /** Lists the views that have done the most work. {@code answer} must return at once. */
   public void mostExpensive(int count, Consumer<List<ViewCost>> answer) {
     coordinator.mostExpensive(count, answer);
