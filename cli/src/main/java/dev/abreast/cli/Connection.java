@@ -63,8 +63,18 @@ final class Connection {
 
   /** A client that stays with the nodes that were named. */
   Client client() throws IOException {
-    ClientBuilder builder =
-        Client.builder(nodes()).followHints(false).timeout(Duration.ofSeconds(timeoutSeconds));
+    return builder().followHints(false).connect();
+  }
+
+  /**
+   * A client that also uses the other nodes of the cluster, and so outlives those that were named.
+   */
+  Client roamingClient() throws IOException {
+    return builder().connect();
+  }
+
+  private ClientBuilder builder() throws IOException {
+    ClientBuilder builder = Client.builder(nodes()).timeout(Duration.ofSeconds(timeoutSeconds));
     String bearer = token();
     if (bearer != null) {
       builder.token(bearer);
@@ -74,7 +84,7 @@ final class Connection {
     if (trusted != null) {
       builder.sslContext(trust(trusted));
     }
-    return builder.connect();
+    return builder;
   }
 
   /** The same nodes, for the load generator. */
@@ -151,8 +161,7 @@ final class Connection {
         try {
           return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofInputStream()));
         } catch (IOException e) {
-          problems.add(
-              url + ": " + (e instanceof ConnectException ? "cannot connect" : e.getMessage()));
+          problems.add(url + ": " + describe(e));
         }
       }
     } finally {
@@ -187,6 +196,15 @@ final class Connection {
             ? token
             : tokenFile != null ? Files.readString(tokenFile) : System.getenv("ABREAST_TOKEN");
     return given == null || given.isBlank() ? null : given.strip();
+  }
+
+  private static String describe(IOException failure) {
+    return switch (failure) {
+      case ConnectException _ -> "cannot connect";
+      case IOException e when String.valueOf(e.getMessage()).contains("status line") ->
+          "it does not speak HTTP; a node's next two ports are for its peers";
+      default -> Table.plain(String.valueOf(failure.getMessage()));
+    };
   }
 
   private static SSLContext trust(Path certificates) throws IOException {

@@ -47,7 +47,7 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Map<String, Member> wanted = members.read();
-    try (Client client = connection.client();
+    try (Client client = connection.roamingClient();
         Group group = client.watch(wanted, this::show)) {
       // A group tries for ever, but a wrong address should end the command.
       group.sync(0).join();
