@@ -48,6 +48,10 @@ All on virtual machines, whose speed varies. The first five put the nodes and th
 | 125,000 commits/s offered for 5 min to 3 one-core voters, which took about 55,000 | 16.5M, 6.9M | every promise held. Heap after collection stayed at 190 to 230 MiB once history was full, and the usual rate came back unaided |
 | the first load on separate machines (3 one-core voters, 3 replicas), twice: partitions, pauses, and 8 power cuts of all voters | 12.1M, 25.5M | every promise held |
 
+A second 30-minute run of the first load, on 12 shared cores (86 faults, 14.7M commits, 29.5M pushes), had no wrong answer
+and no breach of the check of old data. One paused voter exited on a SIGHUP, in the second in which the shell that had
+started the suite ended.
+
 What those runs showed beside the promises:
 
 - With one-core voters, the unluckiest writer paused for 22 to 34 s after a power cut of all voters, of which the machines
