@@ -51,7 +51,7 @@ export interface Operation {
   /** The id and text of the next attempt. */
   attempt(): [id: number, request: string];
   receive(message: Message): void;
-  /** Sees every message of the connection. */
+  /** Hears of each message that may show that a lag is over. */
   overhear?(): void;
   /** The attempt got a refusal that may pass. Returns whether another node should be tried. */
   refused(failure: Failure): boolean;

@@ -141,7 +141,12 @@ export class Session {
       }
       operation.receive(message);
     }
-    for (const subscription of this.#subscriptions) subscription.overhear?.();
+    // A congested socket delays notices, so only a quiet one or the group's own push ends a lag.
+    if (message.op === "alive") {
+      for (const subscription of this.#subscriptions) subscription.overhear?.();
+    } else if (message.op === "snapshot" || message.op === "delta") {
+      operation?.overhear?.();
+    }
   }
 
   /**

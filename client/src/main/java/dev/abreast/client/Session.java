@@ -127,7 +127,7 @@ final class Session implements Link.Listener {
     }
   }
 
-  /** Shows {@code watch} every message from now until its lag is over. */
+  /** Tells {@code watch} of each message that may show that its lag is over. */
   void trackLag(Watch watch) {
     lagging.add(watch);
   }
@@ -150,7 +150,11 @@ final class Session implements Link.Listener {
       }
     }
     if (!lagging.isEmpty()) {
-      lagging.removeIf(Watch::endLagIfOver);
+      // A congested socket delays notices, so only a quiet one or the group's own push ends a lag.
+      lagging.removeIf(watch ->
+          (response instanceof Response.Alive
+                  || (response instanceof Response.Push && watch.equals(operation)))
+              && watch.endLagIfOver());
     }
   }
 

@@ -196,6 +196,10 @@ final class Subscription {
       lane.sampleFreshness(mailbox);
       Cut cut = mailbox.take();
       if (cut != null) {
+        if (cursor.revision() != Protocol.NONE) {
+          // On a busy lane the sweep is late, and an old push must not arrive before its notice.
+          tellOfLag(Math.max(lane.engine.lagMillis(), mailbox.behindMillis(lane.nowMillis())));
+        }
         deliver(cut, cursor, mailbox);
       }
     }
