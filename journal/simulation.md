@@ -31,3 +31,10 @@ fired in only one seed of six, because faults seldom hit a node that had clients
 
 `FoundFaultsTest` keeps a short scene for each. The lesson of the first two is that more seeds of one mix
 found less than a change of the mix did.
+
+## A thousand seeds on the finished code
+
+Seeds 20000 to 20999 broke "old data never looks live" twice, which the ten seeds of `./test` had never shown. On a slow
+socket thread the sweep that sends `lagging` came late, while old pushes still went out: a push now checks the lag first.
+On a congested socket two groups took turns at the one notice allowed for each drain, and the client took any other answer
+as proof that the notices had stopped: now only the group's own push, or `alive`, ends a lag.
