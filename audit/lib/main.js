@@ -1,6 +1,8 @@
 // Runs the load and the faults, saves the record, and prints a line for each promise.
+import { once } from "node:events";
 import { createReadStream, createWriteStream } from "node:fs";
 import { mkdir, mkdtemp, readdir, rm } from "node:fs/promises";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { pipeline } from "node:stream/promises";
@@ -93,6 +95,17 @@ function judge(events, mayLackCases) {
   return failures === 0;
 }
 
+/** Holds the port after those that the nodes use, so that two audits never share a node's port. */
+async function reserve(port) {
+  try {
+    await once(createServer().listen(port + 29, "127.0.0.1"), "listening");
+    return port;
+  } catch (error) {
+    if (error.code !== "EADDRINUSE") throw error;
+    return reserve(port + 30);
+  }
+}
+
 async function run() {
   const dir = options.dir ?? (await mkdtemp(`${tmpdir()}/abreast-audit-`));
   await mkdir(dir, { recursive: true });
@@ -100,7 +113,7 @@ async function run() {
   await exercise({
     dir,
     program: options.abreast,
-    port: Number(options.port),
+    port: await reserve(Number(options.port)),
     urls: options.url?.split(","),
     token: process.env.ABREAST_TOKEN,
     secretFile: options["secret-file"],
