@@ -1,0 +1,73 @@
+package dev.abreast.cypher.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The timeout only ends a test whose compiler would never return. */
+@Timeout(value = 300, threadMode = ThreadMode.SEPARATE_THREAD)
+final class RegexTest {
+  private static final String[] PIECES =
+      ("a a ( ( ) ) (?: (?i) (?i: [ [ ] ] - - \\ \\Q \\E \\Q\\E * ? | {90} {90} {0,90} {90,} {0}"
+              + " \\x{1c80} \\x{4e00} 日 [:alpha:] \\d")
+          .split(" ");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"((a{500})\\Q\\E{500})\\Q\\E{500}", "a{500}\\Q\\E{500}\\Q\\E{500}"})
+  void anEmptyQuoteDoesNotHideARepeat(String regex) {
+    assertThatThrownBy(() -> Regex.matches("a", regex)).hasMessageContaining("too large");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?i)ᲀ",
+        "(?si:\\x{01C88})",
+        "(?i)[\\x{100}-\\x{FFFF}]",
+        "(?i)[a-\\日]",
+        "(?i)[\\\\x{4e00}-龥]"
+      })
+  void aFoldThatWouldNeverEndIsRefused(String regex) {
+    assertThatThrownBy(() -> Regex.matches("a", regex)).hasMessageContaining("U+1C80");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "の, [\\x{3040}-\\x{3096}]",
+    "ᲀ, [\\x{100}-\\x{FFFF}]",
+    "A日, (?i)[a-z一-龥]+",
+    "A-日, (?i)[a-z]-日",
+    "1.2.3.4, '(\\d{1,3}\\.){3}\\d{1,3}'"
+  })
+  void ordinaryExpressionsPass(String text, String regex) {
+    assertThat(Regex.matches(text, regex)).isTrue();
+  }
+
+  @Test
+  void whateverPassesTheChecksCompilesToASmallProgram() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 100_000; i++) {
+      String regex =
+          random
+              .ints(random.nextInt(1, 12), 0, PIECES.length)
+              .mapToObj(piece -> PIECES[piece])
+              .collect(Collectors.joining());
+      try {
+        RegexHazards.check(regex);
+        assertThat(Pattern.compile(regex).programSize()).as(regex).isLessThan(8000);
+      } catch (QueryError | PatternSyntaxException refused) {
+        // Most random text is no regular expression.
+      }
+    }
+  }
+}
