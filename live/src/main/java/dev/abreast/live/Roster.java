@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The members of a group or a read, checked, in the order in which the client gave them. */
 record Roster(List<Panel> panels) {
   /** Raise this when a release gives any query another result, so that no resume spans it. */
-  private static final long SEMANTICS = 1;
+  private static final long SEMANTICS = 2;
 
   private static final int FINGERPRINT_BYTES = 16;
 

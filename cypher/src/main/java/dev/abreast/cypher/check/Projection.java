@@ -126,7 +126,23 @@ final class Projection {
     items.keySet().forEach(name -> columns.put(name, Objects.requireNonNull(values.get(name))));
     Map<String, Variable> visible = new HashMap<>(groups ? keyNames : before.locals());
     visible.putAll(columns);
-    return new Scope(visible, before.globals(), grouped, List.of());
+    Map<Phrase, Variable> repeatable = new HashMap<>(grouped);
+    keyItems.keySet().stream()
+        .map(item -> Phrase.of(item.expression()))
+        .filter(this::readsHiddenName)
+        .forEach(repeatable::remove);
+    return new Scope(visible, before.globals(), repeatable, List.of());
+  }
+
+  /** After {@code WITH DISTINCT x + 1 AS x}, the phrase {@code x + 1} no longer means that key. */
+  private boolean readsHiddenName(Phrase key) {
+    return columns.entrySet().stream()
+        .anyMatch(column -> {
+          Variable earlier = before.find(column.getKey());
+          return earlier != null
+              && !earlier.equals(column.getValue())
+              && key.mentions(column.getKey());
+        });
   }
 
   private Map<String, ItemContext> namedItems(Set<String> taken, boolean needsNames) {

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversions {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(?:(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?|NaN|Infinity)");
+  private static final Pattern WHOLE_PART = Pattern.compile("([+-]?\\d++)(?:\\.\\d*+)?");
 
   private Conversions() {}
 
@@ -21,15 +23,19 @@ final class Conversions {
       case Long integer -> integer;
       case Double real when real >= -0x1p63 && real < 0x1p63 -> real.longValue();
       case Boolean truth -> truth ? 1L : 0L;
-      case String text -> {
-        try {
-          yield Long.valueOf(text.strip());
-        } catch (NumberFormatException _) {
-          yield toInteger(toFloat(text));
-        }
-      }
+      case String text -> integerIn(text.strip());
       case null, default -> null;
     };
+  }
+
+  /** Only an exponent goes through a double, which would round an integer beyond 2^53. */
+  private static @Nullable Long integerIn(String text) {
+    Matcher plain = WHOLE_PART.matcher(text);
+    try {
+      return plain.matches() ? Long.valueOf(plain.group(1)) : toInteger(toFloat(text));
+    } catch (NumberFormatException tooLarge) {
+      return null;
+    }
   }
 
   static @Nullable Double toFloat(@Nullable Object value) {
