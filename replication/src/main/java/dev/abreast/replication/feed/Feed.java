@@ -280,7 +280,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     }
     freshness.onTick();
     review();
-    forwarder.onTick(freshness.silenceNanos() >= Timing.LOST);
+    forwarder.onTick();
     downstream.onTick();
     if (ticks++ % (Census.PERIOD / Timing.TICK) == 0) {
       report();

@@ -33,6 +33,12 @@ final class Forwarder {
   private static final long QUEUE_TIMEOUT = 2_500 * Timing.MILLISECOND;
   private static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;
 
+  /** With no route for longer than an election takes, the writers may do better at another node. */
+  private static final long STRANDED = 1_200 * Timing.MILLISECOND;
+
+  /** Not zero, or writers would send their commits round and round while no node has a leader. */
+  private static final long STRANDED_TIMEOUT = 300 * Timing.MILLISECOND;
+
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "too many commits are waiting for the leader")
           .retryAfter(100);
@@ -56,6 +62,7 @@ final class Forwarder {
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
   private @Nullable Upstream upstream;
   private @Nullable Upstream routeOfFlights;
+  private long routeChangedNanos;
   private long nextId;
   private long pendingCommits;
   private long pendingBytes;
@@ -65,6 +72,7 @@ final class Forwarder {
   Forwarder(Environment environment) {
     this.environment = environment;
     pacer = new Pacer(environment, this::flush);
+    routeChangedNanos = environment.nanoTime();
   }
 
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
@@ -87,6 +95,7 @@ final class Forwarder {
   /** Sets where commits go next; with null, they wait. */
   void use(@Nullable Upstream next) {
     upstream = next;
+    routeChangedNanos = environment.nanoTime();
     flush();
   }
 
@@ -113,10 +122,11 @@ final class Forwarder {
     }
   }
 
-  void onTick(boolean leaderLost) {
+  void onTick() {
+    boolean stranded = upstream == null && environment.nanoTime() - routeChangedNanos >= STRANDED;
     // While the route itself is alive, the leader may only be busy, such as with these commits.
-    giveUpFlights(leaderLost && upstream == null ? Timing.LOST : FLIGHT_TIMEOUT);
-    refuseQueued(QUEUE_TIMEOUT);
+    giveUpFlights(stranded ? 0 : FLIGHT_TIMEOUT);
+    refuseQueued(stranded ? STRANDED_TIMEOUT : QUEUE_TIMEOUT);
   }
 
   /** Answers everything, for good. */

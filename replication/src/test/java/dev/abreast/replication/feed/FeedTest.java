@@ -49,6 +49,20 @@ class FeedTest {
     cluster.settleAndCheck();
   }
 
+  /** The times are simulated ones. */
+  @Test
+  void aCutOffNodeTurnsItsWritersAwayBeforeItEndsItsGroups() {
+    SimNode replica = settle(1).getFirst();
+    cluster.network.partition(Set.of(replica.address()), false);
+    SimClients.Attempt sent = cluster.clients.commit(replica);
+    cluster.network.run(2_100);
+    assertThat(sent.failedWith(ErrorCode.UNKNOWN_OUTCOME)).isTrue();
+    SimClients.Attempt ofANewcomer = cluster.clients.commit(replica);
+    cluster.network.run(500);
+    assertThat(ofANewcomer.failedWith(ErrorCode.UNAVAILABLE)).isTrue();
+    cluster.settleAndCheck();
+  }
+
   @Test
   void commitsWaitOutAnElectionAndReplicasStayReady() {
     List<SimNode> replicas = settle(30);
