@@ -106,6 +106,7 @@ final class Admission {
   /** Asks everyone once. It ends as soon as the voter can be admitted, or when all have replied. */
   private final class Round {
     private final Map<Address, Standing> answers = new LinkedHashMap<>();
+    private final boolean beganAdmitted = admitted.isDone();
     private int unanswered;
     private boolean over;
 
@@ -156,7 +157,9 @@ final class Admission {
       over = true;
       long gapMillis = ROUND_GAP_MILLIS;
       switch (verdict) {
-        case Admit admit -> admit(admit);
+        // As in the model, a round that a barrier has overtaken counts for nothing.
+        case Admit admit when beganAdmitted == admitted.isDone() -> admit(admit);
+        case Admit _ -> {}
         case Stuck stuck -> reason = stuck.reason();
         case Unheard unheard -> {
           List<Address> silent =
