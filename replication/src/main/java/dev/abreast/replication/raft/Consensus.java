@@ -53,6 +53,7 @@ final class Consensus {
   private final CheckpointSchedule schedule;
   private final Applier applier;
   private final Succession succession;
+  private final Relief relief;
   private volatile List<Address> voters;
   private volatile @Nullable Address followed;
   private volatile boolean stopped;
@@ -89,6 +90,7 @@ final class Consensus {
     schedule = new CheckpointSchedule(parts.config().checkpointLogBytes());
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
     succession = new Succession(self, disk, transport, this::voters, exchange::stand);
+    relief = new Relief(node, disk, transport, exchange::stand);
   }
 
   void start() throws IOException {
@@ -141,6 +143,7 @@ final class Consensus {
     }
     if (hasCaughtUp()) {
       disk.vote().setWhole(true);
+      relief.tick();
     }
     if (leadingTerm != 0
         && disk.log().flushingNanos() > STALLED_DISK_NANOS

@@ -27,6 +27,9 @@ final class Exchange implements RpcPlugin.Outbox {
 
   private static final long VOTE_TIMEOUT_MILLIS = 10_000;
 
+  /** Well under the length of JRaft's queue for the apply thread, which {@link Tuning} sets. */
+  private static final long MOST_UNAPPLIED_NOTICES = 1_024;
+
   private final Address self;
   private final NodeImpl node;
   private final RaftDisk disk;
@@ -78,6 +81,8 @@ final class Exchange implements RpcPlugin.Outbox {
       case InstallSnapshotRequest _ -> lane = Transport.Lane.BULK;
       // The vote timer says when a vote is too late.
       case RequestVoteRequest vote when !vote.getPreVote() -> timeoutMillis = VOTE_TIMEOUT_MILLIS;
+      case RequestVoteRequest _ ->
+          onAnswer = answer -> workers.execute(() -> callback.complete(unlessLed(answer), null));
       default -> {}
     }
     transport.call(to, lane, request, timeoutMillis, onAnswer);
@@ -90,7 +95,7 @@ final class Exchange implements RpcPlugin.Outbox {
     switch (request) {
       case AppendEntriesRequest append -> {
         patience.note(append);
-        answer(done, node.handleAppendEntriesRequest(append, done));
+        answer(done, node.handleAppendEntriesRequest(sparingTheQueue(append), done));
       }
       case RequestVoteRequest vote when !admission.allows(Position.of(vote)) ->
           reply.accept(Wire.refusal("the candidate is below this voter's floor"));
@@ -139,6 +144,24 @@ final class Exchange implements RpcPlugin.Outbox {
         transport.tell(voter, Transport.Lane.BULK, notice);
       }
     }
+  }
+
+  /** On a late pre-vote, JRaft would depose a leader that it has begun to follow since it asked. */
+  private Object unlessLed(Object preVote) {
+    return node.getLeaderId() == null ? preVote : Wire.refusal("there is a leader now");
+  }
+
+  /**
+   * Withholds news of commits while the apply thread is busy far behind them. Each would take a
+   * place in its queue. With that full, JRaft waits for room while it holds the node's lock, so the
+   * voter could neither vote nor follow a new leader until its replay was over.
+   */
+  private AppendEntriesRequest sparingTheQueue(AppendEntriesRequest append) {
+    long applied = node.getLastAppliedLogIndex();
+    return append.getCommittedIndex() - applied > MOST_UNAPPLIED_NOTICES
+            && node.getLastCommittedIndex() > applied
+        ? append.toBuilder().setCommittedIndex(0).build()
+        : append;
   }
 
   /** Runs one of JRaft's handlers that waits for the disk. */

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Elects a new leader at once when the old one's process ends, which closes its links. That lets
@@ -21,6 +23,8 @@ import java.util.function.Supplier;
  * the transport's thread.
  */
 final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
   /** Lets the last entries reach the disk, and the last reports arrive. */
   private static final long SETTLE_MILLIS = 15;
 
@@ -78,6 +82,7 @@ final class Succession {
             .thenComparing(report -> report.voter().toString());
     if (current.size() >= Peers.majorityOf(voters.get())
         && Collections.max(current, fitness).voter().equals(self)) {
+      LOG.info("The leader of term {} has closed its links, so this voter stands.", term);
       stand.accept(term);
     }
   }

@@ -8,6 +8,7 @@ import dev.abreast.replication.peer.Link;
 import dev.abreast.replication.peer.PeerNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class Transport implements AutoCloseable {
   private final ClusterClock clock;
   private final PeerNetwork network;
   private final Map<Route, Dialler> diallers = new ConcurrentHashMap<>();
+  private final Map<Address, Acceptor> newestAcceptors = new HashMap<>();
   private final AtomicLong calls = new AtomicLong();
   private volatile boolean muted;
 
@@ -43,7 +45,10 @@ final class Transport implements AutoCloseable {
     /** Serves a request. {@code reply} may be called later, on any thread. */
     void onRequest(Address from, Object request, Consumer<Object> reply);
 
-    /** A link that this voter had dialled in on has closed. */
+    /**
+     * The newest link that this voter had dialled in on has closed. Older ones say nothing about
+     * it: one that it gave up during a partition closes here many seconds after that has healed.
+     */
     void onHangUp(Address from);
   }
 
@@ -215,6 +220,7 @@ final class Transport implements AutoCloseable {
           };
       if (hello == null) {
         hello = (Wire.Hello) frame.message();
+        newestAcceptors.put(hello.from(), this);
       } else if (!hello.to().equals(config.self())) {
         // One node under two names would have two votes.
         reply.accept(Wire.refusal("it calls itself " + config.self()));
@@ -226,7 +232,7 @@ final class Transport implements AutoCloseable {
 
     @Override
     public void onClose(Link link, String reason) {
-      if (hello != null && !muted) {
+      if (hello != null && newestAcceptors.remove(hello.from(), this) && !muted) {
         handler.onHangUp(hello.from());
       }
     }

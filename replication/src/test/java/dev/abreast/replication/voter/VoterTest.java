@@ -136,6 +136,29 @@ class VoterTest extends VotersTestBase {
     assertThat(voters.commit(1, 10)).isEqualTo(2);
   }
 
+  /** The longer backlog is more than JRaft's queue for the apply thread holds. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5_000})
+  void commitsGoOnWhenOnlyAVoterThatIsStillApplyingItsLogCanBeElected(int backlog)
+      throws IOException {
+    voters.start(3);
+    Node old = voters.leader();
+    Node replaying = voters.followers().getFirst();
+    Node other = voters.followers().getLast();
+    replaying.holdApplying();
+    voters.commit(backlog, 10);
+    other.stop();
+    long revision = voters.commit(1, 10);
+    old.stop();
+    old.wipe();
+
+    voters.startAll();
+
+    assertThat(voters.commit(1, 10)).isEqualTo(revision + 1);
+    replaying.resumeApplying();
+    voters.awaitAll(revision + 1);
+  }
+
   @Test
   void aHandOverLeavesNoOutcomeUnknown() throws IOException {
     voters.start(3);

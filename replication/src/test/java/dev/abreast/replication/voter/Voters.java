@@ -60,6 +60,7 @@ final class Voters implements AutoCloseable {
     volatile Graph graph;
     volatile Throwable fatal;
     volatile Voter voter;
+    private volatile CompletableFuture<Void> mayApply = CompletableFuture.completedFuture(null);
     private DataFolder folder;
 
     Node start() throws IOException {
@@ -82,7 +83,17 @@ final class Voters implements AutoCloseable {
       return this;
     }
 
+    /** Holds the apply thread at its next block, as a long replay would. */
+    void holdApplying() {
+      mayApply = new CompletableFuture<>();
+    }
+
+    void resumeApplying() {
+      mayApply.complete(null);
+    }
+
     void stop() throws IOException {
+      resumeApplying();
       if (voter != null) {
         voter.close();
         folder.close();
@@ -146,6 +157,7 @@ final class Voters implements AutoCloseable {
 
     @Override
     public void onBlock(Block block) {
+      mayApply.join();
       Long earlier = digests.putIfAbsent(block.lastRevision(), block.digest());
       if (earlier != null && earlier != block.digest()) {
         violations.add(address + " has another history at revision " + block.lastRevision());
