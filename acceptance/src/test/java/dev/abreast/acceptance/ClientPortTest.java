@@ -180,6 +180,12 @@ class ClientPortTest {
 
     var allowed = http(VOTER, "/v1/status", null, "Origin", PAGE);
     assertThat(allowed.headers().firstValue("Access-Control-Allow-Origin")).contains(PAGE);
+    assertThat(
+            raw(
+                "OPTIONS /v1/commit HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nOrigin: "
+                    + PAGE
+                    + "\r\nAccess-Control-Request-Method: POST\r\n\r\n"))
+        .contains("204", PAGE, "authorization, content-type");
   }
 
   @Test

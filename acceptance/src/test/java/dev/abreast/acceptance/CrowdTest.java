@@ -68,6 +68,29 @@ class CrowdTest extends InShell {
   }
 
   @Test
+  void idleStrangersDoNotKeepOutAClientWithAToken() throws Exception {
+    Files.writeString(shell.folder.resolve("secret"), "0f5c1d7e9a3b48c2a6e1f0d4b7c8e912");
+    String token = shell.abreast("token", "--secret-file", "secret", "--role", "read").result();
+    String auth = "{\"op\":\"auth\",\"token\":\"" + token.strip() + "\"}";
+    String node =
+        "ulimit -n 700; exec \"$0\" node --data d --listen $1 --voters $1 --secret-file secret";
+    shell
+        .start("bash", "-c", node, Shell.LAUNCHER, "127.0.0.1:" + port)
+        .awaitOutput("serves clients");
+    Shell.await(() -> Wire.probe(port, "GET") == 200);
+    try (Wire before = new Wire(port)) {
+      before.send(auth).expect("hello");
+      for (int i = 0; i < 900; i++) {
+        readThrough(send(connect(), "GET /readyz HTTP/1.1\r\n\r\n"), "ready\n");
+      }
+      try (Wire after = new Wire(port)) {
+        after.send(auth).expect("hello");
+      }
+      before.send("{\"op\":\"query\",\"id\":1," + NOTES + "}").expect("result");
+    }
+  }
+
+  @Test
   void largeRequestsTakeTurns() throws Exception {
     shell.cluster(port, "--voters", 1);
     byte[] commit = frame("{\"op\":\"commit\",\"id\":1,\"do\":[" + " ".repeat(15 << 20) + "]}");

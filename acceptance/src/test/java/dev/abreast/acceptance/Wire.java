@@ -49,6 +49,15 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
         BodyHandlers.ofString());
   }
 
+  /** The status with which {@code /readyz} answers this method. */
+  static int probe(int port, String method) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/readyz"))
+            .method(method, BodyPublishers.noBody())
+            .build();
+    return HTTP.send(request, BodyHandlers.discarding()).statusCode();
+  }
+
   static JsonNode json(String text) {
     return JsonMapper.shared().readTree(text);
   }

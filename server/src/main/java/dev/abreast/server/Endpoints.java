@@ -1,6 +1,8 @@
 package dev.abreast.server;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.OPTIONS;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 
 /** The HTTP interface. */
 final class Endpoints {
@@ -71,7 +74,10 @@ final class Endpoints {
             "/metrics",
             Role.READ,
             _ -> CompletableFuture.supplyAsync(metrics::scrape, backend.background())),
-        new Route(GET, "/readyz", null, _ -> completedFuture(readiness())));
+        // Load balancers probe with any of these.
+        new Route(GET, "/readyz", null, _ -> readiness()),
+        new Route(HEAD, "/readyz", null, _ -> readiness()),
+        new Route(OPTIONS, "/readyz", null, _ -> readiness()));
   }
 
   private CompletableFuture<Reply> commit(byte[] body) {
@@ -107,10 +113,10 @@ final class Endpoints {
     return Reply.json(Status.JSON.writeValueAsBytes(Status.of(backend)));
   }
 
-  private Reply readiness() {
+  private CompletableFuture<Reply> readiness() {
     boolean ready = backend.isReady();
-    return new Reply(
-        ready ? 200 : 503, "text/plain", (ready ? "ready\n" : "not ready\n").getBytes(UTF_8));
+    byte[] text = (ready ? "ready\n" : "not ready\n").getBytes(UTF_8);
+    return completedFuture(new Reply(ready ? 200 : 503, "text/plain", text));
   }
 
   private CompletableFuture<Reply> views() {
@@ -140,7 +146,11 @@ final class Endpoints {
       BiConsumer<Set<String>, String> effect) {
     Address voter;
     try {
-      VoterChange asked = Status.JSON.readValue(body, VoterChange.class);
+      VoterChange asked =
+          Status.JSON
+              .readerFor(VoterChange.class)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(body);
       voter = Address.parse(asked == null ? "" : Objects.requireNonNullElse(asked.address(), ""));
     } catch (JacksonException | IllegalArgumentException e) {
       throw new AbreastException(

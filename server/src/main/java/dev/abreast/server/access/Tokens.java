@@ -35,6 +35,11 @@ import javax.crypto.spec.SecretKeySpec;
 public final class Tokens {
   private static final int MAX_TOKEN_CHARS = 8192;
 
+  /** The years 2020 to 2100 in milliseconds. Such an {@code exp} would never come, in seconds. */
+  private static final long MISTAKEN_EXP_FROM = 1_577_836_800_000L;
+
+  private static final long MISTAKEN_EXP_TO = 4_102_444_800_000L;
+
   private final Secret secret;
   private final InstantSource clock;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -82,13 +87,21 @@ public final class Tokens {
     }
     try {
       JWTClaimsSet claims = processor.process(SignedJWT.parse(token), null);
-      return new Grant(rolesIn(claims).getFirst(), claims.getExpirationTime().getTime());
+      return new Grant(rolesIn(claims).getFirst(), expiresMillis(claims));
     } catch (BadJOSEException | JOSEException e) {
       throw unauthorized(String.valueOf(e.getMessage()));
     } catch (ParseException | RuntimeException e) {
       // The library reports some malformed headers and claims by unchecked exceptions.
       throw unauthorized("it is not a signed JWT with role, sub and exp");
     }
+  }
+
+  private static long expiresMillis(JWTClaimsSet claims) throws BadJOSEException {
+    long millis = claims.getExpirationTime().getTime();
+    if (millis / 1000 >= MISTAKEN_EXP_FROM && millis / 1000 < MISTAKEN_EXP_TO) {
+      throw new BadJOSEException("its exp is in milliseconds, and must be in seconds");
+    }
+    return millis;
   }
 
   private List<? extends Key> keysFor(JWSHeader header, JWTClaimsSet claimed) {

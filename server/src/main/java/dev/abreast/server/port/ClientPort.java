@@ -84,9 +84,8 @@ public final class ClientPort implements AutoCloseable {
   }
 
   private void accept(SocketChannel channel, @Nullable SslContext tls, List<Route> routes) {
-    var _ = channel.closeFuture().addListener(_ -> backend.traffic().removeConnection());
-    if (!backend.traffic().addConnection(SPARE_CONNECTIONS)) {
-      var _ = channel.close();
+    backend.traffic().seats.add(channel, SPARE_CONNECTIONS);
+    if (!channel.isOpen()) {
       return;
     }
     if (tls != null) {

@@ -7,6 +7,7 @@ import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's HTTP requests in turn, until one of them opens a WebSocket. */
@@ -34,6 +36,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Intake intake;
   private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
   private @Nullable CompletableFuture<Reply> running;
+  private boolean admitted;
 
   HttpConnection(Backend backend, List<Route> routes, SocketThread thread, Intake intake) {
     this.backend = backend;
@@ -89,7 +92,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         SocketConnection.open(context, request, backend, thread, intake);
         return;
       }
-      reply = answer(request);
+      reply = answer(context.channel(), request);
     } catch (AbreastException e) {
       reply = CompletableFuture.failedFuture(e);
     } catch (WebSocketHandshakeException e) {
@@ -117,7 +120,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }));
   }
 
-  private CompletableFuture<Reply> answer(FullHttpRequest request) {
+  private CompletableFuture<Reply> answer(Channel channel, FullHttpRequest request) {
     Throwable unreadable = request.decoderResult().cause();
     if (unreadable instanceof TooLongHttpContentException) {
       require(backend.gate().admit(request.headers()), Role.READ);
@@ -126,20 +129,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return refuse(400, "this is not a well-formed HTTP request");
     }
     Optional<Grant> grant = backend.gate().admit(request.headers());
-    if (request.method().equals(HttpMethod.OPTIONS)) {
+    if (grant.isPresent() && !admitted) {
+      admitted = true;
+      backend.traffic().seats.admit(channel);
+    }
+    if (isPreflight(request)) {
       return CompletableFuture.completedFuture(
           new Reply(204, "text/plain", new byte[0])
               .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"));
     }
     String path = path(request);
-    Route route = routes.stream().filter(r -> r.path().equals(path)).findAny().orElse(null);
+    Route route =
+        routes.stream()
+            .filter(r -> r.path().equals(path) && r.method().equals(request.method()))
+            .findAny()
+            .orElse(null);
     if (route == null) {
-      return refuse(
-          404,
-          "no such path; try " + routes.stream().map(r -> r.method() + " " + r.path()).toList());
-    } else if (!route.method().equals(request.method())) {
-      return refuse(405, path + " takes " + route.method())
-          .thenApply(r -> r.with(HttpHeaderNames.ALLOW, route.method()));
+      return refuseUnknown(path);
     }
     Role role = route.role();
     if (role != null) {
@@ -150,6 +156,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ? route.endpoint().answer(body)
         : CompletableFuture.completedFuture(body)
             .thenComposeAsync(route.endpoint()::answer, backend.background());
+  }
+
+  private CompletableFuture<Reply> refuseUnknown(String path) {
+    String methods =
+        routes.stream()
+            .filter(route -> route.path().equals(path))
+            .map(route -> route.method().name())
+            .collect(Collectors.joining(", "));
+    return methods.isEmpty()
+        ? refuse(404, "no such path; try " + routes.stream().map(Route::path).distinct().toList())
+        : refuse(405, path + " takes " + methods)
+            .thenApply(reply -> reply.with(HttpHeaderNames.ALLOW, methods));
   }
 
   private void send(
@@ -200,6 +218,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             new AbreastException(
                 ErrorCode.UNAUTHORIZED, "send a token as 'Authorization: Bearer TOKEN'"))
         .require(role);
+  }
+
+  private static boolean isPreflight(FullHttpRequest request) {
+    return request.method().equals(HttpMethod.OPTIONS)
+        && request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD);
   }
 
   private static String path(FullHttpRequest request) {

@@ -209,6 +209,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   public void trust() {
     intake.onLongRequest(null);
+    backend.traffic().seats.admit(channel);
   }
 
   @Override

@@ -18,9 +18,9 @@ public final class Traffic {
   /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
   final Allowance answers = new Allowance(Runtime.getRuntime().maxMemory() / 4);
 
-  private final AtomicInteger connections = new AtomicInteger();
+  final Seats seats;
+
   private final AtomicInteger consoles = new AtomicInteger();
-  private final int maxConnections;
   private final Histogram commitSeconds;
   private final Counter refusedCommits;
   private final Counter refusedConnections;
@@ -28,7 +28,7 @@ public final class Traffic {
   private volatile boolean draining;
 
   public Traffic(int maxConnections, PrometheusRegistry registry) {
-    this.maxConnections = maxConnections;
+    seats = new Seats(maxConnections);
     commitSeconds =
         Histogram.builder()
             .name("abreast_commit_seconds")
@@ -57,7 +57,7 @@ public final class Traffic {
 
   /** Open connections of any kind. */
   public int connections() {
-    return connections.get();
+    return seats.open();
   }
 
   /** Open WebSockets. */
@@ -81,7 +81,7 @@ public final class Traffic {
   }
 
   public boolean isFull() {
-    return connections.get() > maxConnections;
+    return seats.isFull();
   }
 
   /** Records the outcome of a commit that arrived at this {@link System#nanoTime}. */
@@ -94,15 +94,6 @@ public final class Traffic {
 
   public void startDraining() {
     draining = true;
-  }
-
-  /** Whether a connection may stay long enough to be told that the node is full. */
-  boolean addConnection(int spare) {
-    return connections.incrementAndGet() <= maxConnections + spare;
-  }
-
-  void removeConnection() {
-    connections.decrementAndGet();
   }
 
   void addConsoles(int count) {

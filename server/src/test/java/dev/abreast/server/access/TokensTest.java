@@ -55,6 +55,12 @@ class TokensTest {
   }
 
   @Test
+  void anExpiryInMillisecondsDoesNotMakeATokenEverlasting() throws Exception {
+    String token = signedWithReadKey(Map.of("role", "read", "sub", "ann", "exp", 1799000900000L));
+    assertThatThrownBy(() -> tokens.verify(token)).hasMessageContaining("milliseconds");
+  }
+
+  @Test
   void unsignedForeignAndMalformedTokensAreRefused() throws Exception {
     assertRefused(
         new PlainJWT(JWTClaimsSet.parse(Map.of("role", "read", "sub", "ann", "exp", 2000)))
