@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -46,6 +47,57 @@ class CommandsTest extends InShell {
                 .abreast("query", "--url", "127.0.0.1:" + (port + 19), "--timeout", 1, TRUCKS)
                 .exitCode())
         .isEqualTo(4);
+  }
+
+  @Test
+  void argumentsAreUtf8UnderAnyLocale() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    String put =
+        "LC_ALL=C exec \"$0\" commit \"$1\" \"$(printf '{\"do\":[{\"put\":[\"City\",\"Z%srich\"]}]}')\"";
+    shell.start("bash", "-c", put.formatted("\\303\\274"), Shell.LAUNCHER, url).result();
+    var latin1 = shell.start("bash", "-c", put.formatted("\\374"), Shell.LAUNCHER, url);
+    assertThat(latin1.awaitOutput("not UTF-8").exitCode()).isEqualTo(2);
+    assertThat(shell.abreast("query", url, "MATCH (c:City) RETURN c.id").result())
+        .contains("1 row", "Zürich");
+  }
+
+  @Test
+  void aBodysRevisionAndClusterCount() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    putTruck(1, "new");
+    String cluster = json(http(port, "/v1/status", null).body()).path("cluster").asString();
+    Files.writeString(
+        shell.folder.resolve("then.json"),
+        "{\"at\":0,\"cluster\":\"%s\",\"members\":{\"m\":{\"query\":\"MATCH (t) RETURN t\"}}}"
+            .formatted(cluster));
+    assertThat(shell.abreast("query", url, "--file", "then.json").result())
+        .contains("revision 0", "0 rows");
+    assertThat(shell.abreast("watch", url, "--file", "then.json").exitCode()).isEqualTo(2);
+
+    String commit = "{\"cluster\":\"%s\",\"do\":[]}";
+    var elsewhere = shell.abreast("commit", url, commit.formatted("another"));
+    assertThat(elsewhere.awaitOutput("wrong_cluster").exitCode()).isEqualTo(2);
+    assertThat(shell.abreast("commit", url, commit.formatted(cluster)).result())
+        .contains("revision 2");
+
+    String toFullDisk = "exec \"$0\" query \"$1\" 'RETURN 1' > /dev/full";
+    assertThat(shell.start("bash", "-c", toFullDisk, Shell.LAUNCHER, url).exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeThatIsNotReadySaysSoToEveryProbeAndIsPassedOver() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    String lonely = "127.0.0.1:" + (port + 3);
+    shell
+        .abreast(
+            "node", "--data", "lonely", "--listen", lonely, "--voters", "127.0.0.1:" + (port + 6))
+        .awaitOutput("serves clients");
+    for (String method : List.of("GET", "HEAD", "OPTIONS")) {
+      assertThat(Wire.probe(port, method)).as(method).isEqualTo(200);
+      assertThat(Wire.probe(port + 3, method)).as(method).isEqualTo(503);
+    }
+    assertThat(shell.abreast("backup", "--url", lonely + ",ws://127.0.0.1:" + port, "b").result())
+        .contains("revision 0");
   }
 
   @Test

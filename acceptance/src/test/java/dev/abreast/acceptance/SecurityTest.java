@@ -66,7 +66,8 @@ class SecurityTest extends InShell {
             status
                 + Files.readString(shell.folder.resolve("data/voter-1.log"))
                 + Files.readString(shell.folder.resolve("data/cluster.json")))
-        .doesNotContain(SECRET, read, write);
+        .doesNotContain(SECRET, read, write)
+        .contains(shell.folder.toRealPath().resolve("secret").toString());
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.abreast.replication.peer.Address;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -43,12 +44,19 @@ import picocli.CommandLine.TypeConversionException;
       BenchCommand.class,
     })
 public final class Abreast {
+  /** What the JVM puts in the place of bytes that it can't decode. */
+  private static final char UNDECODED = '\uFFFD';
+
   private Abreast() {}
 
   public static void main(String[] args) {
     // Data is UTF-8 whatever the locale says.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    if (Arrays.stream(args).anyMatch(argument -> argument.indexOf(UNDECODED) >= 0)) {
+      System.err.println("abreast: an argument is not UTF-8; write U+FFFD itself as \\uFFFD");
+      System.exit(Exit.BAD_INPUT);
+    }
     CommandLine command =
         new CommandLine(new Abreast())
             .registerConverter(Address.class, Abreast::address)

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Parameters;
     })
 final class ClusterCommand implements Callable<Integer> {
   private static final Layout DEFAULT = new Layout(3, 0, 7400);
+  private static final Set<String> FILE_OPTIONS =
+      Set.of("--secret-file", "--tls-cert", "--tls-key");
 
   @Option(
       names = "--dir",
@@ -60,14 +64,15 @@ final class ClusterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path saved = folder.resolve("layout.json");
-    boolean exists = Files.exists(saved);
+    ClusterFiles files = new ClusterFiles(folder);
+    Optional<Layout> saved = files.savedLayout();
+    boolean exists = saved.isPresent();
     if (!exists && Files.isDirectory(folder.resolve("checkpoints"))) {
       throw new IllegalArgumentException(
           "%s holds one node's data, which a cluster would not read: move it to NEW/voter-1, and pass --dir NEW"
               .formatted(folder));
     }
-    Layout before = exists ? Json.MAPPER.readValue(saved, Layout.class) : DEFAULT;
+    Layout before = saved.orElse(DEFAULT);
     Layout layout =
         new Layout(
             requireNonNullElse(voters, before.voters()),
@@ -78,9 +83,12 @@ final class ClusterCommand implements Callable<Integer> {
           "%s was made with --voters %d --port %d, and its voters know each other by those ports"
               .formatted(folder, before.voters(), before.port()));
     }
-    LocalCluster cluster = Foreground.closeOnExit(new LocalCluster(folder, layout, nodeOptions));
+    LocalCluster cluster =
+        Foreground.closeOnExit(new LocalCluster(folder, layout, withAbsolutePaths(nodeOptions)));
+    Ports.requireFree(layout.port(), layout.ports());
+    files.withdraw();
     cluster.start();
-    Json.MAPPER.writeValue(saved, layout);
+    files.publish(layout, cluster);
     Table table = new Table(List.of("node", "url", "pid", "log"));
     for (LocalCluster.Node node : cluster.nodes()) {
       table.add(node.name(), node.url(), cluster.process(node).pid(), node.log());
@@ -90,5 +98,20 @@ final class ClusterCommand implements Callable<Integer> {
             + "The cluster is ready. Ctrl-C stops it.%n",
         table, cluster.nodes().stream().map(LocalCluster.Node::url).collect(joining(",")));
     return Foreground.await();
+  }
+
+  /** A node's command must work again from any folder. */
+  private static List<String> withAbsolutePaths(List<String> options) {
+    List<String> words = new ArrayList<>();
+    for (String option : options) {
+      String[] parts = option.split("=", 2);
+      words.addAll(FILE_OPTIONS.contains(parts[0]) ? List.of(parts) : List.of(option));
+    }
+    for (int i = 1; i < words.size(); i++) {
+      if (FILE_OPTIONS.contains(words.get(i - 1))) {
+        words.set(i, Path.of(words.get(i)).toAbsolutePath().toString());
+      }
+    }
+    return words;
   }
 }

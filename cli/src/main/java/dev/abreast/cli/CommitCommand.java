@@ -38,21 +38,20 @@ final class CommitCommand implements Callable<Integer> {
   @Option(names = "--file", paramLabel = "FILE", description = "A file that holds the commit.")
   private @Nullable Path file;
 
-  @Option(names = "--json", description = "Print JSON.")
-  private boolean json;
+  @Mixin private Format format;
 
   @Mixin private Connection connection;
 
   @Override
   public Integer call() throws IOException {
     byte[] bytes = read();
-    Commit commit = RequestJson.decodeCommit(bytes, 0, bytes.length, null);
-    try (Client client = connection.client()) {
+    String cluster = Json.clusterNamedIn(bytes);
+    Commit commit = RequestJson.decodeCommit(bytes, 0, bytes.length, cluster);
+    try (Client client = connection.client(cluster)) {
       Committed done = client.commit(commit).join();
-      System.out.println(
-          json
-              ? new String(ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), UTF_8)
-              : "committed at revision " + done.revision());
+      format.print(
+          () -> ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)),
+          () -> "committed at revision " + done.revision() + "\n");
       return Exit.OK;
     }
   }

@@ -63,18 +63,20 @@ final class Connection {
 
   /** A client that stays with the nodes that were named. */
   Client client() throws IOException {
-    return builder().followHints(false).connect();
+    return client(null);
   }
 
-  /**
-   * A client that also uses the other nodes of the cluster, and so outlives those that were named.
-   */
-  Client roamingClient() throws IOException {
-    return builder().connect();
+  /** The same, refused by any cluster but this one if it is given. */
+  Client client(@Nullable String cluster) throws IOException {
+    return builder(cluster).followHints(false).connect();
   }
 
-  private ClientBuilder builder() throws IOException {
+  /** For a client that also uses the cluster's other nodes, and so outlives those named. */
+  ClientBuilder builder(@Nullable String cluster) throws IOException {
     ClientBuilder builder = Client.builder(nodes()).timeout(Duration.ofSeconds(timeoutSeconds));
+    if (cluster != null) {
+      builder.cluster(cluster);
+    }
     String bearer = token();
     if (bearer != null) {
       builder.token(bearer);
@@ -105,7 +107,7 @@ final class Connection {
     return whole;
   }
 
-  /** The body of an HTTP answer, from the first node that can be reached. */
+  /** The body of an HTTP answer, from the first node that can give one. */
   byte[] get(String path) throws IOException, InterruptedException {
     return readAll(download(path));
   }
@@ -157,11 +159,18 @@ final class Connection {
     HttpClient http = builder.build();
     try {
       for (String url : nodes) {
-        URI node = URI.create(withScheme(url).replaceFirst("/*$", path));
+        URI node =
+            URI.create(
+                withScheme(url).replaceFirst("(?i)^ws", "http").replaceFirst("(/v1/ws)?/*$", path));
         try {
           return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofInputStream()));
         } catch (IOException e) {
           problems.add(url + ": " + describe(e));
+        } catch (AbreastException e) {
+          if (nodes.size() == 1 || Exit.codeFor(e.code()) != Exit.UNAVAILABLE) {
+            throw e;
+          }
+          problems.add(url + ": " + e.getMessage());
         }
       }
     } finally {

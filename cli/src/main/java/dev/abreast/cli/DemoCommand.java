@@ -9,8 +9,6 @@ import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +60,9 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Freight freight = new Freight(new Scale(EDGES, DESKS, rate, 1));
-    int first = port != null ? port : freePorts();
+    int first = port != null ? port : Ports.findFree(DEFAULT_PORT, PORTS);
+    Layout layout = new Layout(VOTERS, 0, first);
+    Ports.requireFree(first, PORTS);
     int pagePort = first + PORTS - 1;
     List<String> origins =
         List.of(
@@ -72,7 +71,7 @@ final class DemoCommand implements Callable<Integer> {
             "--allow-origin",
             "http://localhost:" + pagePort);
     Path folder = Files.createTempDirectory("abreast-demo");
-    LocalCluster cluster = new LocalCluster(folder, new Layout(VOTERS, 0, first), origins);
+    LocalCluster cluster = new LocalCluster(folder, layout, origins);
     Foreground.closeOnExit(() -> {
       cluster.close();
       delete(folder);
@@ -138,23 +137,6 @@ final class DemoCommand implements Callable<Integer> {
             state.rows(Panel.LOADS.memberName()).size(),
             onTrucks,
             state.rows(Panel.LATE_LOADS.memberName()).size());
-  }
-
-  private static int freePorts() throws IOException {
-    return IntStream.iterate(DEFAULT_PORT, first -> first + PORTS)
-        .limit(100)
-        .filter(first -> IntStream.range(first, first + PORTS).allMatch(DemoCommand::isFree))
-        .findFirst()
-        .orElseThrow(
-            () -> new IOException("found no " + PORTS + " free ports in a row; give --port"));
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
   }
 
   private static void delete(Path folder) throws IOException {

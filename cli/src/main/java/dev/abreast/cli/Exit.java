@@ -16,6 +16,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tools.jackson.core.JacksonException;
 
 /** Turns what a command throws into one line on standard error, and an exit code. */
 final class Exit {
@@ -50,6 +51,13 @@ final class Exit {
     };
   }
 
+  /** Standard output hides its errors, so a full disk would otherwise cut a result short unseen. */
+  static void requireWritten() throws IOException {
+    if (System.out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
+  }
+
   static int onBadUsage(ParameterException problem, String[] args) {
     CommandLine command = problem.getCommandLine();
     command.getErr().println("abreast: " + problem.getMessage());
@@ -79,6 +87,12 @@ final class Exit {
       }
       case IOException failure -> {
         command.getErr().println("abreast: " + describe(failure));
+        yield FAILED;
+      }
+      case JacksonException unreadable -> {
+        command
+            .getErr()
+            .println("abreast: unexpected JSON: " + Table.plain(unreadable.getOriginalMessage()));
         yield FAILED;
       }
       case IllegalArgumentException badValue -> {

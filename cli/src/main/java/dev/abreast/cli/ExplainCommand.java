@@ -1,7 +1,9 @@
 package dev.abreast.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.abreast.client.Client;
-import dev.abreast.model.Member;
+import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +11,6 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "explain",
@@ -19,41 +20,35 @@ import picocli.CommandLine.Option;
 final class ExplainCommand implements Callable<Integer> {
   @Mixin private Members members;
 
-  @Option(names = "--json", description = "Print JSON.")
-  private boolean json;
+  @Mixin private Format format;
 
   @Mixin private Connection connection;
 
   @Override
   public Integer call() throws IOException {
-    Map<String, Member> group = members.read();
-    try (Client client = connection.client()) {
-      Map<String, @Nullable Object> plans = client.explain(group).join();
-      if (json) {
-        System.out.println(GroupText.cell(plans));
-      } else {
-        print(plans, "");
-      }
+    Members.Asked asked = members.read();
+    try (Client client = connection.client(asked.cluster())) {
+      Map<String, @Nullable Object> plans = client.explain(asked.members()).join();
+      format.print(() -> ValueJson.encode(plans), () -> outline(plans));
       return Exit.OK;
     }
   }
 
-  private static void print(@Nullable Object part, String indent) {
-    switch (part) {
+  private static String outline(@Nullable Object part) {
+    return switch (part) {
       case Map<?, ?> fields ->
-          fields.forEach((name, value) -> {
-            boolean brief = value instanceof Number || value instanceof Boolean;
-            System.out.println(indent + Table.plain(name + ":" + (brief ? " " + value : "")));
-            if (!brief) {
-              print(value, indent + "  ");
-            }
-          });
-      case List<?> items when items.isEmpty() -> System.out.println(indent + "nothing");
-      case List<?> items -> items.forEach(item -> print(item, indent));
+          fields.entrySet().stream()
+              .map(field -> outline(field.getKey(), field.getValue()))
+              .collect(joining());
+      case List<?> items when items.isEmpty() -> "nothing\n";
+      case List<?> items -> items.stream().map(ExplainCommand::outline).collect(joining());
       case null, default ->
-          GroupText.cell(part)
-              .lines()
-              .forEach(line -> System.out.println(indent + Table.plain(line)));
-    }
+          GroupText.cell(part).lines().map(line -> Table.plain(line) + "\n").collect(joining());
+    };
+  }
+
+  private static String outline(Object name, @Nullable Object value) {
+    boolean brief = value instanceof Number || value instanceof Boolean;
+    return Table.plain(name + ":") + (brief ? " " + value + "\n" : "\n" + outline(value).indent(2));
   }
 }

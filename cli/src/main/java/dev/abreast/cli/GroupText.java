@@ -46,10 +46,10 @@ final class GroupText {
   }
 
   /** The same object as {@code POST /v1/query} returns. */
-  static String json(GroupState state) {
+  static byte[] json(GroupState state) {
     var result =
         new Response.Result(Protocol.NO_ID, state.revision(), state.timeMillis(), state.members());
-    return new String(ResponseJson.encodeBody(result), UTF_8);
+    return ResponseJson.encodeBody(result);
   }
 
   static String cell(@Nullable Object value) {

@@ -1,6 +1,5 @@
 package dev.abreast.cli;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
@@ -9,9 +8,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,6 +29,7 @@ import java.util.stream.IntStream;
 final class LocalCluster implements AutoCloseable {
   static final int PORTS_PER_NODE = 3;
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final int POLLS_BEFORE_NOTICE = 400;
   private static final long STOP_SECONDS = 20;
 
   /** How many nodes there are, and the first one's port. */
@@ -44,6 +41,10 @@ final class LocalCluster implements AutoCloseable {
       if (port < 1 || port + ((long) voters + replicas) * PORTS_PER_NODE > 65_536) {
         throw new IllegalArgumentException("--port " + port + " leaves no room for 3 ports a node");
       }
+    }
+
+    int ports() {
+      return (voters + replicas) * PORTS_PER_NODE;
     }
 
     String address(int node) {
@@ -58,10 +59,6 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private record Entry(
-      String name, String role, String url, long pid, String data, List<String> command) {}
-
-  private final Path folder;
   private final Layout layout;
   private final FileChannel lock;
   private final List<Node> nodes = new ArrayList<>();
@@ -72,11 +69,11 @@ final class LocalCluster implements AutoCloseable {
   /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
   LocalCluster(Path folder, Layout layout, List<String> nodeOptions) throws IOException {
     this.layout = layout;
-    this.folder = Files.createDirectories(folder).toRealPath();
-    lock = FileChannel.open(this.folder.resolve("cluster.lock"), CREATE, WRITE);
+    Path home = Files.createDirectories(folder).toRealPath();
+    lock = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
-      throw new IOException(this.folder + " is in use by a cluster that is running");
+      throw new IOException(home + " is in use by a cluster that is running");
     }
     // It asks only its own children whether they are ready, and sends them nothing.
     http =
@@ -97,7 +94,7 @@ final class LocalCluster implements AutoCloseable {
       boolean votes = i < layout.voters();
       String role = votes ? "voter" : "replica";
       String name = role + "-" + (votes ? i + 1 : i + 1 - layout.voters());
-      Path data = this.folder.resolve(name);
+      Path data = home.resolve(name);
       List<String> command =
           new ArrayList<>(List.of(System.getProperty("abreast.launcher"), "node"));
       command.addAll(List.of("--name", name, "--data", data.toString()));
@@ -111,36 +108,22 @@ final class LocalCluster implements AutoCloseable {
     return List.copyOf(nodes);
   }
 
-  /** Starts every node, waits until all are ready, and writes {@code cluster.json}. */
+  /** Starts every node, and waits until all are ready. Check the {@link Ports} first. */
   void start() throws IOException, InterruptedException {
-    Path manifest = folder.resolve("cluster.json");
-    requireFreePorts();
-    Files.deleteIfExists(manifest);
     for (Node node : nodes) {
       launch(node);
     }
     for (Node node : nodes) {
-      while (get(node, "/readyz").isEmpty()) {
+      for (int polls = 1; get(node, "/readyz").isEmpty(); polls++) {
         requireAllRunning();
+        if (polls == POLLS_BEFORE_NOTICE) {
+          System.err.printf("Still waiting for %s; %s says why.%n", node.name(), node.log());
+        }
         Thread.sleep(POLL);
       }
     }
     // Another program may have answered on a port that one of our nodes failed to bind.
     requireAllRunning();
-    List<Entry> entries =
-        nodes.stream()
-            .map(n ->
-                new Entry(
-                    n.name(),
-                    n.role(),
-                    n.url(),
-                    process(n).pid(),
-                    n.data().toString(),
-                    n.command()))
-            .toList();
-    Path draft = folder.resolve("cluster.json.new");
-    Files.writeString(draft, Json.PRETTY.writeValueAsString(Map.of("nodes", entries)) + "\n");
-    Files.move(draft, manifest, ATOMIC_MOVE);
   }
 
   /** Starts a node that isn't running. Its output is appended to its log. */
@@ -163,21 +146,6 @@ final class LocalCluster implements AutoCloseable {
       throw new IllegalStateException(node.name() + " was never started");
     }
     return process;
-  }
-
-  /** Else another cluster's nodes would report ready before ours had failed to bind. */
-  private void requireFreePorts() throws IOException {
-    int end = layout.port() + nodes.size() * PORTS_PER_NODE;
-    for (int port = layout.port(); port < end; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1")).close();
-      } catch (BindException e) {
-        throw new IOException(
-            "cannot listen on port %d (%s), and the cluster needs %d to %d: stop what is there, or choose another --port"
-                .formatted(port, e.getMessage(), layout.port(), end - 1),
-            e);
-      }
-    }
   }
 
   private void requireAllRunning() throws IOException {

@@ -3,7 +3,9 @@ package dev.abreast.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
@@ -35,15 +37,24 @@ final class Members {
   @Option(
       names = "--file",
       paramLabel = "FILE",
-      description = "A group as JSON: {\"members\":{NAME:{\"query\",\"params\"}}}.")
+      description = "A body for /v1/query: {\"members\":{NAME:{\"query\",\"params\"}}}.")
   private @Nullable Path file;
 
-  Map<String, Member> read() throws IOException {
-    Map<String, Member> members = new LinkedHashMap<>();
-    if (file != null) {
-      byte[] json = Files.readAllBytes(file);
-      members.putAll(RequestJson.decodeQuery(json, 0, json.length, null).members());
+  /** A group, and what its file says of the revision and the cluster. */
+  record Asked(Map<String, Member> members, Freshness freshness, @Nullable String cluster) {}
+
+  Asked read() throws IOException {
+    if (file == null) {
+      return new Asked(withArguments(Map.of()), new Freshness.Latest(), null);
     }
+    byte[] json = Files.readAllBytes(file);
+    String cluster = Json.clusterNamedIn(json);
+    Request.Query query = RequestJson.decodeQuery(json, 0, json.length, cluster);
+    return new Asked(withArguments(query.members()), query.freshness(), cluster);
+  }
+
+  private Map<String, Member> withArguments(Map<String, Member> fromFile) {
+    Map<String, Member> members = new LinkedHashMap<>(fromFile);
     for (String query : queries) {
       Matcher named = NAMED.matcher(query);
       boolean hasName = named.matches();

@@ -4,9 +4,7 @@ import dev.abreast.client.Client;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
-import dev.abreast.model.Member;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,8 +31,7 @@ final class QueryCommand implements Callable<Integer> {
   @Option(names = "--at", paramLabel = "REVISION", description = "Read at exactly this revision.")
   private @Nullable Long at;
 
-  @Option(names = "--json", description = "Print JSON.")
-  private boolean json;
+  @Mixin private Format format;
 
   @Mixin private Connection connection;
 
@@ -43,14 +40,15 @@ final class QueryCommand implements Callable<Integer> {
     if (min != null && at != null) {
       throw new IllegalArgumentException("give --min or --at, not both");
     }
+    Members.Asked asked = members.read();
     Freshness freshness =
         at != null
             ? new Freshness.Exactly(at)
-            : min != null ? new Freshness.AtLeast(min) : new Freshness.Latest();
-    Map<String, Member> group = members.read();
-    try (Client client = connection.client()) {
-      GroupState state = client.query(group, freshness).join();
-      System.out.print(json ? GroupText.json(state) + "\n" : GroupText.tables(state));
+            : min != null ? new Freshness.AtLeast(min) : asked.freshness();
+    try (Client client = connection.client(asked.cluster())) {
+      GroupState state = client.query(asked.members(), freshness).join();
+      format.print(() -> GroupText.json(state), () -> GroupText.tables(state));
+      Exit.requireWritten();
       return state.members().values().stream().anyMatch(Failure.class::isInstance)
           ? Exit.FAILED
           : Exit.OK;

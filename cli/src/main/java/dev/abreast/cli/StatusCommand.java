@@ -1,7 +1,5 @@
 package dev.abreast.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.abreast.server.Status;
 import java.io.IOException;
 import java.util.List;
@@ -9,15 +7,13 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
     description = "Sums up a node and its cluster. Exits with 4 if the node is not ready.",
     footer = {"  abreast status", "  abreast status --url http://127.0.0.1:7403 --json"})
 final class StatusCommand implements Callable<Integer> {
-  @Option(names = "--json", description = "Print JSON.")
-  private boolean json;
+  @Mixin private Format format;
 
   @Mixin private Connection connection;
 
@@ -25,7 +21,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     byte[] body = connection.get("/v1/status");
     Status status = Status.JSON.readValue(body, Status.class);
-    System.out.print(json ? new String(body, UTF_8) + "\n" : describe(status));
+    format.print(() -> body, () -> describe(status));
     return status.ready() ? Exit.OK : Exit.UNAVAILABLE;
   }
 

@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
       "  abreast token --secret-file secret --role read --signing-key > console.key"
     })
 final class TokenCommand implements Callable<Integer> {
+  private static final long MAX_SECONDS = 1_000_000_000_000L;
+
   @Option(
       names = "--secret-file",
       required = true,
@@ -54,14 +56,16 @@ final class TokenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (seconds <= 0) {
-      throw new IllegalArgumentException("--seconds must be positive, not " + seconds);
+    if (seconds <= 0 || seconds > MAX_SECONDS) {
+      throw new IllegalArgumentException(
+          "--seconds must be from 1 to " + MAX_SECONDS + ", not " + seconds);
     }
     Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
     System.out.println(
         signingKey
             ? tokens.signingKey(role)
             : tokens.mint(role, subject, Duration.ofSeconds(seconds)));
+    Exit.requireWritten();
     return Exit.OK;
   }
 }

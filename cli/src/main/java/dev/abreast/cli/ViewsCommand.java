@@ -1,7 +1,5 @@
 package dev.abreast.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,13 +19,15 @@ final class ViewsCommand implements Callable<Integer> {
       description = "How many rows the table has, up to 100 (default: ${DEFAULT-VALUE}).")
   private int top;
 
-  @Option(names = "--json", description = "Print JSON.")
-  private boolean json;
+  @Mixin private Format format;
 
   @Mixin private Connection connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (top < 0) {
+      throw new IllegalArgumentException("--top must be 0 or more, not " + top);
+    }
     byte[] body = connection.get("/v1/views");
     Table table = new Table(List.of("work", "advances", "bytes", "groups", "params", "query"));
     Json.MAPPER
@@ -43,7 +43,7 @@ final class ViewsCommand implements Callable<Integer> {
                 view.path("groups"),
                 view.path("params"),
                 view.path("query").asString().replaceAll("\\s+", " ")));
-    System.out.print(json ? new String(body, UTF_8) + "\n" : table.toString());
+    format.print(() -> body, table::toString);
     return Exit.OK;
   }
 }

@@ -3,10 +3,9 @@ package dev.abreast.cli;
 import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
-import dev.abreast.model.Member;
+import dev.abreast.model.Freshness;
 import java.io.Console;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,10 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "watch",
-    description = "Shows a group of queries, and shows it again whenever it changes.",
+    description = {
+      "Shows a group of queries, and shows it again whenever it changes.",
+      "With --json, staleness goes to standard error."
+    },
     footer = {
       "  abreast watch 'late=MATCH (l:Load) WHERE l.eta > l.due RETURN count(l)' \\",
       "    'idle=MATCH (t:Truck) WHERE NOT (t)<-[:ON]-() RETURN t.id'",
@@ -34,10 +36,7 @@ final class WatchCommand implements Callable<Integer> {
       description = "Stop after showing the group N times.")
   private long count = Long.MAX_VALUE;
 
-  @Option(
-      names = "--json",
-      description = "Print a line of JSON each time. Staleness goes to standard error.")
-  private boolean json;
+  @Mixin private Format format;
 
   @Mixin private Connection connection;
 
@@ -46,9 +45,12 @@ final class WatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Map<String, Member> wanted = members.read();
-    try (Client client = connection.roamingClient();
-        Group group = client.watch(wanted, this::show)) {
+    Members.Asked wanted = members.read();
+    if (wanted.freshness() instanceof Freshness.Exactly) {
+      throw new IllegalArgumentException("a watch has no \"at\"; use 'abreast query'");
+    }
+    try (Client client = connection.builder(wanted.cluster()).connect();
+        Group group = client.watch(wanted.members(), this::show)) {
       // A group tries for ever, but a wrong address should end the command.
       group.sync(0).join();
       CompletableFuture.anyOf(done, group.ended()).join();
@@ -68,13 +70,11 @@ final class WatchCommand implements Callable<Integer> {
     if (done.isDone() || !(changed || turned)) {
       return;
     }
-    if (!json) {
-      System.out.print(
-          (isTerminal() ? CLEAR_SCREEN : before != null ? "\n" : "") + GroupText.tables(state));
-    } else if (changed) {
-      System.out.println(GroupText.json(state));
+    if (changed || !format.isJson()) {
+      String gap = isTerminal() ? CLEAR_SCREEN : before != null ? "\n" : "";
+      format.print(() -> GroupText.json(state), () -> gap + GroupText.tables(state));
     }
-    if (json && turned) {
+    if (format.isJson() && turned) {
       System.err.println(
           state.isLive() ? "abreast: live again" : "abreast: stale: " + state.staleReason());
     }
