@@ -59,7 +59,6 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private final Layout layout;
   private final FileChannel lock;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Node, Process> processes = new ConcurrentHashMap<>();
@@ -68,7 +67,6 @@ final class LocalCluster implements AutoCloseable {
 
   /** Claims the folder and plans the nodes. {@code nodeOptions} go on every node's command line. */
   LocalCluster(Path folder, Layout layout, List<String> nodeOptions) throws IOException {
-    this.layout = layout;
     Path home = Files.createDirectories(folder).toRealPath();
     lock = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
