@@ -30,6 +30,7 @@ final class Trial {
   private final Recorder recorder;
   private final FutureTask<Verdict> verdict;
   private long lastCommits;
+  private long lastOffered;
   private long lastStates;
 
   /** Keeps the record in {@code folder/record}. */
@@ -71,10 +72,16 @@ final class Trial {
   private String progress(Load load) {
     long commits = load.commits() - lastCommits;
     long states = load.states() - lastStates;
+    long offered = load.offered() - lastOffered;
     lastCommits += commits;
+    lastOffered += offered;
     lastStates += states;
-    return "%,d commits/s, %,d pushes/s, %,d stale consoles"
-        .formatted(commits / PROGRESS_SECONDS, states / PROGRESS_SECONDS, load.staleConsoles());
+    return "%,d commits/s of %,d offered, %,d pushes/s, %,d stale consoles"
+        .formatted(
+            commits / PROGRESS_SECONDS,
+            offered / PROGRESS_SECONDS,
+            states / PROGRESS_SECONDS,
+            load.staleConsoles());
   }
 
   void beginFault(String name) {

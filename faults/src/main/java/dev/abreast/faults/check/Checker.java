@@ -28,6 +28,7 @@ public final class Checker implements Consumer<Event> {
     String node = "no node";
     boolean stalls;
     long backlogMillis;
+    @Nullable Long committedMillis;
     @Nullable GroupChecker group;
     @Nullable FeedChecker feed;
   }
@@ -36,7 +37,8 @@ public final class Checker implements Consumer<Event> {
   private final Verdict verdict;
   private final Replay replay;
   private final CommitChecker commits;
-  private final WritePauses pauses = new WritePauses();
+  private final Delays pauses = new Delays("longest pause of any writer");
+  private final Delays staleness = new Delays("longest that any console was out of date");
   private final Map<Integer, ClientState> clients = new HashMap<>();
 
   /** The highest acknowledged revision at each tick of the record's clock. */
@@ -79,7 +81,10 @@ public final class Checker implements Consumer<Event> {
         }
       }
       case STALLS -> client.stalls = true;
-      case FAULT -> pauses.onFault(event.text());
+      case FAULT -> {
+        pauses.onFault(event.text());
+        staleness.onFault(event.text());
+      }
       case NODE_FAILED -> verdict.check(Promise.NODES_RECOVER, false, seen, () -> "");
       case COMMIT_FAILED -> verdict.check(Promise.RESTARTS_FAIL_NO_COMMIT, false, seen, () -> "");
       case SETTLED -> onSettled(seen);
@@ -94,6 +99,7 @@ public final class Checker implements Consumer<Event> {
       verdict.check(Promise.EVERYTHING_SETTLES, false, seen, () -> "the run was cut short");
     }
     pauses.print(out);
+    staleness.print(out);
     verdict.print();
     return verdict;
   }
@@ -142,7 +148,7 @@ public final class Checker implements Consumer<Event> {
         seen,
         () -> "it answers " + request);
     if (request instanceof Request.Commit commit) {
-      onCommitAnswered(commit, response, seen);
+      onCommitAnswered(client, commit, response, seen);
     } else if (asked != null && request instanceof Request.Query query) {
       onQueryAnswered(query, asked.acknowledgedRevision(), response, seen);
     } else if (client.feed != null && response instanceof Response.Changed changed) {
@@ -154,8 +160,25 @@ public final class Checker implements Consumer<Event> {
       }
       if (response instanceof Response.Push push) {
         newestRevision = Math.max(newestRevision, push.revision());
+        if (!client.stalls && push.first() > 0) {
+          staleness.add(seen.millis() - firstTickWith(push.first()) * TICK_MILLIS);
+        }
       }
     }
+  }
+
+  /** The first tick by which a revision had been acknowledged, or else the next one. */
+  private int firstTickWith(long revision) {
+    int low = 0;
+    for (int high = acknowledgedByTick.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (acknowledgedByTick.getLong(middle) < revision) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private static boolean fits(Response response, @Nullable Request request, ClientState client) {
@@ -178,10 +201,14 @@ public final class Checker implements Consumer<Event> {
     };
   }
 
-  private void onCommitAnswered(Request.Commit request, Response response, Seen seen) {
+  private void onCommitAnswered(
+      ClientState client, Request.Commit request, Response response, Seen seen) {
     if (response instanceof Response.Committed committed) {
       commits.onCommitted(request.commit(), committed, seen);
-      pauses.onCommitted(seen);
+      if (client.committedMillis != null) {
+        pauses.add(seen.millis() - client.committedMillis);
+      }
+      client.committedMillis = seen.millis();
       acknowledgedRevision = Math.max(acknowledgedRevision, committed.revision());
       newestRevision = Math.max(newestRevision, committed.revision());
     } else if (response instanceof Response.Refused refused) {

@@ -47,6 +47,7 @@ public final class Load implements AutoCloseable {
   private final List<Group> consoles = new ArrayList<>();
   private final List<Thread> pacers = new ArrayList<>();
   private final LongAdder states = new LongAdder();
+  private final LongAdder offered = new LongAdder();
   private final AtomicLong ballast = new AtomicLong();
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
@@ -123,6 +124,7 @@ public final class Load implements AutoCloseable {
       int ownRate = Math.max(1, rate / writers.size());
       dueNanos += SECONDS.toNanos(1) / ownRate;
       LockSupport.parkNanos(dueNanos - System.nanoTime());
+      offered.increment();
       if (writer.unanswered() < Math.min(MOST_UNANSWERED, 2 * ownRate)) {
         Commit commit = writer.name(bank.next(number, random));
         var _ = writer.send(commit);
@@ -202,6 +204,11 @@ public final class Load implements AutoCloseable {
   /** The commits acknowledged so far. Any thread may ask. */
   public long commits() {
     return writers.stream().mapToLong(Writer::accepted).sum();
+  }
+
+  /** The writers' turns so far, skipped ones included. Any thread may ask. */
+  public long offered() {
+    return offered.sum();
   }
 
   /** The states that consoles have been given so far. Any thread may ask. */
