@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The short form of the fault suite. It needs the built command, so run it with {@code ./test}. */
 class ShortRunTest {
   @Test
-  void aClusterKeepsItsPromisesThroughAKillACutAndAnOldDisk(
+  void aClusterKeepsItsPromisesThroughEachKindOfFault(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
     int exitCode =
         Faults.execute(
@@ -24,7 +24,7 @@ class ShortRunTest {
             "--rate=200",
             "--consoles=50",
             "--seed=1",
-            "--faults=kill-leader,cut-leader,old-majority");
+            "--faults=kill-leader,cut-leader,empty-disk,old-majority,rolling-restart");
     assertThat(exitCode).as("see the output above, and the logs in %s", folder).isZero();
     assertThat(Faults.execute("check", folder.resolve("3-voters/record").toString())).isZero();
   }
