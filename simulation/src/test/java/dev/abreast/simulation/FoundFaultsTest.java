@@ -7,8 +7,10 @@ import dev.abreast.client.GroupState;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The shortest scenes for faults that seeds have found. */
@@ -112,6 +114,42 @@ final class FoundFaultsTest {
       stage.cluster.run(2_500);
 
       assertThat(stage.cluster.runUntil(() -> group.shown().isLive(), 5_000)).isFalse();
+    }
+  }
+
+  @Test
+  void groupsThatTakeTurnsAtTheNoticesOfAFullSocketAllStayStale() {
+    try (Stage stage = new Stage(Settings.plain(1, 1))) {
+      User user = stage.connect(1);
+      List<Watched> groups =
+          Stream.generate(() -> stage.watch(user, "MATCH (l:Load) RETURN l.id")).limit(4).toList();
+      stage.node(1).applier.thread.stall(30_000);
+      stage.commit("{'put':['Load',1]}");
+      stage.await(() -> groups.stream().noneMatch(group -> group.shown().isLive()));
+
+      stage.node(1).connections.forEach(connection -> connection.throttle(400));
+      for (int i = 0; i < 40; i++) {
+        keepCommitting(user);
+      }
+
+      assertThat(
+              stage.cluster.runUntil(() -> groups.stream().anyMatch(it -> it.isLiveAt(0)), 20_000))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void anOldPushComesBehindItsNoticeThoughTheSweepIsLate() {
+    try (Stage stage = new Stage(Settings.plain(1, 1))) {
+      Watched group = stage.watch(stage.connect(1), "MATCH (e:Elsewhere) RETURN e.n");
+      Node replica = stage.node(1);
+      replica.applier.thread.taskNanos = MILLISECONDS.toNanos(1_500);
+      replica.socketThreads.forEach(thread -> thread.taskNanos = MILLISECONDS.toNanos(400));
+
+      stage.commitElsewhereFor(30_000);
+
+      assertThat(group.shown().revision()).isBetween(10L, stage.cluster.history.revision() - 50);
+      assertThat(stage.cluster.verdict.breaches()).isEmpty();
     }
   }
 
