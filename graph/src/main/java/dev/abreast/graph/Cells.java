@@ -49,6 +49,7 @@ final class Cells {
     final IntArrayList freedInStep = new IntArrayList();
     final Bytes old = new Bytes();
     int limit = 1;
+    long valueBytes;
     boolean keepsHistory = true;
   }
 
@@ -129,6 +130,7 @@ final class Cells {
       memory.setRelease(slot, undo.save(table, cell, newestEntry, space.old));
       VarHandle.storeStoreFence();
     }
+    space.valueBytes += length - length(old);
     long address = address(old);
     int oldSize = Allocator.sizeFor(length(old));
     int size = Allocator.sizeFor(length);
@@ -181,6 +183,11 @@ final class Cells {
   /** Every cell in use is below this. */
   int limit() {
     return space.limit;
+  }
+
+  /** The total length of the newest values. */
+  long valueBytes() {
+    return space.valueBytes;
   }
 
   void growTo(int limit) {

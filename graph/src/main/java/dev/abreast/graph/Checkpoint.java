@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A graph's state between two log entries, waiting to be written while commits go on.
@@ -11,8 +13,19 @@ import java.util.List;
  * <p>It scans the cells, and writes those that are unchanged since it was marked. Between frames it
  * follows the undo log, and writes the value that each other cell had before its first change. So
  * it needs only the newest part of that log, however long it takes.
+ *
+ * <p>An <b>increment</b> leaves out the cells that are as they were in its parent, the checkpoint
+ * that was last saved or loaded. A cell's slot says when it last changed, so commits do nothing
+ * extra for this. {@link Graph#read} takes the increments from newest to oldest, and then the whole
+ * checkpoint that they began from.
  */
 public final class Checkpoint implements AutoCloseable {
+  /** About what a cell's number and length take. */
+  private static final int CELL_HEADER_BYTES = 5;
+
+  /** Where in the undo log a checkpoint was marked, and the checksum that its frames ended on. */
+  record Parent(long position, int checksum) {}
+
   private final Store store;
   private final WriterLock lock;
   private final Head head;
@@ -31,7 +44,11 @@ public final class Checkpoint implements AutoCloseable {
   private final long outcomesFrom;
   private final long outcomesTo;
 
+  private final long wholeBytes;
   private volatile boolean isClosed;
+
+  /** What the increment being written adds to, or null for a whole checkpoint. */
+  private @Nullable Parent parent;
 
   /** The caller holds {@code lock}, which is the writer's. */
   Checkpoint(Store store, Writer writer, WriterLock lock, boolean withRetries) {
@@ -49,6 +66,11 @@ public final class Checkpoint implements AutoCloseable {
     outcomesTo = outcomes.head();
     outcomesFrom = withRetries ? retries.tail() : outcomesTo;
     outcomesHold = outcomes.hold(outcomesFrom);
+    long cellBytes = 0;
+    for (Cells cells : tables) {
+      cellBytes += cells.valueBytes() + (long) cells.limit() * CELL_HEADER_BYTES;
+    }
+    wholeBytes = cellBytes + outcomesTo - outcomesFrom;
 
     header.writeLong(head.revision()).writeLong(head.timeMillis()).writeLong(head.digest());
     header.writeLong(withRetries ? writer.clockMillis() : head.timeMillis());
@@ -69,13 +91,15 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   /**
-   * Checks a written checkpoint's version and checksums, without loading it, and returns its head.
+   * Checks a whole checkpoint's version and checksums, without loading it, and returns its head.
    *
    * @throws IOException as {@link Graph#read} would
    */
   public static Head verify(ReadableByteChannel channel) throws IOException {
     Frames frames = new Frames();
-    frames.readStart(channel);
+    if (frames.readStart(channel)) {
+      throw new IOException("this is an increment, not a whole checkpoint");
+    }
     Head head = readHead(frames.read(channel));
     while (frames.read(channel).readByte() != Frames.END) {
       // Reading a frame checks it.
@@ -94,16 +118,24 @@ public final class Checkpoint implements AutoCloseable {
     return head;
   }
 
+  /** About how much {@link #writeTo} writes. */
+  public long wholeBytes() {
+    return wholeBytes;
+  }
+
   /**
-   * Writes the checkpoint, once, from any thread, to a blocking channel that it leaves open. It may
-   * take far longer than history lasts.
+   * Writes the whole checkpoint, once, from any thread, to a blocking channel that it leaves open.
+   * It may take far longer than history lasts.
    *
    * @throws IOException also if the graph is closed, or if the channel stalls while a gigabyte of
    *     changes goes by
    */
   public void writeTo(WritableByteChannel channel) throws IOException {
     try {
-      frames.writeStart(channel);
+      frames.writeStart(channel, parent != null);
+      if (parent != null) {
+        header.writeInt(parent.checksum());
+      }
       frames.start(Frames.HEADER).write(header);
       write(channel);
       writeNames(channel);
@@ -111,12 +143,27 @@ public final class Checkpoint implements AutoCloseable {
       for (int table = 0; table < tables.size(); table++) {
         writeUnchangedCells(table, channel);
       }
-      writeChangedCells(channel);
+      // The scan may have met a change that is not published yet.
+      writeChangedCells(lock.get(store.undo::head), channel);
       frames.start(Frames.END);
       write(channel);
     } finally {
       close();
     }
+  }
+
+  /**
+   * Instead of {@link #writeTo}, writes what has changed since the graph was {@linkplain Graph#read
+   * read} or a checkpoint of it {@linkplain #markSaved saved}, whichever came last.
+   */
+  public void writeIncrementTo(WritableByteChannel channel) throws IOException {
+    parent = Objects.requireNonNull(store.parent, "the graph has no checkpoint to add to");
+    writeTo(channel);
+  }
+
+  /** Makes this checkpoint, which has been written, the parent of the graph's next increment. */
+  public void markSaved() {
+    store.parent = new Parent(position, frames.checksum());
   }
 
   /** Lets go of what was kept for the checkpoint. */
@@ -143,7 +190,7 @@ public final class Checkpoint implements AutoCloseable {
       outcomes.read(from, length, frames.start(Frames.OUTCOMES));
       check(outcomesHold);
       write(channel);
-      writeChangedCells(channel);
+      writeChangedCells(publishedPosition(), channel);
     }
     lock.run(outcomesHold::release);
   }
@@ -154,34 +201,41 @@ public final class Checkpoint implements AutoCloseable {
     for (int cell = 1; cell < limits[table]; ) {
       Bytes frame = frames.start(Frames.CELLS);
       for (; cell < limits[table] && frame.length < Frames.TARGET_BYTES; cell++) {
-        if (cells.readIfUnchanged(cell, position, value.clear()) && value.length > 0) {
+        if ((parent == null || cells.changedSince(cell, parent.position()))
+            && cells.readIfUnchanged(cell, position, value.clear())
+            && (parent != null || value.length > 0)) {
           startCell(table, cell, value.length, frame).write(value);
         }
       }
       write(channel);
-      writeChangedCells(channel);
+      writeChangedCells(publishedPosition(), channel);
     }
   }
 
-  /** Catches up with the undo log, and so with every cell that the scan has found changed. */
-  private void writeChangedCells(WritableByteChannel channel) throws IOException {
+  /** Unlike the undo log's head, this can be had without waiting for the writer. */
+  private long publishedPosition() {
+    return store.history.pinNewest().position;
+  }
+
+  /** Follows the undo log, and so the cells that the scan finds changed, as far as {@code end}. */
+  private void writeChangedCells(long end, WritableByteChannel channel) throws IOException {
     UndoLog undo = store.undo;
-    long end = lock.get(undo::head);
     while (undoRead < end) {
       Bytes frame = frames.start(Frames.CELLS);
       while (undoRead < end && frame.length < Frames.TARGET_BYTES) {
         int table = undo.table(undoRead);
         int cell = undo.cell(undoRead);
         int length = undo.length(undoRead);
-        boolean isFirstChange = undo.previous(undoRead) < position;
+        long previous = undo.previous(undoRead);
         check(undoHold);
-        if (isFirstChange && length > 0 && table < limits.length && cell < limits[table]) {
+        boolean isNeeded = parent == null ? length > 0 : previous >= parent.position();
+        if (previous < position && isNeeded && table < limits.length && cell < limits[table]) {
           undo.readValue(undoRead, length, startCell(table, cell, length, frame));
         }
         undoRead = UndoLog.next(undoRead, length);
       }
       check(undoHold);
-      lock.run(() -> undoHold.moveTo(undoRead));
+      undoHold.moveTo(undoRead);
       write(channel);
     }
   }

@@ -2,6 +2,7 @@ package dev.abreast.graph;
 
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
+import java.util.BitSet;
 import java.util.List;
 
 /** Builds a store from what {@link Checkpoint} wrote. */
@@ -20,11 +21,18 @@ final class CheckpointLoader {
   private final long ownEmptyCommits;
   private final List<Cells> tables;
 
+  /** For each table, the cells that an increment has given, and so no parent may. */
+  private final List<BitSet> given = List.of(new BitSet(), new BitSet(), new BitSet());
+
+  /** Whether the envelope being read is an increment's, and if so, its parent's checksum. */
+  private boolean isIncrement;
+
+  private int parentChecksum;
+
   /** Reads the header. */
   CheckpointLoader(ReadableByteChannel channel, GraphOptions options) throws IOException {
     this.channel = channel;
-    frames.readStart(channel);
-    Bytes header = frames.read(channel);
+    Bytes header = readHeader();
     Head head = Checkpoint.readHead(header);
     clockMillis = header.readLong();
     long ageMillis = header.readLong();
@@ -41,14 +49,14 @@ final class CheckpointLoader {
 
   /** Reads the rest, and returns the writer of the finished store. */
   Writer load() throws IOException {
-    for (boolean more = true; more; ) {
-      Bytes frame = frames.read(channel);
-      switch (frame.readByte()) {
-        case Frames.NAMES -> names.write(frame.data, frame.at, frame.length);
-        case Frames.OUTCOMES -> retries.outcomes.append(frame.data, frame.at, frame.length);
-        case Frames.CELLS -> loadCells(frame);
-        case Frames.END -> more = false;
-        default -> throw new IOException("the checkpoint has a frame of an unknown kind");
+    loadFrames(true);
+    store.parent = new Checkpoint.Parent(store.undo.head(), frames.checksum());
+    while (isIncrement) {
+      int expected = parentChecksum;
+      readHeader();
+      loadFrames(false);
+      if (frames.checksum() != expected) {
+        throw new IOException("the checkpoint is damaged: an increment follows another's parent");
       }
     }
     loadNames();
@@ -64,14 +72,47 @@ final class CheckpointLoader {
     return writer;
   }
 
+  private Bytes readHeader() throws IOException {
+    isIncrement = frames.readStart(channel);
+    Bytes header = frames.read(channel);
+    parentChecksum = isIncrement ? header.intAt(header.length - Integer.BYTES) : 0;
+    return header;
+  }
+
+  /** Every increment has all the names and outcomes, so only the newest one's count. */
+  private void loadFrames(boolean isNewest) throws IOException {
+    while (true) {
+      Bytes frame = frames.read(channel);
+      int kind = frame.readByte();
+      int end = isNewest ? frame.length : frame.at;
+      switch (kind) {
+        case Frames.NAMES -> names.write(frame.data, frame.at, end);
+        case Frames.OUTCOMES -> retries.outcomes.append(frame.data, frame.at, end);
+        case Frames.CELLS -> loadCells(frame);
+        case Frames.END -> {
+          return;
+        }
+        default -> throw new IOException("the checkpoint has a frame of an unknown kind");
+      }
+    }
+  }
+
   private void loadCells(Bytes frame) {
     while (frame.hasMore()) {
       long cellAndTable = frame.readVarlong();
       int table = (int) cellAndTable & 3;
+      int cell = (int) (cellAndTable >>> 2);
       int from = frame.skipSized();
+      // A replica's increment has no writers, and may add to a voter's checkpoint.
+      if (cell >= tables.get(table).limit() || given.get(table).get(cell)) {
+        continue;
+      }
+      if (isIncrement) {
+        given.get(table).set(cell);
+      }
       // A loaded graph has no history, so nobody can ask about what was deleted.
-      if (table != Cells.ENTITIES || Entity.isAlive(frame.data[from])) {
-        tables.get(table).write((int) (cellAndTable >>> 2), frame.data, from, frame.at - from);
+      if (from < frame.at && (table != Cells.ENTITIES || Entity.isAlive(frame.data[from]))) {
+        tables.get(table).write(cell, frame.data, from, frame.at - from);
       }
     }
   }

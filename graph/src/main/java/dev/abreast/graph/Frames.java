@@ -10,9 +10,11 @@ import java.util.zip.CRC32C;
 /**
  * The envelope of a checkpoint: a mark and a version, and then frames of a length, a checksum, a
  * kind and content. The checksum runs on from frame to frame, so none can go missing or move.
+ *
+ * <p>An increment has a version of its own, and the envelope of its parent follows its last frame.
  */
 final class Frames {
-  /** The heads, the clocks and the sizes of the tables. */
+  /** The heads, the clocks, the sizes of the tables, and in an increment its parent's checksum. */
   static final int HEADER = 1;
 
   /** Names, each with its dictionary, in order of number. */
@@ -35,15 +37,17 @@ final class Frames {
   private static final long MARK = 0x00_74_73_61_65_72_62_41L;
 
   /** Covers the layout of records and the hash function too, since cells are copied as they are. */
-  private static final int VERSION = 1;
+  private static final int WHOLE_VERSION = 1;
+
+  private static final int INCREMENT_VERSION = 2;
 
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   private final CRC32C checksum = new CRC32C();
   private final Bytes frame = new Bytes();
 
-  void writeStart(WritableByteChannel channel) throws IOException {
-    frame.clear().writeLong(MARK).writeInt(VERSION);
+  void writeStart(WritableByteChannel channel, boolean isIncrement) throws IOException {
+    frame.clear().writeLong(MARK).writeInt(isIncrement ? INCREMENT_VERSION : WHOLE_VERSION);
     send(channel);
   }
 
@@ -56,19 +60,28 @@ final class Frames {
   void write(WritableByteChannel channel) throws IOException {
     checksum.update(frame.data, PREFIX_BYTES, frame.length - PREFIX_BYTES);
     frame.setInt(0, frame.length - PREFIX_BYTES);
-    frame.setInt(Integer.BYTES, (int) checksum.getValue());
+    frame.setInt(Integer.BYTES, checksum());
     send(channel);
   }
 
-  void readStart(ReadableByteChannel channel) throws IOException {
+  /** Starts on the next envelope, and returns whether it is an increment's. */
+  boolean readStart(ReadableByteChannel channel) throws IOException {
+    checksum.reset();
     if (receive(channel, Long.BYTES + Integer.BYTES).readLong() != MARK) {
       throw new IOException("this is not an Abreast checkpoint or backup");
     }
     int version = frame.readInt();
-    if (version != VERSION) {
+    if (version != WHOLE_VERSION && version != INCREMENT_VERSION) {
       throw new IOException(
-          "the checkpoint has format " + version + ", and this version reads " + VERSION);
+          "the checkpoint has format %d, and this version reads %d and %d"
+              .formatted(version, WHOLE_VERSION, INCREMENT_VERSION));
     }
+    return version == INCREMENT_VERSION;
+  }
+
+  /** Covers all the envelope's frames so far. */
+  int checksum() {
+    return (int) checksum.getValue();
   }
 
   /** The next frame, checked, and about to read its kind. */
@@ -77,7 +90,7 @@ final class Frames {
     int expected = frame.readInt();
     if (length > 0 && length <= MAX_BYTES) {
       checksum.update(receive(channel, length).data, 0, length);
-      if ((int) checksum.getValue() == expected) {
+      if (checksum() == expected) {
         return frame;
       }
     }

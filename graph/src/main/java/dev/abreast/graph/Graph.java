@@ -32,7 +32,8 @@ public final class Graph implements AutoCloseable {
   }
 
   /**
-   * Loads a checkpoint from a blocking channel, and reads no byte past its end.
+   * Loads a checkpoint from a blocking channel, and reads no byte past its end. An increment must
+   * be followed by its parent.
    *
    * @throws IOException also if the checkpoint is damaged, cut short or of another version
    */

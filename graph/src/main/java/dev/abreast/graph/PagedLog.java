@@ -93,7 +93,7 @@ final class PagedLog {
     }
   }
 
-  /** Needs the writer's lock, as do {@link Hold#moveTo} and {@link Hold#release}. */
+  /** Needs the writer's lock, as does {@link Hold#release}. */
   Hold hold(long position) {
     Hold hold = new Hold(position);
     holds.add(hold);
@@ -132,7 +132,7 @@ final class PagedLog {
 
   /** Keeps the log from a position on for a slow reader, within a bound. */
   final class Hold {
-    private long position;
+    private volatile long position;
 
     private Hold(long position) {
       this.position = position;

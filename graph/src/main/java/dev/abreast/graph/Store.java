@@ -1,6 +1,7 @@
 package dev.abreast.graph;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a graph that its writer and its readers share. */
 final class Store {
@@ -28,6 +29,9 @@ final class Store {
   final Touches touches = new Touches(this);
   final Indexes indexes = new Indexes(this);
   final History history;
+
+  /** The checkpoint that an increment would add to, or null. */
+  volatile Checkpoint.@Nullable Parent parent;
 
   private final Bytes saved = new Bytes();
 

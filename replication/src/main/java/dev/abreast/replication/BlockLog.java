@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The blocks that a replica has applied since its checkpoint, so that a restart goes on from about
- * where it stopped. Nothing is promised from these files, so they are never synced: whatever is
- * lost or damaged comes from a parent again. One thread at a time may use it.
+ * where it stopped. Nothing is promised from these files: whatever is lost or damaged comes from a
+ * parent again. One thread at a time may use it.
  *
  * <p>A segment is named after its first revision, and holds a header and then each block after its
  * length. Blocks carry their own checksums.
@@ -66,7 +66,11 @@ final class BlockLog {
       file = segmentFrom(blocks.getFirst().firstRevision());
       Files.write(file, FORMAT.header(new byte[0]).array());
     }
-    Files.write(file, records.array(), StandardOpenOption.APPEND);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      Disk.write(channel, records.flip(), channel.size());
+      // Left to the kernel, half a minute's blocks would go out at once, and stall other flushes.
+      channel.force(false);
+    }
     segment = file;
   }
 

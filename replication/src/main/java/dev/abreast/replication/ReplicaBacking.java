@@ -84,9 +84,11 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     applier.execute(() -> {
       Graph graph = host.graph();
       for (Block block : blocks) {
+        long startNanos = System.nanoTime();
         graph.replay(block);
+        long applyNanos = System.nanoTime() - startNanos;
         host.onBlock(block);
-        files.record(graph, block);
+        files.record(block, applyNanos);
       }
       unappliedBytes.addAndGet(-bytes);
     });

@@ -1,19 +1,21 @@
 package dev.abreast.replication;
 
 import dev.abreast.graph.Block;
-import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.AbreastException;
+import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.CheckpointDraft;
+import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +30,6 @@ final class ReplicaFiles implements AutoCloseable {
   /** While this much waits for the disk, blocks are not logged, until the next checkpoint. */
   private static final long MAX_UNWRITTEN_BYTES = 64L << 20;
 
-  /** A checkpoint is due after half its own size in blocks, within these bounds. */
-  private static final long MIN_LOG_BYTES = 64L << 20;
-
-  private static final long MAX_LOG_BYTES = 1L << 30;
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
 
   private final DataFolder folder;
@@ -41,39 +39,38 @@ final class ReplicaFiles implements AutoCloseable {
   private final Worker checkpointWriter = new Worker("replica-checkpoint");
   private final AtomicLong unwrittenBytes = new AtomicLong();
 
-  /** Keeps replicas that started together from all writing checkpoints at once. */
-  private final double stagger = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
+  private final CheckpointSchedule schedule;
 
+  private @Nullable StoredGraph stored;
   private List<Block> batch = new ArrayList<>();
   private long batchBytes;
-  private long loggedBytes;
-  private volatile long checkpointBytes;
-  private volatile boolean checkpointing;
 
   ReplicaFiles(DataFolder folder, GraphOptions options) throws IOException {
     this.folder = folder;
     this.options = options;
     log = new BlockLog(folder.path().resolve("blocks"));
+    schedule = new CheckpointSchedule(folder.checkpoints(), CheckpointSchedule.LEAST_LOG_BYTES);
   }
 
   /** As much of the graph as the files hold intact, which may be none of it. */
   Graph load() throws IOException {
-    Graph graph = readCheckpoint();
-    loggedBytes = log.replayInto(graph);
-    return graph;
+    stored = readCheckpoint();
+    long startNanos = System.nanoTime();
+    long bytes = log.replayInto(stored.graph());
+    schedule.onApplied(bytes, System.nanoTime() - startNanos);
+    return stored.graph();
   }
 
-  /** Notes the block that the graph has just applied. */
-  void record(Graph graph, Block block) {
+  /** Notes the block that the loaded graph has just applied, and how long that took. */
+  void record(Block block, long applyNanos) {
     batch.add(block);
     batchBytes += block.bytes().length;
-    loggedBytes += block.bytes().length;
     if (batchBytes >= BATCH_BYTES) {
       flush();
     }
-    if (!checkpointing
-        && loggedBytes >= stagger * Math.clamp(checkpointBytes / 2, MIN_LOG_BYTES, MAX_LOG_BYTES)) {
-      startCheckpoint(graph);
+    schedule.onApplied(block.bytes().length, applyNanos);
+    if (schedule.begin(false, false)) {
+      startCheckpoint(block.lastRevision());
     }
   }
 
@@ -94,17 +91,17 @@ final class ReplicaFiles implements AutoCloseable {
     logWriter.close();
   }
 
-  private Graph readCheckpoint() throws IOException {
+  private StoredGraph readCheckpoint() throws IOException {
     try (var checkpoint = folder.checkpoints().latest()) {
       if (checkpoint != null) {
-        checkpointBytes = checkpoint.fileBytes();
-        return Graph.read(checkpoint, options);
+        schedule.onCut(checkpoint.fileBytes());
+        return StoredGraph.load(checkpoint, options);
       }
     } catch (DamagedFileException e) {
       LOG.warn("{}. The graph will come from the feed.", e.getMessage());
       folder.checkpoints().clear();
     }
-    return new Graph(options);
+    return new StoredGraph(new Graph(options));
   }
 
   private void flush() {
@@ -123,25 +120,22 @@ final class ReplicaFiles implements AutoCloseable {
     }
   }
 
-  private void startCheckpoint(Graph graph) {
+  private void startCheckpoint(long revision) {
     flush();
     logWriter.execute(log::endSegment);
-    loggedBytes = 0;
-    checkpointing = true;
-    Checkpoint checkpoint = graph.checkpoint(false);
-    long revision = checkpoint.head().revision();
+    Capture state = Objects.requireNonNull(stored).capture(false);
+    schedule.onCut(state.wholeBytes());
     String clusterId = Objects.requireNonNull(folder.clusterId());
     write(
         checkpointWriter,
         () -> {
-          try (checkpoint) {
-            folder.checkpoints().write(clusterId, new byte[0], checkpoint::writeTo);
+          boolean saved = false;
+          try (state) {
+            schedule.save(clusterId, new byte[0], state, false);
+            saved = true;
             write(logWriter, () -> log.deleteThrough(revision));
-            try (var written = Objects.requireNonNull(folder.checkpoints().latest())) {
-              checkpointBytes = written.fileBytes();
-            }
           } finally {
-            checkpointing = false;
+            schedule.end(saved);
           }
         });
   }

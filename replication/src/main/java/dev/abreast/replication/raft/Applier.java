@@ -1,7 +1,5 @@
 package dev.abreast.replication.raft;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -15,6 +13,8 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.Capture;
+import dev.abreast.replication.storage.CheckpointSchedule;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -126,8 +126,8 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    StateMachine.Capture state = machine.capture();
-    schedule.onCut();
+    Capture state = machine.capture();
+    schedule.onCut(state.wholeBytes());
     Thread thread =
         Threads.named("checkpoint").newThread(() -> done.run(save(writer.getCurrentMeta(), state)));
     checkpointWriter = thread;
@@ -143,8 +143,7 @@ final class Applier extends StateMachineAdapter {
       preloaded = false;
       published = true;
       machine.publish();
-      schedule.onCut();
-      schedule.onCheckpoint(reader.checkpoint().fileBytes());
+      schedule.onCut(reader.checkpoint().fileBytes());
       appliedIndex = reader.load().getLastIncludedIndex();
       return true;
     } catch (IOException | RuntimeException | Error e) {
@@ -200,7 +199,7 @@ final class Applier extends StateMachineAdapter {
     appliedIndex = entries.getIndex();
     // Otherwise reads and the log's memory would wait for the end of a long run of entries.
     entries.commit();
-    schedule.onApplied(entry.limit(), System.nanoTime() - startNanos);
+    schedule.onApplied(LogRecord.HEADER_BYTES + entry.limit(), System.nanoTime() - startNanos);
   }
 
   private void join(@Nullable String clusterId) throws IOException {
@@ -212,15 +211,9 @@ final class Applier extends StateMachineAdapter {
     }
   }
 
-  private Status save(SnapshotMeta label, StateMachine.Capture state) {
-    long startNanos = System.nanoTime();
+  private Status save(SnapshotMeta label, Capture state) {
     try (state) {
-      long bytes = snapshots.write(label, state);
-      schedule.onCheckpoint(bytes);
-      LOG.info(
-          "Wrote a checkpoint of {} MiB in {} ms.",
-          bytes >> 20,
-          NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      snapshots.write(label, state, schedule);
       return Status.OK();
     } catch (IOException | RuntimeException e) {
       if (!stopping) {

@@ -17,6 +17,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.CheckpointSchedule;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -87,7 +88,8 @@ final class Consensus {
     node = new NodeImpl(Exchange.GROUP, Peers.id(self));
     exchange = new Exchange(self, node, disk, admission, transport, workers);
     snapshots = new Snapshots(self, disk, firstVoters, transport);
-    schedule = new CheckpointSchedule(parts.config().checkpointLogBytes());
+    schedule =
+        new CheckpointSchedule(disk.folder().checkpoints(), parts.config().checkpointLogBytes());
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
     succession = new Succession(self, disk, transport, this::voters, exchange::stand);
     relief = new Relief(node, disk, transport, exchange::stand);

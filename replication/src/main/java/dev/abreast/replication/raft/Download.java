@@ -127,8 +127,7 @@ final class Download extends SnapshotCopier {
       long asked = 0;
       GetFileResponse chunk;
       do {
-        // A file cut short has no last chunk, and asking past its end tells the leader so.
-        while (window.isEmpty() || (window.size() < CHUNKS_IN_FLIGHT && asked < offer.chunks())) {
+        while (window.size() < CHUNKS_IN_FLIGHT && asked < offer.chunks()) {
           window.add(ask(asked++));
         }
         chunk = await(window.remove());

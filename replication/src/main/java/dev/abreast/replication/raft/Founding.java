@@ -3,7 +3,6 @@ package dev.abreast.replication.raft;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.abreast.replication.storage.Checkpoint;
-import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
@@ -60,10 +59,7 @@ public final class Founding {
             .setLastIncludedTerm(Position.FOUNDING.term())
             .setLastIncludedIndex(Position.FOUNDING.index())
             .build();
-    try (CheckpointDraft draft = folder.checkpoints().begin(clusterId, label.toByteArray())) {
-      state.writeTo(draft);
-      draft.commit();
-    }
+    folder.checkpoints().write(clusterId, label.toByteArray(), state);
     // Until the last step the checkpoint's id differs from the folder's, and no voter starts on it.
     Path files = Disk.createFolder(RaftDisk.filesOf(folder));
     for (Path file : Disk.list(files, ".*")) {

@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DataFolder;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -30,6 +31,13 @@ public record RaftConfig(
       List<Address> voters,
       DataFolder folder,
       PeerSecurity security) {
-    this(self, listen, voters, folder, security, System::currentTimeMillis, 64L << 20);
+    this(
+        self,
+        listen,
+        voters,
+        folder,
+        security,
+        System::currentTimeMillis,
+        CheckpointSchedule.LEAST_LOG_BYTES);
   }
 }

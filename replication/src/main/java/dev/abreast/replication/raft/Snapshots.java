@@ -12,8 +12,9 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
-import dev.abreast.replication.storage.Checkpoints;
+import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DamagedFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,14 +50,14 @@ final class Snapshots implements SnapshotStorage {
     this.transport = transport;
   }
 
-  /** Writes a checkpoint, which takes as long as the state is large, and returns its length. */
-  long write(SnapshotMeta label, Checkpoints.Body state) throws IOException {
+  /** Writes a checkpoint, at the schedule's pace. */
+  void write(SnapshotMeta label, Capture state, CheckpointSchedule schedule) throws IOException {
     String clusterId = Objects.requireNonNull(disk.folder().clusterId());
-    disk.folder().checkpoints().write(clusterId, label.toByteArray(), state);
+    boolean repairs = damaged;
+    schedule.save(clusterId, label.toByteArray(), state, repairs);
     disk.onCheckpoint(label);
-    damaged = false;
-    try (Checkpoint written = Objects.requireNonNull(disk.folder().checkpoints().latest())) {
-      return written.fileBytes();
+    if (repairs) {
+      damaged = false;
     }
   }
 
@@ -79,7 +80,7 @@ final class Snapshots implements SnapshotStorage {
     try {
       ByteBuffer chunk = checkpoint.chunk(request.getOffset());
       return GetFileResponse.newBuilder()
-          .setEof(chunk.remaining() < Checkpoint.CHUNK_BYTES)
+          .setEof(request.getOffset() == checkpoint.chunks() - 1)
           .setData(ByteString.copyFrom(chunk))
           .build();
     } catch (IOException e) {

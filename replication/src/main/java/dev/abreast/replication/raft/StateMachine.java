@@ -1,19 +1,13 @@
 package dev.abreast.replication.raft;
 
+import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
-import dev.abreast.replication.storage.Checkpoints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** What the log is applied to. The calls that touch its state come one at a time. */
 public interface StateMachine {
-  /** The state at one moment, which another thread writes out while entries are applied. */
-  interface Capture extends Checkpoints.Body, AutoCloseable {
-    @Override
-    void close();
-  }
-
   /** Replaces the state with a checkpoint's. */
   void load(Checkpoint checkpoint) throws IOException;
 

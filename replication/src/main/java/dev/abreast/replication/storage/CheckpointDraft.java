@@ -1,8 +1,9 @@
 package dev.abreast.replication.storage;
 
 import static dev.abreast.replication.storage.Checkpoint.CHUNK_BYTES;
-import static dev.abreast.replication.storage.Checkpoint.CHUNK_HEADER_BYTES;
+import static dev.abreast.replication.storage.CheckpointFile.CHUNK_HEADER_BYTES;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,34 +12,37 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 
 /**
  * A checkpoint while one thread writes its body. Closing it before {@link #commit} leaves no trace.
  */
 public final class CheckpointDraft implements WritableByteChannel {
-  /** Flushing in small steps keeps the log's fsync from queueing behind a mass of dirty pages. */
-  private static final int CHUNKS_PER_FLUSH = 4;
+  /** Unless it is late, it flushes one chunk this often: 62 MiB/s, which a log hardly notices. */
+  private static final long CHUNK_NANOS = MILLISECONDS.toNanos(4);
 
-  /**
-   * With one, only the time on the disk earns a rest: a slow checkpoint makes for a slow restart.
-   */
-  private static final boolean HAS_SPARE_CORE = Runtime.getRuntime().availableProcessors() > 2;
+  /** Flushing in small steps keeps the log's fsync from queueing behind a mass of dirty pages. */
+  private static final int CHUNKS_PER_LATE_FLUSH = 4;
 
   private final Checkpoints owner;
   private final Path file;
   private final FileChannel channel;
-  private final boolean rests;
+  private final long parent;
+  private final LongPredicate isLate;
   private final ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_HEADER_BYTES + CHUNK_BYTES);
   private final ByteBuffer header;
   private long chunks;
+  private long bodyBytes;
   private long workingSinceNanos = System.nanoTime();
 
-  CheckpointDraft(Checkpoints owner, Path file, ByteBuffer header, boolean rests)
+  CheckpointDraft(
+      Checkpoints owner, Path file, long parent, ByteBuffer header, LongPredicate isLate)
       throws IOException {
     this.owner = owner;
     this.file = file;
     this.header = header;
-    this.rests = rests;
+    this.parent = parent;
+    this.isLate = isLate;
     channel = FileChannel.open(file, WRITE);
     chunk.position(CHUNK_HEADER_BYTES);
   }
@@ -56,13 +60,17 @@ public final class CheckpointDraft implements WritableByteChannel {
     return count;
   }
 
-  /** Ends the body, and durably makes this the node's checkpoint. */
-  public void commit() throws IOException {
+  /** Ends the body, durably makes this the node's checkpoint, and returns its number. */
+  public long commit() throws IOException {
     writeChunk();
     Disk.write(channel, header.duplicate(), 0);
     channel.force(true);
     channel.close();
-    owner.publish(file);
+    return owner.publish(file, parent, !isLate.test(bodyBytes));
+  }
+
+  long bodyBytes() {
+    return bodyBytes;
   }
 
   @Override
@@ -78,19 +86,18 @@ public final class CheckpointDraft implements WritableByteChannel {
 
   private void writeChunk() throws IOException {
     int length = chunk.position() - CHUNK_HEADER_BYTES;
-    int checksum = Checkpoint.checksum(chunks, chunk.slice(CHUNK_HEADER_BYTES, length));
+    int checksum = CheckpointFile.checksum(chunks, chunk.slice(CHUNK_HEADER_BYTES, length));
     chunk.flip().putInt(0, length).putInt(Integer.BYTES, checksum);
     Disk.write(channel, chunk, header.remaining() + chunks * chunk.capacity());
     chunk.clear().position(CHUNK_HEADER_BYTES);
-    if (++chunks % CHUNKS_PER_FLUSH == 0) {
-      if (HAS_SPARE_CORE) {
-        workingSinceNanos = System.nanoTime();
-      }
+    chunks++;
+    bodyBytes += length;
+    if (length == CHUNK_BYTES && !isLate.test(bodyBytes)) {
       channel.force(false);
-      if (rests) {
-        LockSupport.parkNanos(System.nanoTime() - workingSinceNanos);
-        workingSinceNanos = System.nanoTime();
-      }
+      LockSupport.parkNanos(workingSinceNanos + CHUNK_NANOS - System.nanoTime());
+    } else if (chunks % CHUNKS_PER_LATE_FLUSH == 0) {
+      channel.force(false);
     }
+    workingSinceNanos = System.nanoTime();
   }
 }

@@ -1,26 +1,52 @@
 package dev.abreast.replication.storage;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's checkpoint files. A new one is written under another name, flushed and renamed into
- * place, and then replaces the one before. Any thread may call it; every call waits for the disk.
+ * place. An increment then adds to the files before it, and a whole state replaces them. Any thread
+ * may call it; every call waits for the disk.
  */
 public final class Checkpoints {
+  /** Stands for the parent of a whole state. */
+  static final long NO_PARENT = 0;
+
+  /** Files this many times the size of the state are replaced, which bounds disk and load time. */
+  private static final double MAX_BLOAT = 1.5;
+
+  private static final int MAX_FILES = 64;
+
+  /** Freeing gigabytes at once stalls every flush on the disk for tens of milliseconds. */
+  private static final int FREED_AT_ONCE_BYTES = 8 << 20;
+
+  private static final long REST_AFTER_FREEING_NANOS = MILLISECONDS.toNanos(5);
   private static final String FINISHED = "\\d{18}\\.checkpoint";
 
   private final Path folder;
+  private final AtomicInteger openCheckpoints = new AtomicInteger();
 
   /** What a checkpoint holds. */
   @FunctionalInterface
   public interface Body {
     void writeTo(WritableByteChannel channel) throws IOException;
   }
+
+  /** What {@link #save} wrote. */
+  public record Saved(boolean isIncrement, long bytes) {}
 
   Checkpoints(Path folder) throws IOException {
     this.folder = folder;
@@ -33,29 +59,63 @@ public final class Checkpoints {
    * Opens the newest checkpoint, or returns null if there is none. It stays readable until the
    * caller closes it, even if a newer one replaces it.
    *
-   * @throws DamagedFileException if its header is damaged
+   * @throws DamagedFileException if one of its files is missing, or has a damaged header
    */
   public synchronized @Nullable Checkpoint latest() throws IOException {
-    List<Path> files = Disk.list(folder, FINISHED);
-    return files.isEmpty() ? null : Checkpoint.open(files.getLast());
+    long newest = newestNumber();
+    if (newest == NO_PARENT) {
+      return null;
+    }
+    List<CheckpointFile> files = new ArrayList<>();
+    try {
+      do {
+        files.add(CheckpointFile.open(fileOf(newest - files.size())));
+      } while (files.getLast().isIncrement);
+    } catch (IOException e) {
+      for (CheckpointFile file : files) {
+        file.close();
+      }
+      throw e instanceof NoSuchFileException
+          ? new DamagedFileException(fileOf(newest), "it needs the missing " + e.getMessage())
+          : e;
+    }
+    openCheckpoints.incrementAndGet();
+    return new Checkpoint(this, newest, files);
   }
 
   /**
-   * Writes a checkpoint beside a node's other work: it rests for as long as it works, which leaves
-   * the log and the consoles half of the disk, and of a small machine's core.
+   * Writes a checkpoint beside a node's other work, as an increment where that will do.
    *
    * @param label a few bytes of the caller's, such as where in the log the checkpoint was cut
+   * @param mayAdd false if the present checkpoint must be replaced
+   * @param isLate given the bytes written so far, whether to go on without a rest
    */
+  public Saved save(
+      String clusterId, byte[] label, Capture state, boolean mayAdd, LongPredicate isLate)
+      throws IOException {
+    long parent = mayAdd && canAddTo(state) ? state.parent() : NO_PARENT;
+    try (CheckpointDraft draft = draft(parent, clusterId, label, isLate)) {
+      if (parent == NO_PARENT) {
+        state.writeTo(draft);
+      } else {
+        state.writeIncrementTo(draft);
+      }
+      state.onSaved(draft.commit());
+      return new Saved(parent != NO_PARENT, draft.bodyBytes());
+    }
+  }
+
+  /** Writes a whole checkpoint at full speed. */
   public void write(String clusterId, byte[] label, Body body) throws IOException {
-    try (CheckpointDraft draft = draft(clusterId, label, true)) {
+    try (CheckpointDraft draft = begin(clusterId, label)) {
       body.writeTo(draft);
       draft.commit();
     }
   }
 
-  /** Begins a checkpoint that is written at full speed, such as one arriving from a peer. */
+  /** Begins a whole checkpoint that is written at full speed, such as one arriving from a peer. */
   public CheckpointDraft begin(String clusterId, byte[] label) throws IOException {
-    return draft(clusterId, label, false);
+    return draft(NO_PARENT, clusterId, label, _ -> true);
   }
 
   /** Deletes every checkpoint. */
@@ -66,22 +126,72 @@ public final class Checkpoints {
     Disk.syncFolder(folder);
   }
 
-  /** Makes a flushed draft the newest checkpoint. */
-  void publish(Path draft) throws IOException {
-    List<Path> older;
+  /**
+   * Makes a flushed draft the newest checkpoint, and returns its number.
+   *
+   * @param gently whether there is time to free the replaced files a little at a time
+   */
+  long publish(Path draft, long parent, boolean gently) throws IOException {
+    List<Path> replaced;
+    long number;
+    boolean mayBeRead;
     synchronized (this) {
-      older = Disk.list(folder, FINISHED);
-      long last =
-          older.isEmpty() ? 0 : Long.parseLong(older.getLast().getFileName().toString(), 0, 18, 10);
-      Disk.rename(draft, folder.resolve("%018d.checkpoint".formatted(last + 1)));
+      number = newestNumber() + 1;
+      if (parent != NO_PARENT && parent != number - 1) {
+        throw new IOException("another checkpoint has replaced the one that this adds to");
+      }
+      replaced = parent == NO_PARENT ? Disk.list(folder, FINISHED) : List.of();
+      Disk.rename(draft, fileOf(number));
+      mayBeRead = openCheckpoints.get() > 0;
     }
-    for (Path file : older) {
+    for (Path file : replaced) {
+      if (gently && !mayBeRead) {
+        shrink(file);
+      }
       Files.deleteIfExists(file);
+    }
+    return number;
+  }
+
+  void onClosed() {
+    openCheckpoints.decrementAndGet();
+  }
+
+  private boolean canAddTo(Capture state) throws IOException {
+    try (Checkpoint latest = latest()) {
+      return latest != null
+          && latest.number() == state.parent()
+          && latest.fileCount() < MAX_FILES
+          && latest.fileBytes() < MAX_BLOAT * state.wholeBytes();
+    } catch (DamagedFileException e) {
+      return false;
     }
   }
 
-  private CheckpointDraft draft(String clusterId, byte[] label, boolean rests) throws IOException {
+  private static void shrink(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      while (channel.size() > FREED_AT_ONCE_BYTES) {
+        channel.truncate(channel.size() - FREED_AT_ONCE_BYTES);
+        LockSupport.parkNanos(REST_AFTER_FREEING_NANOS);
+      }
+    }
+  }
+
+  private long newestNumber() throws IOException {
+    List<Path> files = Disk.list(folder, FINISHED);
+    return files.isEmpty()
+        ? NO_PARENT
+        : Long.parseLong(files.getLast().getFileName().toString(), 0, 18, 10);
+  }
+
+  private Path fileOf(long number) {
+    return folder.resolve("%018d.checkpoint".formatted(number));
+  }
+
+  private CheckpointDraft draft(long parent, String clusterId, byte[] label, LongPredicate isLate)
+      throws IOException {
     Path file = Files.createTempFile(folder, "", ".draft");
-    return new CheckpointDraft(this, file, Checkpoint.header(clusterId, label), rests);
+    return new CheckpointDraft(
+        this, file, parent, CheckpointFile.header(parent != NO_PARENT, clusterId, label), isLate);
   }
 }

@@ -19,6 +19,11 @@ public record FileFormat(int magic, int version) {
     return PREFIX_BYTES + fieldBytes + Integer.BYTES;
   }
 
+  /** The version that a file claims, by which to pick the format that then checks its header. */
+  static int uncheckedVersion(Path file, FileChannel channel) throws IOException {
+    return Disk.read(file, channel, ByteBuffer.allocate(Integer.BYTES), Integer.BYTES).getInt();
+  }
+
   /** A header with these fields, ready to be written. */
   public ByteBuffer header(byte[] fields) {
     ByteBuffer header = ByteBuffer.allocate(headerBytes(fields.length));

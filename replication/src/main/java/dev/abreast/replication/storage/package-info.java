@@ -4,7 +4,7 @@
  * <pre>
  * lock                       held while a process uses the folder
  * identity                   the folder's format version and cluster id
- * checkpoints/N.checkpoint   the whole graph at one revision; only the newest is kept
+ * checkpoints/N.checkpoint   the whole graph at one revision, or what changed since file N - 1
  * raft/                      a voter's log, term and vote
  * </pre>
  *

@@ -5,10 +5,11 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
+import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.WritableByteChannel;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the log to the graph, and tells the listener. One thread at a time changes it. */
@@ -18,35 +19,19 @@ final class GraphMachine implements StateMachine {
 
   private final GraphOptions options;
   private final Voter.Listener listener;
-  private Graph graph;
+  private StoredGraph stored;
   private @Nullable Graph published;
   private volatile long revision;
 
   GraphMachine(GraphOptions options, Voter.Listener listener) {
     this.options = options;
     this.listener = listener;
-    graph = new Graph(options);
-  }
-
-  /** Marks the state of {@code graph}, with its retry table, to be written later. */
-  static Capture capture(Graph graph) {
-    var marked = graph.checkpoint(true);
-    return new Capture() {
-      @Override
-      public void writeTo(WritableByteChannel channel) throws IOException {
-        marked.writeTo(channel);
-      }
-
-      @Override
-      public void close() {
-        marked.close();
-      }
-    };
+    stored = new StoredGraph(new Graph(options));
   }
 
   @Override
   public Capture capture() {
-    return capture(graph);
+    return stored.capture(true);
   }
 
   /** The newest revision that the listener has heard of. Any thread may ask. */
@@ -56,11 +41,11 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public void load(Checkpoint checkpoint) throws IOException {
-    Graph old = graph;
+    Graph old = graph();
     if (checkpoint.fileBytes() >= LARGE_CHECKPOINT_BYTES) {
       old.close();
     }
-    graph = Graph.read(checkpoint, options);
+    stored = StoredGraph.load(checkpoint, options);
     if (!old.equals(published)) {
       old.close();
     }
@@ -69,9 +54,9 @@ final class GraphMachine implements StateMachine {
   @Override
   public void publish() {
     Graph old = published;
-    published = graph;
-    listener.onGraph(graph);
-    revision = graph.revision();
+    published = graph();
+    listener.onGraph(graph());
+    revision = graph().revision();
     if (old != null) {
       old.close();
     }
@@ -87,7 +72,7 @@ final class GraphMachine implements StateMachine {
   }
 
   private Applied apply(Entry entry) {
-    Applied applied = graph.apply(entry.timeMillis(), entry.commits());
+    Applied applied = graph().apply(entry.timeMillis(), entry.commits());
     if (applied.block() != null) {
       listener.onBlock(applied.block());
       revision = applied.block().lastRevision();
@@ -106,10 +91,10 @@ final class GraphMachine implements StateMachine {
   }
 
   Graph graph() {
-    return graph;
+    return stored.graph();
   }
 
   void close() {
-    graph.close();
+    graph().close();
   }
 }

@@ -4,7 +4,6 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.raft.Founding;
-import dev.abreast.replication.raft.StateMachine;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +48,8 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
 
   private static NewCluster found(DataFolder folder, Graph graph, @Nullable String damage)
       throws IOException {
-    try (StateMachine.Capture state = GraphMachine.capture(graph)) {
-      return new NewCluster(Founding.found(folder, state), graph.revision(), damage);
+    try (var state = graph.checkpoint(true)) {
+      return new NewCluster(Founding.found(folder, state::writeTo), graph.revision(), damage);
     }
   }
 

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;

@@ -1,0 +1,131 @@
+package dev.abreast.replication.storage;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Says when a checkpoint is due, and how fast it is written. It is due when the log since the last
+ * one would take too long to apply again after a restart, or is as large as the state. Any thread
+ * may call it.
+ */
+public final class CheckpointSchedule {
+  /** The least log that is usually worth a checkpoint. */
+  public static final long LEAST_LOG_BYTES = 64L << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointSchedule.class);
+
+  /** A restart applies this much again, and up to as much that came while the next was written. */
+  private static final long REPLAY_NANOS = SECONDS.toNanos(12);
+
+  /** Small checkpoints come sooner: after a second of applying for this much of the last one. */
+  private static final long WRITTEN_BYTES_PER_SECOND = 16 << 20;
+
+  private static final long LEAST_REPLAY_NANOS = SECONDS.toNanos(2);
+  private static final long RETRY_NANOS = SECONDS.toNanos(10);
+
+  /**
+   * While a voter fetches the checkpoint, the log that it will need next may grow this much more.
+   */
+  private static final int PATIENCE = 4;
+
+  private final Checkpoints checkpoints;
+  private final long leastLogBytes;
+
+  /** Differs between nodes and from one time to the next, so that they seldom write at once. */
+  private double stagger = drawStagger();
+
+  private long replayNanos = LEAST_REPLAY_NANOS;
+  private long stateBytes;
+  private long logBytes;
+  private long applyNanos;
+  private long notBeforeNanos = System.nanoTime();
+  private boolean writing;
+  private long written;
+
+  public CheckpointSchedule(Checkpoints checkpoints, long leastLogBytes) {
+    this.checkpoints = checkpoints;
+    this.leastLogBytes = leastLogBytes;
+  }
+
+  /** The log has grown by {@code bytes}, which took this long to apply. */
+  public synchronized void onApplied(long bytes, long nanos) {
+    logBytes += bytes;
+    applyNanos += nanos;
+  }
+
+  /** The log so far is covered by a state of this size, just loaded or about to be saved. */
+  public synchronized void onCut(long bytes) {
+    stateBytes = bytes;
+    logBytes = 0;
+    applyNanos = 0;
+    stagger = drawStagger();
+  }
+
+  /** Whether to begin one now. After true, {@link #end} must follow. */
+  public synchronized boolean begin(boolean urgent, boolean beingFetched) {
+    boolean wanted = urgent || due(replayNanos) >= stagger * (beingFetched ? PATIENCE : 1);
+    if (writing || !wanted || System.nanoTime() - notBeforeNanos < 0) {
+      return false;
+    }
+    writing = true;
+    return true;
+  }
+
+  /**
+   * Saves the state of the last cut, gently unless the log grows too fast for that.
+   *
+   * @param repairs whether the present checkpoint is damaged, and must be replaced at once
+   */
+  public void save(String clusterId, byte[] label, Capture state, boolean repairs)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    Checkpoints.Saved saved =
+        checkpoints.save(clusterId, label, state, !repairs, bytes -> repairs || isLate(bytes));
+    onSaved(saved.bytes());
+    LOG.info(
+        "Wrote {} checkpoint of {} MiB in {} ms.",
+        saved.isIncrement() ? "an incremental" : "a",
+        saved.bytes() >> 20,
+        NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  public synchronized void end(boolean succeeded) {
+    writing = false;
+    if (succeeded) {
+      written++;
+    } else {
+      applyNanos = PATIENCE * REPLAY_NANOS;
+      notBeforeNanos = System.nanoTime() + RETRY_NANOS;
+    }
+  }
+
+  public synchronized long written() {
+    return written;
+  }
+
+  private synchronized void onSaved(long bytes) {
+    long nanos = SECONDS.toNanos(bytes / WRITTEN_BYTES_PER_SECOND);
+    replayNanos = Math.clamp(nanos, LEAST_REPLAY_NANOS, REPLAY_NANOS);
+  }
+
+  /** Whether, at its pace so far, a whole state would be written too late for a quick restart. */
+  private synchronized boolean isLate(long writtenBytes) {
+    return writtenBytes < due(REPLAY_NANOS) * stateBytes;
+  }
+
+  /** Reaches 1 when a checkpoint is due. */
+  private double due(long mostApplyNanos) {
+    return Math.max(
+        (double) logBytes / Math.max(leastLogBytes, stateBytes),
+        (double) applyNanos / mostApplyNanos);
+  }
+
+  private static double drawStagger() {
+    return ThreadLocalRandom.current().nextDouble(1, 1.3);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.abreast.replication.storage;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
+
+/** A graph, and which of the node's checkpoints it can add an increment to. */
+public final class StoredGraph {
+  private final Graph graph;
+  private volatile long parent;
+
+  /** For a graph that no checkpoint holds yet. */
+  public StoredGraph(Graph graph) {
+    this.graph = graph;
+  }
+
+  public static StoredGraph load(Checkpoint checkpoint, GraphOptions options) throws IOException {
+    StoredGraph loaded = new StoredGraph(Graph.read(checkpoint, options));
+    loaded.parent = checkpoint.number();
+    return loaded;
+  }
+
+  public Graph graph() {
+    return graph;
+  }
+
+  /**
+   * Marks the present state, at once. Only one capture may be open at a time.
+   *
+   * @param withRetries as for {@link Graph#checkpoint}
+   */
+  public Capture capture(boolean withRetries) {
+    var marked = graph.checkpoint(withRetries);
+    return new Capture() {
+      @Override
+      public long wholeBytes() {
+        return marked.wholeBytes();
+      }
+
+      @Override
+      public long parent() {
+        return parent;
+      }
+
+      @Override
+      public void writeTo(WritableByteChannel channel) throws IOException {
+        marked.writeTo(channel);
+      }
+
+      @Override
+      public void writeIncrementTo(WritableByteChannel channel) throws IOException {
+        marked.writeIncrementTo(channel);
+      }
+
+      @Override
+      public void onSaved(long number) {
+        marked.markSaved();
+        parent = number;
+      }
+
+      @Override
+      public void close() {
+        marked.close();
+      }
+    };
+  }
+}
