@@ -139,6 +139,16 @@ final class RefusalTest {
     assertRefused(query, ErrorCode.TOO_LARGE, "the query has more than");
   }
 
+  @Test
+  void aRowCountCannotTakeUnboundedWork() {
+    String list = "range(1, 2000000)";
+    Query query =
+        Cypher.parse("RETURN 1 LIMIT size(" + (list + " + (").repeat(40) + list + ")".repeat(41));
+
+    assertThat(catchThrowableOfType(AbreastException.class, () -> query.arguments(Map.of())))
+        .hasMessageContaining("LIMIT: this takes too much work");
+  }
+
   private static void assertRefused(String query, ErrorCode code, String message) {
     AbreastException refusal =
         catchThrowableOfType(AbreastException.class, () -> Cypher.parse(query));

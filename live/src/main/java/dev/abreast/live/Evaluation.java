@@ -2,8 +2,10 @@ package dev.abreast.live;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
+import dev.abreast.view.eval.Sizes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Evaluation {
   /** Past this many long jobs on the slow lane, a read that turns out long is refused. */
   private static final int MOST_LONG_JOBS = 1024;
+
+  /** A view below this size is taken to be all result, which spares measuring that. */
+  private static final long SMALL_VIEW_BYTES = 1 << 20;
 
   private final Context context;
   private final Roster roster;
@@ -23,6 +28,7 @@ final class Evaluation {
   private int slot;
   private @Nullable View view;
   private long chargedBytes;
+  private long resultBytes;
 
   /**
    * Makes an evaluation.
@@ -87,11 +93,31 @@ final class Evaluation {
     }
     long workBefore = running.work();
     boolean ended = running.proceed(budget);
-    chargedBytes = context.memory.charge(chargedBytes, running.memoryBytes());
+    chargedBytes = context.memory.charge(chargedBytes, resultBytes + running.memoryBytes());
+    if (ended) {
+      keep(running);
+    }
     if (ended || running.work() > workEach) {
       results[slot++] = ended ? running.result() : null;
       view = null;
     }
     return ended ? running.work() - workBefore : budget;
+  }
+
+  /** Counts the memory of a finished member's rows, which stay until the last member is done. */
+  private void keep(View finished) {
+    Result result = finished.result();
+    long bytes = finished.memoryBytes();
+    resultBytes +=
+        bytes < SMALL_VIEW_BYTES || result.failure() != null
+            ? bytes
+            : Math.min(bytes, Sizes.of(result.rows()));
+    long limit = Math.max(context.options.memoryBytes() / 2, context.options.memberMemoryBytes());
+    if (resultBytes > limit) {
+      throw new AbreastException(
+          ErrorCode.TOO_EXPENSIVE,
+          "the results up to this member need more than %d MiB; read fewer members at once"
+              .formatted(limit >> 20));
+    }
   }
 }

@@ -16,6 +16,7 @@ import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.Response.Delta;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,26 @@ final class IsolationTest {
       node.commit(truck(1, 7));
       assertThat(screen.readOnly(Delta.class).id()).isEqualTo(1);
       assertThat(node.engine.stats().views()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aReadWhoseMembersFitOnlyOneByOneIsTooExpensive() {
+    try (var node = loaded(LiveOptions.forHeap(64 << 20))) {
+      Screen screen = node.connect();
+      Map<String, Member> members = new HashMap<>();
+      for (int i = 0; i < 64; i++) {
+        members.put("m" + i, new Member("RETURN range(" + i + ", 60000)"));
+      }
+
+      screen.send(new Request.Query(1, members, new Freshness.Latest(), 0));
+      node.settle();
+
+      assertThat(refusals(screen))
+          .singleElement()
+          .matches(
+              f -> f.code() == ErrorCode.TOO_EXPENSIVE && f.message().contains("fewer members"));
+      assertThat(node.engine.stats().memoryBytes()).isLessThan(1 << 20);
     }
   }
 

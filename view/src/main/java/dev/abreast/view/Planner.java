@@ -11,6 +11,7 @@ import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Tuning;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Makes views of queries, with one plan for each shape. Any thread may call it. */
@@ -18,12 +19,17 @@ public final class Planner {
   /** Past this many shapes all are forgotten. Views keep theirs, so that costs only planning. */
   private static final int MAX_SHAPES = 1024;
 
+  /** The same past this much text, since a long query's tree and plans take megabytes. */
+  private static final int MAX_TEXT_CHARS = 1 << 20;
+
   private final ViewLimits limits;
   private final Tuning tuning;
   private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
 
   /** The parser gives the same tree again for a recent text, which spares hashing all of it. */
   private final Map<Instance, Shape> shapesByInstance = new ConcurrentHashMap<>();
+
+  private final AtomicLong textChars = new AtomicLong();
 
   private record Instance(Block tree) {
     @Override
@@ -55,7 +61,9 @@ public final class Planner {
   public ViewKey key(Member member) {
     Query query = Cypher.parse(member.query());
     return new ShapeKey(
-        shapeOf(query.shape()), query.columns(), query.arguments(member.params()).toArray());
+        shapeOf(query.shape(), member.query().length()),
+        query.columns(),
+        query.arguments(member.params()).toArray());
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -84,14 +92,15 @@ public final class Planner {
     return text.toString();
   }
 
-  private Shape shapeOf(Block tree) {
+  private Shape shapeOf(Block tree, int chars) {
     Shape shape = shapesByInstance.get(new Instance(tree));
     if (shape == null) {
-      if (shapesByInstance.size() >= MAX_SHAPES) {
-        shapesByInstance.clear();
-      }
-      if (shapes.size() >= MAX_SHAPES) {
+      if (textChars.addAndGet(chars) > MAX_TEXT_CHARS || shapes.size() >= MAX_SHAPES) {
+        textChars.set(chars);
         shapes.clear();
+        shapesByInstance.clear();
+      } else if (shapesByInstance.size() >= MAX_SHAPES) {
+        shapesByInstance.clear();
       }
       shape = shapes.computeIfAbsent(tree, _ -> new Shape(tree, false));
       shapesByInstance.put(new Instance(tree), shape);

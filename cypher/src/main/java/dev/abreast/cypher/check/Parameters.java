@@ -6,12 +6,8 @@ import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.Bounds;
-import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.Entity;
-import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.cypher.value.ValueType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,20 +28,6 @@ final class Parameters {
   /** The value of a SKIP or LIMIT, an expression of earlier parameters. */
   private record RowCount(Expr value, String clause, Position position) implements Source {}
 
-  /** Row counts are computed from plain values, which hold no vertex or edge. */
-  private static final GraphReader NO_GRAPH =
-      new GraphReader() {
-        @Override
-        public @Nullable Object property(Entity entity, String name) {
-          return null;
-        }
-
-        @Override
-        public Map<String, Object> properties(Entity entity) {
-          return Map.of();
-        }
-      };
-
   private final List<Source> sources = new ArrayList<>();
   private final Map<String, Parameter> named = new HashMap<>();
 
@@ -65,11 +47,11 @@ final class Parameters {
   }
 
   Parameter rowCount(Expr value, String clause, Position position) {
-    if (!isComputable(value)) {
+    if (!RowCounts.isComputable(value)) {
       throw position.bad(clause + " takes a number or a parameter, or arithmetic on those");
     }
     if (isConstant(value)) {
-      checkCount(clause, valueOf(value), position);
+      RowCounts.checked(clause, valueOf(value), position);
       return (Parameter) value;
     }
     return add(new RowCount(value, clause, position));
@@ -99,12 +81,13 @@ final class Parameters {
 
   static List<@Nullable Object> bind(List<Source> sources, Map<String, @Nullable Object> given) {
     List<@Nullable Object> values = new ArrayList<>(sources.size());
+    RowCounts counts = new RowCounts(values);
     for (Source source : sources) {
       values.add(
           switch (source) {
             case Constant constant -> constant.value();
             case Named parameter -> lookUp(parameter, given);
-            case RowCount count -> count(count, values);
+            case RowCount count -> counts.of(count.clause(), count.value(), count.position());
           });
     }
     return Collections.unmodifiableList(values);
@@ -143,51 +126,6 @@ final class Parameters {
         yield widened;
       }
       case null, default -> value;
-    };
-  }
-
-  private static Object count(RowCount count, List<@Nullable Object> values) {
-    try {
-      return checkCount(count.clause(), compute(count.value(), values), count.position());
-    } catch (QueryError e) {
-      throw count.position().bad(count.clause() + ": " + e.getMessage());
-    }
-  }
-
-  private static Long checkCount(String clause, @Nullable Object value, Position position) {
-    if (value instanceof Long rows && rows >= 0) {
-      return rows;
-    }
-    Object got = value instanceof Long ? value : ValueType.of(value);
-    throw position.bad(clause + " needs an integer that is not negative, but got " + got);
-  }
-
-  private static boolean isComputable(Expr expr) {
-    return switch (expr) {
-      case Literal _, Parameter _ -> true;
-      case Expr.Property _, Expr.Unary _, Expr.Binary _, Expr.Call _, Expr.Coalesce _ ->
-          expr.children().stream().allMatch(Parameters::isComputable);
-      default -> false;
-    };
-  }
-
-  private static @Nullable Object compute(Expr expr, List<@Nullable Object> values) {
-    List<@Nullable Object> operands = new ArrayList<>();
-    for (Expr child : expr.children()) {
-      Object operand = compute(child, values);
-      if (expr instanceof Expr.Coalesce && operand != null) {
-        return operand;
-      }
-      operands.add(operand);
-    }
-    return switch (expr) {
-      case Literal e -> e.value();
-      case Parameter e -> values.get(e.index());
-      case Expr.Property e -> Entities.property(operands.getFirst(), e.name(), NO_GRAPH);
-      case Expr.Unary e -> e.operator().apply(operands.getFirst());
-      case Expr.Binary e -> e.operator().apply(operands.getFirst(), operands.getLast());
-      case Expr.Call e -> e.function().apply(operands.toArray(), NO_GRAPH);
-      default -> null;
     };
   }
 }

@@ -27,6 +27,11 @@ public final class Bounds {
     return value;
   }
 
+  /** The characters of a value, and a few for each element. Fails if it is too large or deep. */
+  public static long weight(@Nullable Object value) {
+    return CHARS - spend(value, CHARS, 0);
+  }
+
   /** Fails before a string of this length is built, if it would be too long. */
   static void checkChars(long length) {
     if (length > CHARS) {

@@ -4,25 +4,45 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The {@code =~} operator. RE2 matches in linear time, where a backtracking engine can take
  * exponential time, or overflow the stack on one node and not on another.
  */
-final class Regex {
+public final class Regex {
   /** A match takes up to one step for each character and instruction, and cannot be paused. */
   private static final long MAX_STEPS = 1 << 26;
 
-  private static final int CACHED_PATTERNS = 256;
+  private static final int STEPS_PER_UNIT = 2;
+  private static final int UNITS_PER_COMPILED_CHAR = 10;
+  private static final int UNITS_PER_FOLDED_RANGE = 5000;
+
+  /** The cache is emptied when its texts pass this length. A character can compile to 2 KB. */
+  private static final int CACHED_CHARS = 1 << 14;
+
+  private static final AtomicLong compiledChars = new AtomicLong();
   private static final Map<String, Pattern> compiled = new ConcurrentHashMap<>();
 
   private Regex() {}
+
+  /** About what a match would cost now, in units of one graph read. */
+  public static long work(String text, String regex) {
+    long matching = (long) text.length() * regex.length() / STEPS_PER_UNIT;
+    if (regex.length() > RegexHazards.MAX_SIZE || compiled.containsKey(regex)) {
+      return matching;
+    }
+    return matching
+        + (long) UNITS_PER_COMPILED_CHAR * regex.length()
+        + UNITS_PER_FOLDED_RANGE * RegexHazards.foldedRanges(regex);
+  }
 
   static boolean matches(String text, String regex) {
     Pattern pattern = compiled.get(regex);
     if (pattern == null) {
       pattern = compile(regex);
-      if (compiled.size() >= CACHED_PATTERNS) {
+      if (compiledChars.addAndGet(regex.length()) > CACHED_CHARS) {
+        compiledChars.set(regex.length());
         compiled.clear();
       }
       compiled.put(regex, pattern);

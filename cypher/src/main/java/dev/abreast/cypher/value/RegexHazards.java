@@ -3,6 +3,7 @@ package dev.abreast.cypher.value;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import java.math.BigInteger;
+import java.util.stream.IntStream;
 
 /**
  * Refuses the regular expressions that RE2/J would compile without bound on memory or time. It
@@ -10,7 +11,7 @@ import java.math.BigInteger;
  */
 final class RegexHazards {
   /** Bounds the compiled program, and with it the recursion in the compiler and the matcher. */
-  private static final int MAX_SIZE = 2000;
+  static final int MAX_SIZE = 2000;
 
   /** Any other number in braces is an error or plain text. */
   private static final String COUNT = "(1000|[1-9][0-9]{0,2}|0)";
@@ -44,6 +45,17 @@ final class RegexHazards {
           "bad regular expression: (?i) cannot go with U+1C80 to U+1C88, or a range across them;"
               + " split the range, or write a plain hyphen as \\-");
     }
+  }
+
+  /** At most this many ranges go beyond Latin-1 and ignore case, which is done letter by letter. */
+  static long foldedRanges(String regex) {
+    if (!IGNORES_CASE.matcher(regex).find()) {
+      return 0;
+    }
+    String text = unescaped(regex);
+    return IntStream.range(1, text.length())
+        .filter(i -> text.charAt(i - 1) == '-' && text.charAt(i) > 0xff)
+        .count();
   }
 
   /** An upper bound, which takes a repeated group to reach back to the start. */

@@ -16,7 +16,6 @@ import static dev.abreast.cypher.value.Types.VERTEX;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of values. Each gives null if any argument is null. */
@@ -185,8 +184,8 @@ public enum ScalarFunction {
       case E -> Math.E;
       case IS_NAN -> Double.isNaN(in.real(0));
 
-      case TO_LOWER -> Bounds.checked(in.text(0).toLowerCase(Locale.ROOT));
-      case TO_UPPER -> Bounds.checked(in.text(0).toUpperCase(Locale.ROOT));
+      case TO_LOWER -> Bounds.checked(Cases.lower(in.text(0)));
+      case TO_UPPER -> Bounds.checked(Cases.upper(in.text(0)));
       case TRIM -> in.text(0).strip();
       case LTRIM -> in.text(0).stripLeading();
       case RTRIM -> in.text(0).stripTrailing();

@@ -54,6 +54,14 @@ final class RegexTest {
   }
 
   @Test
+  void compilingCountsAsWorkOnlyOnce() {
+    String regex = "(?i)[一-龥][가-힣]";
+    assertThat(Regex.work("", regex)).isGreaterThan(10_000);
+    assertThat(Regex.matches("", regex)).isFalse();
+    assertThat(Regex.work("", regex)).isZero();
+  }
+
+  @Test
   void whateverPassesTheChecksCompilesToASmallProgram() {
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 100_000; i++) {

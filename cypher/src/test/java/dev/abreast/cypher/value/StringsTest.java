@@ -2,11 +2,13 @@ package dev.abreast.cypher.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StringsTest {
   @Test
@@ -24,6 +26,23 @@ final class StringsTest {
   void replaceAgreesWithTheJdk(String text, String search, String replacement) {
     assertThat(Strings.replace(text, search, replacement))
         .isEqualTo(text.replace(search, replacement));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ΟΔΥΣΣΕΥΣ Σ ΑΣ. Α\u0301Σ, ΑΣ'Β", "İstanbul Straße ǰ", "a𐐀𐐨", ""})
+  void casesAgreeWithTheJdk(String word) {
+    String text = (word + " ").repeat(100);
+    assertThat(Cases.lower(text)).isEqualTo(text.toLowerCase(Locale.ROOT));
+    assertThat(Cases.upper(text)).isEqualTo(text.toUpperCase(Locale.ROOT));
+  }
+
+  /** The JDK takes quadratic time on each. */
+  @Test
+  void casesOfLongStringsEnd() {
+    int n = 4_000_000;
+    assertThat(Cases.upper("ß".repeat(n)).length()).isEqualTo(2 * n);
+    assertThat(Cases.lower("İ".repeat(n)).length()).isEqualTo(2 * n);
+    assertThat(Cases.lower("Σ".repeat(n)).substring(n - 2)).isEqualTo("σς");
   }
 
   private static String mostlyA(SplittableRandom random, int length) {

@@ -9,6 +9,7 @@ import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.graph.Name;
 import java.util.ArrayList;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the scalar for each kind of expression, as {@code dev.abreast.cypher.ast.Expr} says. */
 public final class Scalars {
-  private static final int REGEX_STEPS_PER_UNIT = 2;
-
   /** Integers nearer to 0 than this can be added or subtracted without overflow. */
   private static final long SAFE = 1L << 62;
 
@@ -57,7 +56,7 @@ public final class Scalars {
         Object text = left.eval(frame);
         Object pattern = right.eval(frame);
         if (text instanceof String a && pattern instanceof String b) {
-          frame.charge((long) a.length() * b.length() / REGEX_STEPS_PER_UNIT);
+          frame.charge(Regex.work(a, b));
         }
         return operator.apply(text, pattern);
       };
