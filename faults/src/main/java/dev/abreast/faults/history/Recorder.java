@@ -29,8 +29,15 @@ public final class Recorder {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
-  public synchronized void add(Event.Kind kind, int client, byte[] body) {
-    unwritten.add(new Event(kind, client, millis(), body));
+  /**
+   * Reads the clock before anything that can wait, or a stall of this process would be blamed on a
+   * node. So an event's time may be earlier than that of the one before it.
+   */
+  public void add(Event.Kind kind, int client, byte[] body) {
+    long millis = millis();
+    synchronized (this) {
+      unwritten.add(new Event(kind, client, millis, body));
+    }
   }
 
   public void note(Event.Kind kind, int client, String text) {
