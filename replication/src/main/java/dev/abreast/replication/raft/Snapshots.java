@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
@@ -9,6 +10,7 @@ import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.abreast.replication.peer.Address;
@@ -196,49 +198,13 @@ final class Snapshots implements SnapshotStorage {
   }
 
   /** Only carries JRaft's label to the state machine, which calls {@link Snapshots#write}. */
-  private static final class Writer extends SnapshotWriter {
-    @Override
-    public boolean saveMeta(SnapshotMeta label) {
-      return true;
+  private static final class Writer extends LocalSnapshotWriter {
+    /** JRaft's own writer touches no file unless it is initialized, synced or closed. */
+    Writer() {
+      super("", null, new RaftOptions());
     }
-
-    @Override
-    public boolean addFile(String name, Message meta) {
-      return false;
-    }
-
-    @Override
-    public boolean removeFile(String name) {
-      return false;
-    }
-
-    @Override
-    public String getPath() {
-      return "";
-    }
-
-    @Override
-    public Set<String> listFiles() {
-      return Set.of();
-    }
-
-    @Override
-    public @Nullable Message getFileMeta(String name) {
-      return null;
-    }
-
-    @Override
-    public boolean init(@Nullable Void nothing) {
-      return true;
-    }
-
-    @Override
-    public void close() {}
 
     @Override
     public void close(boolean keepDataOnError) {}
-
-    @Override
-    public void shutdown() {}
   }
 }
