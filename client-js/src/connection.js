@@ -16,7 +16,11 @@ export class Connection {
   /**
    * @param {string} node
    * @param {(url: string) => Socket} openSocket
-   * @param {{ onOpen(): void, onText(text: string): void, onEnd(reason: string): void }} listener
+   * @param {{
+   *   onOpen(): void,
+   *   onText(text: string): void,
+   *   onEnd(reason: string, wasSilent: boolean): void,
+   * }} listener
    */
   constructor(node, openSocket, { onOpen, onText, onEnd }) {
     this.node = node;
@@ -47,9 +51,9 @@ export class Connection {
     if (leftMs > 0) {
       this.#watchdog = setTimeout(() => this.watchSilence(limitMs), leftMs);
     } else if (this.#isOpen && !this.hello) {
-      this.end(`sent no greeting in ${limitMs} ms; it may want a token`);
+      this.end(`sent no greeting in ${limitMs} ms; it may want a token`, true);
     } else {
-      this.end(`was silent for ${limitMs} ms`);
+      this.end(`was silent for ${limitMs} ms`, true);
     }
   }
 
@@ -57,10 +61,10 @@ export class Connection {
    * Closes, and tells the listener.
    * @param {string} reason
    */
-  end(reason) {
+  end(reason, wasSilent = false) {
     if (this.#ended) return;
     this.close();
-    this.#onEnd(reason);
+    this.#onEnd(reason, wasSilent);
   }
 
   close() {

@@ -42,6 +42,7 @@ export class Link {
   #redial;
   #hasSpread = false;
   #failures = 0;
+  #silences = 0;
   #rejections = 0;
 
   /**
@@ -75,7 +76,7 @@ export class Link {
   /** The node has done useful work, which a greeting alone does not show. */
   confirmWorking() {
     if (this.#failures === 0) return;
-    this.#failures = 0;
+    this.#failures = this.#silences = 0;
     this.#current?.watchSilence(SILENCE_MS);
   }
 
@@ -97,10 +98,10 @@ export class Link {
 
   /**
    * A message gives no sign of life until it is whole, so a large one on a slow line looks like
-   * silence. Patience therefore grows while no node does useful work.
+   * silence. Patience therefore grows with each silence, until a node does useful work.
    */
   get #patienceMs() {
-    return SILENCE_MS * Math.min(1 + Math.floor(this.#failures / this.#nodes.size), 15);
+    return SILENCE_MS * Math.min(1 + Math.floor(this.#silences / this.#nodes.size), 15);
   }
 
   /**
@@ -118,7 +119,8 @@ export class Link {
           connection.end(`broke the protocol: ${error.message}`);
         }
       },
-      onEnd: (reason) => {
+      onEnd: (reason, wasSilent) => {
+        if (wasSilent) this.#silences++;
         if (connection === this.#current) this.#move(reason);
         else if (connection === this.#spare) this.#spare = undefined;
       },

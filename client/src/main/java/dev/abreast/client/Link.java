@@ -50,6 +50,7 @@ final class Link {
   private @Nullable String cluster;
   private boolean hasSpread;
   private int failures;
+  private int silences;
   private int rejections;
   private String lastProblem = "no node has answered yet";
   private volatile @Nullable URI connectedNode;
@@ -90,6 +91,7 @@ final class Link {
   /** The node has done useful work, which a greeting alone does not show. */
   void confirmWorking() {
     failures = 0;
+    silences = 0;
   }
 
   /** Leaves the current node, and tries another after a back-off of at least this long. */
@@ -136,8 +138,9 @@ final class Link {
   }
 
   private void dial() {
-    // In a storm of connections a healthy node may be slow to greet, so patience grows.
-    int patience = Math.min(1 + failures / nodes.size(), MOST_HELLO_PATIENCE);
+    // In a storm of connections a healthy node may be slow to greet, so patience grows with
+    // silences.
+    int patience = Math.min(1 + silences / nodes.size(), MOST_HELLO_PATIENCE);
     current = new Connection(nodes.next(), SILENCE_MILLIS * patience);
   }
 
@@ -251,7 +254,10 @@ final class Link {
       long leftMillis = heardAtMillis + limitMillis - environment.monotonicMillis();
       if (leftMillis > 0) {
         watchdog = environment.schedule(leftMillis, () -> watchSilence(limitMillis));
-      } else if (hello == null && isOpen && tokens == null) {
+        return;
+      }
+      silences++;
+      if (hello == null && isOpen && tokens == null) {
         onClose("sent no greeting in " + limitMillis + " ms; it may want a token");
       } else {
         onClose("was silent for " + limitMillis + " ms");
