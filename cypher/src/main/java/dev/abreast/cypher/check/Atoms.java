@@ -32,6 +32,7 @@ import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.SearchableList;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.model.BrokenInvariant;
@@ -81,7 +82,8 @@ final class Atoms {
   private Expr list(ListAtomContext syntax, Scope scope) {
     List<Expr> elements = syntax.expression().stream().map(each -> value(each, scope)).toList();
     return elements.stream().allMatch(checker.parameters::isConstant)
-        ? checker.parameters.constant(checker.parameters.takeBack(elements))
+        ? checker.parameters.constant(
+            SearchableList.ifUseful(checker.parameters.takeBack(elements)))
         : new Expr.ListOf(elements);
   }
 

@@ -8,6 +8,7 @@ import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.SearchableList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -119,7 +120,7 @@ final class Parameters {
     return switch (value) {
       case Integer number -> Long.valueOf(number.longValue());
       case Float number -> Double.valueOf(number.doubleValue());
-      case List<?> list -> Lists.map(list, Parameters::widen);
+      case List<?> list -> SearchableList.ifUseful(Lists.map(list, Parameters::widen));
       case Map<?, ?> map -> {
         Map<Object, @Nullable Object> widened = new LinkedHashMap<>();
         map.forEach((key, element) -> widened.put(key, widen(element)));

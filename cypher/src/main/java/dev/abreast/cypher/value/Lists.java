@@ -38,6 +38,9 @@ public final class Lists {
   }
 
   static @Nullable Boolean contains(@Nullable Object value, @Nullable Object wanted) {
+    if (value instanceof SearchableList searchable) {
+      return searchable.search(wanted);
+    }
     List<?> list = orNull(value);
     if (list == null) {
       return null;

@@ -170,15 +170,19 @@ public class Frame implements GraphReader {
 
   @Override
   public final @Nullable Object property(Entity entity, String name) {
-    return property(entity, Name.of(name));
+    chargeFor(name);
+    return chargeFor(property(entity, Name.of(name)));
   }
 
   @Override
   public final Map<String, Object> properties(Entity entity) {
     read(entity, null);
-    return entity instanceof VertexRef vertex
-        ? graph.vertexProperties(vertex.vertex())
-        : graph.edgeProperties(((EdgeRef) entity).edge());
+    Map<String, Object> properties =
+        entity instanceof VertexRef vertex
+            ? graph.vertexProperties(vertex.vertex())
+            : graph.edgeProperties(((EdgeRef) entity).edge());
+    chargeFor(properties);
+    return properties;
   }
 
   private void read(Entity entity, @Nullable Name property) {

@@ -11,6 +11,7 @@ import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.SearchableList;
 import dev.abreast.graph.Name;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,14 @@ public final class Scalars {
           frame.charge(Regex.work(a, b));
         }
         return operator.apply(text, pattern);
+      };
+    }
+    if (operator == BinaryOperator.IN) {
+      return frame -> {
+        Object wanted = paidFor(left, frame);
+        Object list = right.eval(frame);
+        return operator.apply(
+            wanted, list instanceof SearchableList ? list : frame.chargeFor(list));
       };
     }
     return frame -> {
@@ -137,7 +146,7 @@ public final class Scalars {
     return frame -> {
       Object subject = hasSubject ? parts[0].eval(frame) : null;
       for (int i = hasSubject ? 1 : 0; i + 1 < parts.length; i += 2) {
-        Object test = parts[i].eval(frame);
+        Object test = paidFor(parts[i], frame);
         if (Logic.accepts(hasSubject ? Equality.equal(subject, test) : test)) {
           return parts[i + 1].eval(frame);
         }

@@ -34,13 +34,21 @@ public final class Sizes {
       case VertexRef _ -> ID;
       case EdgeRef _ -> 3 * ID;
       case List<?> list -> ofAll(list, REFERENCE);
-      case Map<?, ?> map -> ofAll(map.values(), MAP_ENTRY);
+      case Map<?, ?> map -> ofMap(map);
       case PathValue path -> of(path.vertices()) + of(path.edges());
       case Vertex vertex -> ID + of(vertex.properties());
       case Edge edge -> 3 * ID + of(edge.properties());
       case Path path -> of(path.vertices()) + of(path.edges());
       default -> 0;
     };
+  }
+
+  private static long ofMap(Map<?, ?> map) {
+    long bytes = ofAll(map.values(), MAP_ENTRY);
+    for (Object key : map.keySet()) {
+      bytes += ((String) key).length();
+    }
+    return bytes;
   }
 
   private static long ofAll(Collection<?> values, int overhead) {

@@ -1,0 +1,52 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.SITE;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A long value counts as work wherever it is read whole, and nowhere else. */
+final class LongValuesTest {
+  @AutoClose
+  private final Warehouse warehouse =
+      new Warehouse(2000, new Planner(new ViewLimits(10, 1_000_000, 4 << 20)));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (s:Site)-->() RETURN collect(s)",
+        "MATCH p = (:Site)-->() RETURN collect(p)",
+        "MATCH (s:Site)-->(i) WHERE s[coalesce(i.none, 'note')] IS NULL RETURN count(*)",
+        "WITH range(1, 20000) AS l MATCH (i:Item) RETURN sum(CASE [i.id] WHEN l THEN 1 END)"
+      })
+  void readingOneAgainAndAgainIsTooExpensive(String query) {
+    warehouse.commit(put(SITE, Map.of("note", "x".repeat(1 << 20))));
+
+    assertThatExceptionOfType(AbreastException.class)
+        .isThrownBy(() -> warehouse.read(query))
+        .satisfies(failure -> assertThat(failure.code()).isEqualTo(ErrorCode.TOO_EXPENSIVE));
+  }
+
+  @Test
+  void aLongListIsNotReadAgainForEachRow() {
+    List<Long> even = LongStream.range(0, 20_000).map(i -> 2 * i).boxed().toList();
+    var member =
+        new Member("MATCH (i:Item) WHERE NOT i.price IN $l RETURN count(*)", Map.of("l", even));
+
+    Result result =
+        Watched.read(warehouse.planner, warehouse.planner.key(member), warehouse.graph.pinNewest());
+
+    assertThat(result.rows()).containsExactly(List.of(1000L));
+  }
+}
