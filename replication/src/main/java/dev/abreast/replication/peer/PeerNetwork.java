@@ -14,6 +14,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -34,9 +36,16 @@ public final class PeerNetwork implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
   private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Well within the file descriptors that a node keeps from its clients. */
+  static final int MAX_STRANGERS = 100;
+
   private final PeerSecurity security;
   private final Supplier<@Nullable String> clusterId;
   private final EventLoopGroup loop;
+
+  /** Accepted links whose other end has yet to prove itself, oldest first. */
+  private final SequencedSet<SocketLink> strangers = new LinkedHashSet<>();
+
   private long nextWarningNanos = System.nanoTime();
 
   /**
@@ -65,10 +74,7 @@ public final class PeerNetwork implements Executor, AutoCloseable {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                initializer(socket ->
-                    SocketLink.accepted(this, String.valueOf(socket.remoteAddress()), acceptor)
-                        .attach(socket)))
+            .childHandler(initializer(socket -> accept(socket, acceptor)))
             .bind(at.host(), at.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -127,6 +133,24 @@ public final class PeerNetwork implements Executor, AutoCloseable {
     if (now - nextWarningNanos >= 0) {
       nextWarningNanos = now + WARNING_GAP_NANOS;
       LOG.warn("Dropped the link with {}: {}", remote, reason, cause);
+    }
+  }
+
+  /** The oldest stranger gives way, so idle ones neither use up descriptors nor keep a peer out. */
+  private void accept(SocketChannel socket, Function<Link, Link.Listener> acceptor) {
+    SocketLink link =
+        SocketLink.accepted(
+            this,
+            String.valueOf(socket.remoteAddress()),
+            proven -> {
+              strangers.remove(proven);
+              return acceptor.apply(proven);
+            });
+    link.attach(socket);
+    strangers.add(link);
+    var _ = socket.closeFuture().addListener(_ -> strangers.remove(link));
+    if (strangers.size() > MAX_STRANGERS) {
+      strangers.removeFirst().fail("too many links were waiting to prove themselves");
     }
   }
 

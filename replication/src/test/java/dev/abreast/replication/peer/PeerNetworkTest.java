@@ -84,6 +84,32 @@ class PeerNetworkTest {
   }
 
   @Test
+  void idleStrangersGiveWayToAPeerAndLeaveOpenLinksAlone() throws Exception {
+    Address address = echo(SECRET, "a");
+    Link early = dial(SECRET, "a", address);
+    early.send(new byte[] {1});
+    assertThat(events.take()).isEqualTo(new byte[] {1});
+    List<Socket> strangers = new ArrayList<>();
+    try {
+      for (int i = 0; i <= PeerNetwork.MAX_STRANGERS; i++) {
+        strangers.add(new Socket(address.host(), address.port()));
+        strangers.getLast().getInputStream().readNBytes(44);
+      }
+      // Sooner than any link is given up for its silence.
+      strangers.getFirst().setSoTimeout(1_000);
+      assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
+      dial(SECRET, "a", address).send(new byte[] {2});
+      assertThat(events.take()).isEqualTo(new byte[] {2});
+      early.send(new byte[] {3});
+      assertThat(events.take()).isEqualTo(new byte[] {3});
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
+  }
+
+  @Test
   void tlsWorksBetweenNodesWithUnrelatedCertificates() throws Exception {
     dial(withTls("one"), "a", echo(withTls("two"), "a")).send(new byte[] {1});
     assertThat(events.take()).isEqualTo(new byte[] {1});
