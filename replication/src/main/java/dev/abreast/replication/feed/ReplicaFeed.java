@@ -48,7 +48,9 @@ public final class ReplicaFeed extends Feed {
   /** Why the node looks for a parent. */
   private enum Motive {
     NO_PARENT,
-    BAD_PARENT,
+    SILENT_PARENT,
+    /** Its parent speaks, but the leader's word is late. The fault may lie further up. */
+    LAG,
     /** It is a guest that has caught up, or its parent is leaving. */
     MOVE_ON,
     TOO_DEEP,
@@ -203,10 +205,13 @@ public final class ReplicaFeed extends Feed {
     if (parent == null) {
       return Motive.NO_PARENT;
     }
+    if (parent.isSilent()) {
+      return Motive.SILENT_PARENT;
+    }
     long patience = Timing.BEHIND + depth * PATIENCE_FOR_EACH_LEVEL;
     long waited = store.unappliedBytes() > 0 ? freshness.silenceNanos() : freshness.lagNanos();
-    if (parent.isSilent() || Math.min(waited, environment.nanoTime() - adoptedNanos) > patience) {
-      return Motive.BAD_PARENT;
+    if (Math.min(waited, environment.nanoTime() - adoptedNanos) > patience) {
+      return Motive.LAG;
     }
     if (parent.place().leaving() || (guest && freshness.lagNanos() < Timing.BEHIND)) {
       return Motive.MOVE_ON;
@@ -234,7 +239,7 @@ public final class ReplicaFeed extends Feed {
         switch (why) {
           case TOO_DEEP -> depth - 1;
           case LEADER_HAS_ROOM -> 1;
-          case NO_PARENT, BAD_PARENT, MOVE_ON -> Downstream.NO_OPENING;
+          case NO_PARENT, SILENT_PARENT, LAG, MOVE_ON -> Downstream.NO_OPENING;
         };
     Supplier<Message> request =
         () ->
@@ -253,7 +258,7 @@ public final class ReplicaFeed extends Feed {
             environment,
             request,
             asked == Want.COPY ? Search.DEEPEST : Search.SHALLOWEST,
-            why == Motive.BAD_PARENT && parent != null
+            (why == Motive.SILENT_PARENT || why == Motive.LAG) && parent != null
                 ? List.of(options.self(), parent.address())
                 : List.of(options.self()),
             FIRST_DIAL_PATIENCE << Math.min(failedSearches, 3),
@@ -364,7 +369,9 @@ public final class ReplicaFeed extends Feed {
       int doublings =
           switch (why) {
             case TOO_DEEP, LEADER_HAS_ROOM -> 6;
-            case NO_PARENT, BAD_PARENT, MOVE_ON ->
+            // With no leader all replicas lag, and each level has ten times those of the last.
+            case LAG -> Math.min(Math.min(failedSearches++, 4) + 2 * Math.max(0, depth - 1), 7);
+            case NO_PARENT, SILENT_PARENT, MOVE_ON ->
                 Math.min(failedSearches++, asked == Want.COPY ? 5 : 4);
           };
       long backOff = FIRST_BACK_OFF << doublings;

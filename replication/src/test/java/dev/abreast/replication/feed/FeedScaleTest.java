@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -78,6 +79,26 @@ class FeedScaleTest {
       assertThat(figures.get("ms to fresh after pauses")).isLessThan(2_500);
       assertThat(figures.get("ms to fresh after a partition")).isLessThan(2_500);
       assertThat(figures.get("ms to fresh after the leader's death")).isLessThan(2_000);
+    }
+  }
+
+  @Test
+  void aThousandNodesLeaveAVoterInPeaceWhileThereIsNoLeader() {
+    try (SimCluster cluster = new SimCluster(1, 3)) {
+      cluster.add(NODES).settleAndCheck();
+      SimNetwork.Program survivor = cluster.nodes.getFirst().process;
+      List<SimNode> killed = List.copyOf(cluster.nodes.subList(1, 3));
+      long before = survivor.linksAccepted;
+      killed.forEach(voter -> voter.process.kill());
+      cluster.network.run(20_000);
+      long linksPerSecond = (survivor.linksAccepted - before) / 20;
+      killed.forEach(voter -> cluster.restart(voter, voter.head));
+      long freshMillis = cluster.awaitFresh(cluster.running());
+      System.out.println("SIM no leader: " + linksPerSecond + " links/s, fresh " + freshMillis);
+      cluster.settleAndCheck();
+
+      assertThat(linksPerSecond).isLessThan(NODES / 3);
+      assertThat(freshMillis).isLessThan(2_500);
     }
   }
 
