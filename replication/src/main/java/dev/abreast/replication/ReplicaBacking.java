@@ -86,9 +86,12 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       for (Block block : blocks) {
         long startNanos = System.nanoTime();
         graph.replay(block);
-        long applyNanos = System.nanoTime() - startNanos;
-        host.onBlock(block);
-        files.record(block, applyNanos);
+        files.record(block, System.nanoTime() - startNanos);
+      }
+      // Once for the batch: on one core, each call would hand the core over for a turn of the
+      // views.
+      if (!blocks.isEmpty()) {
+        host.onBlock(blocks.getLast());
       }
       unappliedBytes.addAndGet(-bytes);
     });

@@ -33,7 +33,10 @@ public interface Replication extends AutoCloseable {
      */
     void onGraph(Graph graph);
 
-    /** The graph has applied a block. This runs on the apply thread, and must be nearly free. */
+    /**
+     * The graph has applied blocks up to this one. It runs on the apply thread, and must be nearly
+     * free.
+     */
     void onBlock(Block block);
 
     /** How busy the node is. It is asked twice a second. */

@@ -88,7 +88,9 @@ final class Child implements Connection.Handler {
   /** The ring has grown. */
   void onBlocks() {
     if (follow != null) {
-      relay.request(Math.max(follow.gapNanos(), feed.downstream.replicas() * GAP_FOR_EACH_CHILD));
+      // Batches that came here far enough apart would only be held up by a second pause.
+      long asked = follow.gapNanos() > feed.inflowGapNanos() ? follow.gapNanos() : 0;
+      relay.request(Math.max(asked, feed.downstream.replicas() * GAP_FOR_EACH_CHILD));
     }
   }
 

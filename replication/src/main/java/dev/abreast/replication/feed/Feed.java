@@ -193,6 +193,9 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
 
   abstract int fanOut();
 
+  /** The least time between the batches in which blocks come to this node. */
+  abstract long inflowGapNanos();
+
   /** The nodes from the top of its tree down to this one. */
   abstract List<Address> path();
 

@@ -118,6 +118,11 @@ public final class ReplicaFeed extends Feed {
   }
 
   @Override
+  long inflowGapNanos() {
+    return options.batchGapNanos();
+  }
+
+  @Override
   boolean takesChildren() {
     return !guest && super.takesChildren();
   }

@@ -65,6 +65,11 @@ public final class VoterFeed extends Feed {
   }
 
   @Override
+  long inflowGapNanos() {
+    return 0;
+  }
+
+  @Override
   List<Address> path() {
     return List.of(options.self());
   }
