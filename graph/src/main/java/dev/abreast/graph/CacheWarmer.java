@@ -22,7 +22,9 @@ final class CacheWarmer {
   void add(long address, int length) {
     long pageEnd = (address | (Memory.PAGE_BYTES - 1)) + 1;
     long end = Math.min(address + Math.min(length, MAX_BYTES), pageEnd);
-    lines = LongArrays.grow(lines, count + MAX_BYTES / LINE_BYTES + 1);
+    if (count + MAX_BYTES / LINE_BYTES >= lines.length) {
+      lines = LongArrays.grow(lines, count + MAX_BYTES / LINE_BYTES + 1);
+    }
     for (long line = address & -LINE_BYTES; line < end; line += LINE_BYTES) {
       lines[count++] = line;
     }

@@ -26,6 +26,8 @@ final class Cells {
   static final int WRITERS = 2;
   static final int INDEX = 3;
 
+  private static final byte[] NOTHING = {};
+
   // A cell's slot: its newest undo entry, then its value's address and length.
   private static final int VALUE_AT = 8;
   private static final int SLOT_BYTES = 16;
@@ -47,7 +49,6 @@ final class Cells {
     final IntArrayList free = new IntArrayList();
     final IntArrayList allocatedInStep = new IntArrayList();
     final IntArrayList freedInStep = new IntArrayList();
-    final Bytes old = new Bytes();
     int limit = 1;
     long valueBytes;
     boolean keepsHistory = true;
@@ -67,11 +68,21 @@ final class Cells {
    * @throws dev.abreast.model.AbreastException {@code compacted}
    */
   Bytes read(int cell, long position, Bytes out) {
+    if (position == NEWEST) {
+      return readNewest(cell, out);
+    }
     long slot = slot(cell);
     if (!readIfUnchanged(slot, position, out.clear())) {
       undo.read(memory.getAcquire(slot), position, out);
     }
     horizon.checkPosition(position);
+    return out;
+  }
+
+  /** The writer races with nobody. */
+  private Bytes readNewest(int cell, Bytes out) {
+    long value = memory.getLong(slot(cell) + VALUE_AT);
+    memory.read(address(value), length(value), out.clear());
     return out;
   }
 
@@ -101,6 +112,11 @@ final class Cells {
     return length(memory.getLong(slot(cell) + VALUE_AT)) == 0;
   }
 
+  /** For the writer: the first byte of the newest value, or 0 if that is empty. */
+  int firstByte(int cell) {
+    return (int) memory.getLong(address(memory.getLong(slot(cell) + VALUE_AT))) & 0xFF;
+  }
+
   void warmSlot(int cell, CacheWarmer warmer) {
     warmer.add(slot(cell), SLOT_BYTES);
   }
@@ -126,8 +142,7 @@ final class Cells {
     long newestEntry = memory.getLong(slot);
     long old = memory.getLong(slot + VALUE_AT);
     if (newestEntry < undo.stepStart() && space.keepsHistory) {
-      memory.read(address(old), length(old), space.old.clear());
-      memory.setRelease(slot, undo.save(table, cell, newestEntry, space.old));
+      memory.setRelease(slot, undo.save(table, cell, newestEntry, address(old), length(old)));
       VarHandle.storeStoreFence();
     }
     space.valueBytes += length - length(old);
@@ -166,7 +181,7 @@ final class Cells {
   }
 
   void free(int cell) {
-    write(cell, space.old.data, 0, 0);
+    write(cell, NOTHING, 0, 0);
     space.freedInStep.add(cell);
   }
 

@@ -51,6 +51,12 @@ final class EncodedCommit {
   private int[] nameTo = new int[0];
   private long[] nameHashes = new long[0];
 
+  /** For each name: the number that it had in the dictionary where it was last found. */
+  private int[] nameNumbers = new int[0];
+
+  /** For each name: that dictionary's {@link Names#kind}, or 0. */
+  private int[] nameKinds = new int[0];
+
   void open(byte[] commit) {
     in.wrap(commit);
     BrokenInvariant.check(
@@ -96,10 +102,13 @@ final class EncodedCommit {
       nameFrom = new int[count * 2];
       nameTo = new int[count * 2];
       nameHashes = new long[count * 2];
+      nameNumbers = new int[count * 2];
+      nameKinds = new int[count * 2];
     }
     for (int i = 0; i < count; i++) {
       nameFrom[i] = in.skipSized();
       nameTo[i] = in.at;
+      nameKinds[i] = 0;
       nameHashes[i] = Hashes.of(in.data, nameFrom[i], nameTo[i]);
     }
   }
@@ -128,8 +137,17 @@ final class EncodedCommit {
     return new String(in.data, nameFrom[place], nameTo[place] - nameFrom[place], UTF_8);
   }
 
+  /** A name that is found stays: only the refusal of the commit that added it takes it back. */
   Names.@Nullable Entry find(int place, Names names) {
-    return names.find(nameHashes[place], in.data, nameFrom[place], nameTo[place]);
+    if (nameKinds[place] == names.kind) {
+      return names.get(nameNumbers[place]);
+    }
+    Names.Entry entry = names.find(nameHashes[place], in.data, nameFrom[place], nameTo[place]);
+    if (entry != null) {
+      nameKinds[place] = names.kind;
+      nameNumbers[place] = entry.number;
+    }
+    return entry;
   }
 
   /** The place of a vertex's label among the names. */

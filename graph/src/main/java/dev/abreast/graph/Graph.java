@@ -6,6 +6,7 @@ import dev.abreast.model.Outcome;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * The graph with its recent history. Any thread may call any method. Those that write take turns on
@@ -144,6 +145,16 @@ public final class Graph implements AutoCloseable {
    */
   public Checkpoint checkpoint(boolean withRetries) {
     return lock.get(() -> new Checkpoint(store, writer, lock, withRetries));
+  }
+
+  /**
+   * If the graph will soon grow, has {@code helper} get the memory from the system, which would
+   * otherwise hold up commits. The writer may call this after each block.
+   */
+  public void prepareMemory(Executor helper) {
+    if (store.memory.needsPreparing()) {
+      helper.execute(lock.get(store.memory::prepare));
+    }
   }
 
   /** Sizes as of about now. It never waits, so they may be from the middle of a commit. */

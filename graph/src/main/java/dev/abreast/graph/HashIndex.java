@@ -3,7 +3,7 @@ package dev.abreast.graph;
 import dev.abreast.model.BrokenInvariant;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
 
 /**
@@ -25,35 +25,23 @@ final class HashIndex {
   private static final long EMPTY = 0;
   private static final long REMOVED = 1L << Integer.SIZE;
 
-  private static final class Page {
-    final long address;
-
-    /** How many high bits all its hashes share. */
-    final int depth;
-
-    int live;
-    int used;
-
-    Page(long address, int depth) {
-      this.address = address;
-      this.depth = depth;
-    }
-
-    long slot(int index) {
-      return address + (index & (SLOTS - 1L)) * Long.BYTES;
-    }
-  }
+  /** A page is its address, plus how many high bits all its hashes share. */
+  private static final long DEPTH_MASK = Memory.PAGE_BYTES - 1;
 
   private final Memory memory;
-  private volatile AtomicReferenceArray<Page> directory;
+  private volatile AtomicLongArray directory;
   private final AtomicLong rebuilds = new AtomicLong();
+
+  /** For the writer: each page's slots that aren't empty, at its first place in the directory. */
+  private int[] used;
 
   HashIndex(Memory memory, long expectedSize) {
     this.memory = memory;
     int depth = Long.SIZE - Long.numberOfLeadingZeros(expectedSize / MAX_USED);
-    directory = new AtomicReferenceArray<>(1 << depth);
+    directory = new AtomicLongArray(1 << depth);
+    used = new int[1 << depth];
     for (int i = 0; i < 1 << depth; i++) {
-      directory.set(i, new Page(memory.allocateZeroedPage(), depth));
+      directory.set(i, memory.allocateZeroedPage() + depth);
     }
   }
 
@@ -64,9 +52,9 @@ final class HashIndex {
   int find(int hash, IntPredicate matches) {
     while (true) {
       long rebuildsBefore = rebuilds.get();
-      Page page = pageOf(hash);
+      long page = pageOf(hash);
       for (int probe = 0; probe < SLOTS; probe++) {
-        long entry = memory.getAcquire(page.slot(hash + probe));
+        long entry = memory.getAcquire(slot(page, hash + probe));
         if (entry == EMPTY) {
           break;
         }
@@ -82,9 +70,9 @@ final class HashIndex {
 
   /** For the writer: the first value with this hash, or 0. */
   int first(int hash) {
-    Page page = pageOf(hash);
+    long page = pageOf(hash);
     for (int index = hash; ; index++) {
-      long entry = memory.getLong(page.slot(index));
+      long entry = memory.getLong(slot(page, index));
       if (entry == EMPTY || (hashOf(entry) == hash && entry != REMOVED)) {
         return (int) entry;
       }
@@ -93,80 +81,108 @@ final class HashIndex {
 
   /** Notes the slots that a search for this hash usually reads. */
   void warm(int hash, CacheWarmer warmer) {
-    warmer.add(pageOf(hash).slot(hash), USUAL_PROBES * Long.BYTES);
+    warmer.add(slot(pageOf(hash), hash), USUAL_PROBES * Long.BYTES);
   }
 
   void add(int hash, int value) {
-    Page page = pageOf(hash);
-    while (page.used >= MAX_USED) {
-      rebuild(page, hash);
-      page = pageOf(hash);
+    while (used[firstPlaceOf(hash)] >= MAX_USED) {
+      rebuild(hash);
     }
-    place(page, entry(hash, value));
+    if (place(pageOf(hash), entry(hash, value))) {
+      used[firstPlaceOf(hash)]++;
+    }
   }
 
   void remove(int hash, int value) {
-    Page page = pageOf(hash);
+    long page = pageOf(hash);
     for (int index = hash; ; index++) {
-      long entry = memory.getLong(page.slot(index));
+      long entry = memory.getLong(slot(page, index));
       BrokenInvariant.check(entry != EMPTY, "an entry is missing from a hash index");
       if (entry == entry(hash, value)) {
-        memory.setRelease(page.slot(index), REMOVED);
-        page.live--;
+        memory.setRelease(slot(page, index), REMOVED);
         return;
       }
     }
   }
 
-  private void place(Page page, long entry) {
+  /** Returns whether the entry took a slot that was empty. */
+  private boolean place(long page, long entry) {
     for (int index = hashOf(entry); ; index++) {
-      long found = memory.getLong(page.slot(index));
-      if (found == EMPTY || found == REMOVED) {
-        memory.setRelease(page.slot(index), entry);
-        page.live++;
-        page.used += found == EMPTY ? 1 : 0;
-        return;
+      long found = memory.getLong(slot(page, index));
+      if (!isLive(found)) {
+        memory.setRelease(slot(page, index), entry);
+        return found == EMPTY;
       }
     }
   }
 
   /** Copies the page that holds {@code hash} without its removed entries, into two if need be. */
-  private void rebuild(Page old, int hash) {
-    boolean splits = old.live > MAX_LIVE_AFTER_REBUILD;
-    int depth = splits ? old.depth + 1 : old.depth;
-    BrokenInvariant.check(depth + SLOT_BITS <= Integer.SIZE, "thousands of ids have one hash");
-    Page low = new Page(memory.allocateZeroedPage(), depth);
-    Page high = splits ? new Page(memory.allocateZeroedPage(), depth) : low;
+  private void rebuild(int hash) {
+    long old = pageOf(hash);
+    int live = 0;
     for (int index = 0; index < SLOTS; index++) {
-      long entry = memory.getLong(old.slot(index));
-      if (entry != EMPTY && entry != REMOVED) {
-        place(hashOf(entry) << old.depth < 0 ? high : low, entry);
+      live += isLive(memory.getLong(slot(old, index))) ? 1 : 0;
+    }
+    boolean splits = live > MAX_LIVE_AFTER_REBUILD;
+    int depth = splits ? depth(old) + 1 : depth(old);
+    BrokenInvariant.check(depth + SLOT_BITS <= Integer.SIZE, "thousands of ids have one hash");
+    long low = memory.allocateZeroedPage() + depth;
+    long high = splits ? memory.allocateZeroedPage() + depth : low;
+    int inHighHalf = 0;
+    for (int index = 0; index < SLOTS; index++) {
+      long entry = memory.getLong(slot(old, index));
+      if (isLive(entry)) {
+        int half = (hashOf(entry) << depth(old)) >>> (Integer.SIZE - 1);
+        place(low + half * (high - low), entry);
+        inHighHalf += half;
       }
     }
     if (directory.length() < 1 << depth) {
       doubleDirectory();
     }
-    int span = directory.length() >> old.depth;
-    int first = indexOf(hash, directory.length()) & -span;
+    int span = directory.length() >> depth(old);
+    int first = firstPlaceOf(hash);
     for (int i = 0; i < span; i++) {
       directory.set(first + i, i < span / 2 ? low : high);
     }
+    used[first + span / 2] = inHighHalf;
+    used[first] = splits ? live - inHighHalf : live;
     rebuilds.incrementAndGet();
     VarHandle.fullFence();
-    memory.freePages(old.address, 1);
+    memory.freePages(slot(old, 0), 1);
   }
 
   private void doubleDirectory() {
-    AtomicReferenceArray<Page> doubled = new AtomicReferenceArray<>(directory.length() * 2);
+    AtomicLongArray doubled = new AtomicLongArray(directory.length() * 2);
+    int[] doubledUsed = new int[doubled.length()];
     for (int i = 0; i < doubled.length(); i++) {
       doubled.setPlain(i, directory.getPlain(i / 2));
+      doubledUsed[i] = used[i / 2];
     }
     directory = doubled;
+    used = doubledUsed;
   }
 
-  private Page pageOf(int hash) {
-    AtomicReferenceArray<Page> pages = directory;
+  private long pageOf(int hash) {
+    AtomicLongArray pages = directory;
     return pages.get(indexOf(hash, pages.length()));
+  }
+
+  private int firstPlaceOf(int hash) {
+    return indexOf(hash, used.length) & -(used.length >> depth(pageOf(hash)));
+  }
+
+  private static int depth(long page) {
+    return (int) (page & DEPTH_MASK);
+  }
+
+  private static long slot(long page, int index) {
+    return (page & ~DEPTH_MASK) + (index & (SLOTS - 1L)) * Long.BYTES;
+  }
+
+  /** Neither {@link #EMPTY} nor {@link #REMOVED} has a value. */
+  private static boolean isLive(long entry) {
+    return (int) entry != 0;
   }
 
   private static int indexOf(int hash, int pageCount) {

@@ -31,6 +31,11 @@ final class Memory {
   /** A graph that fits in this many bytes uses small pages of the kernel's, and so stays small. */
   private static final int SMALL_GRAPH_BYTES = 16 << 20;
 
+  /** Enough for a busy writer while the system takes its time over the next stretch. */
+  private static final int PREPARED_PAGES = (16 << 20) / PAGE_BYTES;
+
+  private static final int KERNEL_PAGE_BYTES = 4 << 10;
+
   private static final VarHandle LONGS = JAVA_LONG.varHandle();
 
   /**
@@ -46,6 +51,7 @@ final class Memory {
   private final BitSet freePages = new BitSet();
   private int lowestFreePage;
   private int firstUntouchedPage;
+  private int firstUnpreparedPage = SMALL_GRAPH_BYTES / PAGE_BYTES;
   private int pagesInUse;
 
   Memory() {
@@ -106,6 +112,31 @@ final class Memory {
     return first;
   }
 
+  /** Whether the writer is getting close to pages that the system has yet to supply. */
+  boolean needsPreparing() {
+    return firstUnpreparedPage - firstUntouchedPage < PREPARED_PAGES / 2;
+  }
+
+  /**
+   * A task for another thread, which touches the next stretch of pages before the writer gets
+   * there. The first touch of a huge page can take milliseconds.
+   */
+  Runnable prepare() {
+    int first = Math.max(firstUnpreparedPage, firstUntouchedPage);
+    firstUnpreparedPage = first + PREPARED_PAGES;
+    if (firstUnpreparedPage > chunks.size() * PAGES_IN_CHUNK) {
+      addChunk();
+    }
+    long end = (long) firstUnpreparedPage << PAGE_BITS;
+    return () -> {
+      for (long at = (long) first << PAGE_BITS; at < end; at += KERNEL_PAGE_BYTES) {
+        // Atomic, since the writer may have got there after all.
+        var _ = (long) LONGS.getAndAdd(ADDRESS_SPACE, inProcess(at), 0L);
+      }
+      reachabilityFence(this);
+    };
+  }
+
   long bytesInUse() {
     return (long) pagesInUse << PAGE_BITS;
   }
@@ -146,6 +177,13 @@ final class Memory {
 
   void write(long address, byte[] source, int from, int count) {
     MemorySegment.copy(source, from, ADDRESS_SPACE, JAVA_BYTE, inProcess(address), count);
+    reachabilityFence(this);
+  }
+
+  /** Copies between blocks, each of which is aligned and padded to whole longs. */
+  void copy(long from, long to, int count) {
+    MemorySegment.copy(
+        ADDRESS_SPACE, inProcess(from), ADDRESS_SPACE, inProcess(to), PagedLog.padded(count));
     reachabilityFence(this);
   }
 

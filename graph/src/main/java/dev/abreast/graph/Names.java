@@ -21,6 +21,7 @@ final class Names {
     final Name name;
     final byte[] utf8;
     final int number;
+    private final long hash;
 
     /** For a label, the root of the tree of its vertices; else 0. */
     final int members;
@@ -35,8 +36,19 @@ final class Names {
       this.utf8 = text.getBytes(UTF_8);
       this.number = number;
       this.members = members;
+      this.hash = name.hash();
+    }
+
+    /** Takes bytes that have this name's hash. */
+    private boolean isSpelled(byte[] bytes, int from, int to) {
+      return to - from == utf8.length
+          && (utf8.length <= Hashes.EXACT_BYTES
+              || Arrays.equals(utf8, 0, utf8.length, bytes, from, to));
     }
   }
+
+  /** Tells a graph's dictionaries apart, and is not 0. */
+  final int kind;
 
   private final String plural;
   private final int maxSize;
@@ -50,7 +62,8 @@ final class Names {
   private int size;
   private long totalCount;
 
-  Names(String plural, int maxSize) {
+  Names(int kind, String plural, int maxSize) {
+    this.kind = kind;
     this.plural = plural;
     this.maxSize = maxSize;
   }
@@ -82,9 +95,7 @@ final class Names {
     @Nullable Entry[] table = byHash;
     for (int slot = (int) hash; ; slot++) {
       Entry entry = table[slot & (table.length - 1)];
-      if (entry == null
-          || (entry.name.hash() == hash
-              && Arrays.equals(entry.utf8, 0, entry.utf8.length, utf8, from, to))) {
+      if (entry == null || (entry.hash == hash && entry.isSpelled(utf8, from, to))) {
         return entry;
       }
     }

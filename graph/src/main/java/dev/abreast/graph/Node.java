@@ -55,6 +55,10 @@ final class Node {
     return bytes.data[0] & MAX_COUNT;
   }
 
+  static boolean isInner(int firstByte) {
+    return firstByte >>> LAYOUT_SHIFT == INNER;
+  }
+
   boolean isInner() {
     return layout() == INNER;
   }

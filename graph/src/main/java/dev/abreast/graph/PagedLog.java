@@ -52,6 +52,19 @@ final class PagedLog {
     }
   }
 
+  /**
+   * Appends room for {@code length} bytes, {@linkplain #padded padded}, and returns its address. If
+   * they would span pages, it appends nothing and returns 0.
+   */
+  long appendInPage(int length) {
+    if (length > roomInPage(head)) {
+      return 0;
+    }
+    long address = headAddress();
+    head += padded(length);
+    return address;
+  }
+
   /** Takes back what no reader has been told of. */
   void truncate(long position) {
     head = position;

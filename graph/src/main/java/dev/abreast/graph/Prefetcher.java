@@ -4,8 +4,7 @@ import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.EncodedEdges.ANY;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class Prefetcher {
 
   /** A way down from a vertex to an entry of one of its lists. */
   private static final class Descent {
-    EncodedCommit commit;
+    EncodedCommit commit = new EncodedCommit();
 
     /** The vertices: first their places in the commit, or {@code ANY}, and then their cells. */
     int near;
@@ -36,14 +35,18 @@ final class Prefetcher {
     /** The node to read next, or 0 while the vertex's record is next. */
     int node;
 
-    Descent(EncodedCommit commit) {
-      this.commit = commit;
+    /** Takes over a descent whose vertices are cells by now. */
+    void take(Descent other) {
+      near = other.near;
+      far = other.far;
+      list = other.list;
+      node = other.node;
     }
   }
 
   private final Store store;
   private final CacheWarmer warmer = new CacheWarmer();
-  private final List<Descent> descents = new ArrayList<>();
+  private final Descent[] descents = new Descent[MAX_DESCENTS];
   private int count;
 
   private final Bytes identity = new Bytes();
@@ -54,6 +57,7 @@ final class Prefetcher {
 
   Prefetcher(Store store) {
     this.store = store;
+    Arrays.setAll(descents, _ -> new Descent());
   }
 
   CacheWarmer warmer() {
@@ -88,25 +92,29 @@ final class Prefetcher {
   /** Fetches what was noted. */
   void run() {
     warmer.load(store.memory);
+    int kept = 0;
     for (int i = 0; i < count; i++) {
-      Descent descent = descents.get(i);
+      Descent descent = descents[i];
       descent.near = guess(descent.commit, descent.near);
       descent.far = descent.far == ANY ? ANY : guess(descent.commit, descent.far);
+      if (descent.near != 0) {
+        descents[kept++].take(descent);
+      }
     }
-    while (count > 0) {
+    for (count = kept; count > 0; count = kept) {
       for (int i = 0; i < count; i++) {
-        Descent descent = descents.get(i);
-        tableOf(descent).warmSlot(cellOf(descent), warmer);
+        tableOf(descents[i]).warmSlot(cellOf(descents[i]), warmer);
       }
       warmer.load(store.memory);
       for (int i = 0; i < count; i++) {
-        Descent descent = descents.get(i);
-        tableOf(descent).warmForWrite(cellOf(descent), warmer);
+        tableOf(descents[i]).warmForWrite(cellOf(descents[i]), warmer);
       }
       warmer.load(store.memory);
-      for (int i = count - 1; i >= 0; i--) {
-        if (!advance(descents.get(i))) {
-          descents.set(i, descents.set(--count, descents.get(i)));
+      kept = 0;
+      // A leaf may add descents to its far ends, which have fetched nothing yet.
+      for (int i = 0, fetched = count; i < count; i++) {
+        if (i >= fetched || advance(descents[i])) {
+          descents[kept++].take(descents[i]);
         }
       }
     }
@@ -135,10 +143,7 @@ final class Prefetcher {
     if (count == MAX_DESCENTS) {
       return;
     }
-    if (count == descents.size()) {
-      descents.add(new Descent(commit));
-    }
-    Descent descent = descents.get(count++);
+    Descent descent = descents[count++];
     descent.commit = commit;
     descent.near = near;
     descent.far = far;
@@ -164,10 +169,13 @@ final class Prefetcher {
 
   /** Reads what has just been fetched, and returns whether there is a node below it. */
   private boolean advance(Descent descent) {
-    if (descent.list == NO_LIST || descent.near == 0) {
+    if (descent.list == NO_LIST) {
       return false;
     }
     if (descent.node != 0) {
+      if (descent.far != ANY && !Node.isInner(store.parts.firstByte(descent.node))) {
+        return false;
+      }
       node.read(store.parts, descent.node, Cells.NEWEST);
     } else if (!lists
         .rewind(store.entities.read(descent.near, Cells.NEWEST, record))
@@ -176,6 +184,8 @@ final class Prefetcher {
     } else if (lists.root != 0) {
       descent.node = lists.root;
       return true;
+    } else if (descent.far != ANY) {
+      return false;
     } else {
       node.copy(record.bytes, lists.treeAt, lists.end);
     }

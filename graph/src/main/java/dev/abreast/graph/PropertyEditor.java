@@ -8,7 +8,6 @@ import static dev.abreast.graph.Values.TAG_MASK;
 
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Works out the {@link Properties} that an update leaves, and which of them it changed. */
@@ -89,7 +88,9 @@ final class PropertyEditor {
   private void readEdits(EncodedCommit commit) {
     source = commit.in;
     int count = source.readVarint();
-    edits = LongArrays.grow(edits, count, 0);
+    if (count > edits.length) {
+      edits = new long[count];
+    }
     editCount = 0;
     for (int i = 0; i < count; i++) {
       int editAt = source.at;

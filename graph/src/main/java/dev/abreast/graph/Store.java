@@ -22,9 +22,9 @@ final class Store {
   /** Nodes of edge lists and of labels' trees, and large {@link Properties}. */
   final Cells parts = newCells(Cells.PARTS);
 
-  final Names labels = new Names("labels", MAX_LABELS_OR_TYPES);
-  final Names types = new Names("edge types", MAX_LABELS_OR_TYPES);
-  final Names propertyNames = new Names("property names", MAX_PROPERTY_NAMES);
+  final Names labels = new Names(1, "labels", MAX_LABELS_OR_TYPES);
+  final Names types = new Names(2, "edge types", MAX_LABELS_OR_TYPES);
+  final Names propertyNames = new Names(3, "property names", MAX_PROPERTY_NAMES);
 
   final Touches touches = new Touches(this);
   final Indexes indexes = new Indexes(this);

@@ -27,11 +27,14 @@ final class UndoLog {
    */
   private static final long NEAR_BYTES = 2 << 20;
 
+  private final Memory memory;
+  private final Bytes straddling = new Bytes();
   private final PagedLog log;
   private final Horizon horizon;
   private long stepStart;
 
   UndoLog(Memory memory, Horizon horizon) {
+    this.memory = memory;
     this.log = new PagedLog(memory);
     this.horizon = horizon;
     log.append(0); // so that position 0 means "no entry"
@@ -50,8 +53,8 @@ final class UndoLog {
     return stepStart;
   }
 
-  /** Saves a cell's value, and returns the new entry. */
-  long save(int table, int cell, long previous, Bytes value) {
+  /** Saves a cell's value, which is at {@code address}, and returns the new entry. */
+  long save(int table, int cell, long previous, long address, int length) {
     long entry = log.head();
     long jump = previous;
     long rank = 0;
@@ -66,14 +69,21 @@ final class UndoLog {
         rank = Math.min(previousRank + 1, MAX_RANK);
       }
     }
-    log.append(previous);
-    log.append(jump);
-    log.append(
-        (long) cell << CELL_SHIFT
-            | (long) table << TABLE_SHIFT
-            | rank << RANK_SHIFT
-            | value.length);
-    log.append(value.data, 0, value.length);
+    long details =
+        (long) cell << CELL_SHIFT | (long) table << TABLE_SHIFT | rank << RANK_SHIFT | length;
+    long at = log.appendInPage(HEADER_BYTES + length);
+    if (at != 0) {
+      memory.setLong(at + PREVIOUS_AT, previous);
+      memory.setLong(at + JUMP_AT, jump);
+      memory.setLong(at + DETAILS_AT, details);
+      memory.copy(address, at + HEADER_BYTES, length);
+    } else {
+      log.append(previous);
+      log.append(jump);
+      log.append(details);
+      memory.read(address, length, straddling.clear());
+      log.append(straddling.data, 0, length);
+    }
     return entry;
   }
 

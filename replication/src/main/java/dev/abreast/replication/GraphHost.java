@@ -11,9 +11,16 @@ import java.util.function.Consumer;
 
 /** Holds the node's present graph, and tells the server and the feed when it is replaced. */
 final class GraphHost implements Host {
+  private static final long LEAST_RING_BYTES = 128 << 20;
+
+  /** A block takes longer to replay than a graph of this many times its size takes to copy. */
+  private static final int GRAPH_BYTES_PER_RING_BYTE = 10;
+
   private final Replication.Listener listener;
   private final Executor feedThread;
   private final AtomicInteger unannounced = new AtomicInteger();
+  private final Worker memoryWorker = new Worker("graph-memory");
+  private final Executor memoryHelper = task -> memoryWorker.execute(task::run);
   private volatile Graph graph;
 
   /** Starts with an empty graph, which stands in until the real one has loaded. */
@@ -51,11 +58,17 @@ final class GraphHost implements Host {
 
   void onBlock(Block block) {
     listener.onBlock(block);
+    graph.prepareMemory(memoryHelper);
   }
 
   @Override
   public long appliedRevision() {
     return graph.revision();
+  }
+
+  @Override
+  public long usefulRingBytes() {
+    return Math.max(LEAST_RING_BYTES, graph.stats().memoryBytes() / GRAPH_BYTES_PER_RING_BYTE);
   }
 
   @Override

@@ -16,18 +16,23 @@ import java.util.List;
 final class BlockRing {
   private static final int INDEX_BYTES = 2 * Long.BYTES;
 
-  private final long capacityBytes;
   private final PagedBytes stored = new PagedBytes();
 
   // For each block, the revision before it and where its bytes start. Entries before the oldest
   // are of dropped blocks, and stay until they are half of the lists.
   private final LongArrayList bases = new LongArrayList();
   private final LongArrayList starts = new LongArrayList();
+  private long capacityBytes;
   private int oldest;
   private Head head = Head.EMPTY;
 
   BlockRing(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Takes effect with the next block. */
+  void resize(long bytes) {
+    capacityBytes = bytes;
   }
 
   /** Forgets every block, and goes on from another point in history. */

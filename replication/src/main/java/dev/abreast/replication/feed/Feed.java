@@ -274,6 +274,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   }
 
   void onTick() {
+    ring.resize(Math.min(options.ringBytes(), host.usefulRingBytes()));
     if (stopped) {
       return;
     }

@@ -9,7 +9,8 @@ import java.util.List;
  * @param voters where a replica starts to look for a parent
  * @param voterFanOut the most replicas that a voter feeds; the same on all nodes
  * @param replicaFanOut the most that a replica feeds; the same on all nodes
- * @param ringBytes the memory for recent blocks, which decides how far behind a child may resume
+ * @param ringBytes the most memory for recent blocks, which decides how far behind a child may
+ *     resume
  * @param copies the most checkpoints that the node streams at once
  * @param batchGapNanos the least time between batches of blocks that a replica asks of its parent.
  *     A block that comes after a longer pause is not held.

@@ -9,6 +9,11 @@ public interface Host {
   /** The revision that the graph has reached. Any thread may ask. */
   long appliedRevision();
 
+  /** The bytes of blocks that a replica would do better to replay than to copy the graph. */
+  default long usefulRingBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Any thread may ask. */
   Load load();
 
