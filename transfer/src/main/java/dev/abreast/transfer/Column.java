@@ -4,7 +4,6 @@ import static dev.abreast.transfer.TextFile.shown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.Limits;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +22,10 @@ final class Column {
       Pattern.compile("-?(\\d+,\\d+|\\d{1,3}([,.'\u2019 \u00A0\u202F]\\d{3})+([.,]\\d+)?)");
 
   private static final Pattern DECIMAL_COMMA_NUMBER =
-      Pattern.compile("-?(\\d+|\\d{1,3}([. \u00A0\u202F]\\d{3})+)(,\\d+)?");
+      Pattern.compile("-?(\\d+|[1-9]\\d{0,2}([. \u00A0\u202F]\\d{3})+)(,\\d+)?");
+
+  /** Not every integer beyond this is a double. */
+  private static final long MAX_EXACT_INTEGER = 1L << 53;
 
   private record Example(long line, String text) {}
 
@@ -39,6 +41,11 @@ final class Column {
   private long booleans;
   private @Nullable Example firstLocalNumber;
   private @Nullable Example firstText;
+  private @Nullable Example firstHugeInteger;
+
+  // With decimal commas: 1.234, whose point parts thousands, and 1.5, whose point can't.
+  private @Nullable Example firstThousandsPoint;
+  private @Nullable Example firstDecimalPoint;
 
   Column(Heading heading, boolean decimalComma) {
     this.heading = heading;
@@ -74,10 +81,25 @@ final class Column {
               .formatted(heading.index() + 1));
     }
     values++;
+    if (decimalComma && text.indexOf('.') >= 0) {
+      observePoints(line, text);
+    }
     if (isDeclared) {
       value(text);
     } else {
       classify(line, text);
+    }
+  }
+
+  private void observePoints(long line, String text) {
+    for (String element : elements(text)) {
+      if (!DECIMAL_COMMA_NUMBER.matcher(element).matches()) {
+        if (firstDecimalPoint == null && DECIMAL.matcher(element).matches()) {
+          firstDecimalPoint = new Example(line, element);
+        }
+      } else if (firstThousandsPoint == null && element.contains(".")) {
+        firstThousandsPoint = new Example(line, element);
+      }
     }
   }
 
@@ -86,6 +108,11 @@ final class Column {
     String number = mayBeNumber ? withDecimalPoint(text) : text;
     if (ValueType.isPlainInteger(number)) {
       integers++;
+      long integer = Long.parseLong(number);
+      if (firstHugeInteger == null
+          && (integer > MAX_EXACT_INTEGER || integer < -MAX_EXACT_INTEGER)) {
+        firstHugeInteger = new Example(line, text);
+      }
     } else if (mayBeNumber && DECIMAL.matcher(number).matches()) {
       decimals++;
     } else if (firstText != null) {
@@ -100,9 +127,31 @@ final class Column {
   }
 
   void settle(TextFile file) {
-    if (isDeclared || firstText != null) {
-      return;
+    if (!isDeclared && firstText == null) {
+      chooseType(file);
     }
+    if (type == ValueType.DOUBLE && firstThousandsPoint != null && firstDecimalPoint != null) {
+      throw file.fault(
+          firstThousandsPoint.line(),
+          "--decimal-comma reads the point in %s as parting thousands, but line %d of column %s has %s: write all its numbers one way"
+              .formatted(
+                  shown(firstThousandsPoint.text()),
+                  firstDecimalPoint.line(),
+                  shown(name()),
+                  shown(firstDecimalPoint.text())));
+    }
+    if (type == ValueType.DOUBLE && firstHugeInteger != null) {
+      throw file.fault(
+          firstHugeInteger.line(),
+          "%s may lose digits among the decimals of its column: call that %s, or %s"
+              .formatted(
+                  shown(firstHugeInteger.text()),
+                  shown(name() + ":double"),
+                  shown(name() + ":string")));
+    }
+  }
+
+  private void chooseType(TextFile file) {
     if (firstLocalNumber != null) {
       throw file.fault(
           firstLocalNumber.line(),
@@ -140,7 +189,11 @@ final class Column {
   }
 
   private Object value(String text) {
-    return isList ? Arrays.stream(text.split(";", -1)).map(this::scalar).toList() : scalar(text);
+    return isList ? elements(text).stream().map(this::scalar).toList() : scalar(text);
+  }
+
+  private List<String> elements(String text) {
+    return isList ? List.of(text.split(";", -1)) : List.of(text);
   }
 
   private Object scalar(String text) {

@@ -72,6 +72,7 @@ class ImportTest {
           id,kg:long/1,2//2,heavy         | 4 | "heavy" in column "kg" is not a long
           id;kg/1;2/2;1,5                 | 3 | --decimal-comma
           id,kg/1,"1,234"                 | 2 | several ways
+          id,n/1,0.5/2,9007199254740993   | 3 | lose digits
           id,name/1,"two/lines"/,b        | 4 | an id is empty
           id,name/1,a/2,"open/3,c         | 3 | never closes
           id,name/1,a/2,"x"y              | 2 | not well-formed
@@ -121,6 +122,21 @@ class ImportTest {
     decimalComma = true;
     addVertices("A", "id;kg;n:double\n1;1.234,5;0,5\n");
     assertThat(load()).contains("{\"kg\":1234.5,\"n\":0.5}");
+  }
+
+  @Test
+  void aPointThatCannotPartThousandsIsADecimalOne() throws IOException {
+    decimalComma = true;
+    addVertices("A", "id;n:double\n1;0.125\n");
+    assertThat(load()).contains("{\"n\":0.125}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lat", "lat:double", "lat:double[]"})
+  void aColumnWhosePointsMeanTwoThingsIsRefused(String heading) throws IOException {
+    decimalComma = true;
+    addVertices("A", "id;" + heading + "\n1;40.12\n2;40.123\n");
+    assertRefused("line 3", "\"40.123\"", "line 2");
   }
 
   @ParameterizedTest
