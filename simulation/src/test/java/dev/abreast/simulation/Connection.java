@@ -163,7 +163,7 @@ final class Connection implements Link.Listener, Outlet {
             .put(json)
             .array());
     spoke = true;
-    full = unsent.size() >= capacity;
+    full |= unsent.size() >= capacity;
   }
 
   @Override
