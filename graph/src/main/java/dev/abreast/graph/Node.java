@@ -102,7 +102,23 @@ final class Node {
 
   /** Views the properties of a leaf's entry. */
   Properties properties(int index, Cells parts, long position, Properties out) {
-    return layout() == NARROW ? out.clear() : out.open(bytes.seek(valueAt(index)), parts, position);
+    return propertiesAt(valueAt(index), parts, position, out);
+  }
+
+  Properties propertiesAt(int field, Cells parts, long position, Properties out) {
+    return layout() == NARROW ? out.clear() : out.open(bytes.seek(field), parts, position);
+  }
+
+  /** Where an entry's field starts, given where that of an earlier one does, or 0. */
+  int fieldAt(int index, int earlier, int earlierAt) {
+    if (earlierAt == 0 || layout() == NARROW) {
+      return valueAt(index);
+    }
+    bytes.seek(earlierAt);
+    for (int i = earlier; i < index; i++) {
+      Properties.skipField(bytes);
+    }
+    return bytes.at;
   }
 
   /** Adds a leaf's entry, with no properties. */

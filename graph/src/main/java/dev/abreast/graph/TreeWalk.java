@@ -25,6 +25,11 @@ final class TreeWalk {
   private int count;
   private long key;
 
+  /** The last entry whose field was read, and where that is, or 0. Fields vary in length. */
+  private int fieldIndex;
+
+  private int fieldAt;
+
   /** Walks the keys from {@code first} up to and with {@code last}. */
   void open(Cells cells, int root, long position, long first, long last) {
     this.cells = cells;
@@ -75,7 +80,9 @@ final class TreeWalk {
 
   /** Views the properties of the current entry. */
   Properties properties(Cells parts, long position, Properties out) {
-    return leaf.properties(index - 1, parts, position, out);
+    fieldAt = leaf.fieldAt(index - 1, fieldIndex, fieldAt);
+    fieldIndex = index - 1;
+    return leaf.propertiesAt(fieldAt, parts, position, out);
   }
 
   /** The product of the counts down the middle of a tree, which is exact for one leaf. */
@@ -103,6 +110,7 @@ final class TreeWalk {
   }
 
   private void narrowTo(long first) {
+    fieldAt = 0;
     index = first == 0 ? 0 : leaf.search(first);
     count =
         last == END

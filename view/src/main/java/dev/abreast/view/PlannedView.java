@@ -7,11 +7,12 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Touches;
+import dev.abreast.view.row.ReadAhead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
-final class PlannedView implements View {
+final class PlannedView implements View, ReadAhead.Holder {
   private static final Touches NO_TOUCHES = new Touches();
 
   private final ShapeKey key;
@@ -69,9 +70,11 @@ final class PlannedView implements View {
       pipeline.clear();
       throw failure;
     }
-    SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
-    if (result == null || !next.isSameAs(result)) {
-      result = next;
+    if (pipeline.mayHaveChanged()) {
+      SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
+      if (result == null || !next.isSameAs(result)) {
+        result = next;
+      }
     }
     return true;
   }
@@ -99,5 +102,12 @@ final class PlannedView implements View {
   @Override
   public void close() {
     pipeline.clear();
+  }
+
+  @Override
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(pipeline);
+    ahead.add(key);
+    ahead.add(result);
   }
 }

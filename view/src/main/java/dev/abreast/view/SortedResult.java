@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Failure;
 import dev.abreast.view.operator.Output;
+import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
@@ -19,7 +20,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
-final class SortedResult implements Result {
+final class SortedResult implements Result, ReadAhead.Holder {
   private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
 
   /** For values whose vertices and edges have been given their properties already. */
@@ -107,6 +108,11 @@ final class SortedResult implements Result {
     return !differsFrom(other) || (output.hasHiddenKeys() && diffFrom(other).isEmpty());
   }
 
+  @Override
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(output);
+  }
+
   private boolean differsFrom(SortedResult other) {
     return TreeDiff.any(other.output.rows(), output.rows(), output.order());
   }
@@ -148,7 +154,10 @@ final class SortedResult implements Result {
     @Nullable Object[] values = new Object[columns.size()];
     for (int i = 0; i < values.length; i++) {
       Object value = row.values()[output.position(i)];
-      values[i] = value instanceof Number ? value : Entities.export(value, NO_GRAPH);
+      values[i] =
+          value instanceof Number || value instanceof String
+              ? value
+              : Entities.export(value, NO_GRAPH);
     }
     return Arrays.asList(values);
   }

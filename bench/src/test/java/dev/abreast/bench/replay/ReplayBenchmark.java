@@ -35,6 +35,7 @@ import java.util.Map;
  */
 public final class ReplayBenchmark {
   private static final int BATCH = 10;
+  private static final int CHUNK = 16;
   private static final int CHECK_EVERY = 7;
   private static final long START_MILLIS = 1_799_000_000_000L;
 
@@ -203,7 +204,15 @@ public final class ReplayBenchmark {
             wake(dependent);
           });
     }
-    for (Replayed each : due) {
+    for (int i = 0; i < due.size(); i++) {
+      if (i % CHUNK == 0 && Boolean.getBoolean("readAhead")) {
+        List<View> chunk =
+            due.subList(i, Math.min(due.size(), i + CHUNK)).stream()
+                .map(each -> each.view)
+                .toList();
+        costs.time("(reading ahead)", () -> View.readAhead(chunk));
+      }
+      Replayed each = due.get(i);
       each.isDue = false;
       if (each.dependents == null) {
         costs.time(each.name, () -> each.advance(from, to));

@@ -84,6 +84,17 @@ public class Frame implements GraphReader {
     return true;
   }
 
+  /** Whether the slots hold these very objects, which costs no more to tell than to read them. */
+  @SuppressWarnings("ReferenceEquality") // That is the point.
+  public final boolean holdsTheVery(int[] which, @Nullable Object[] values) {
+    for (int i = 0; i < which.length; i++) {
+      if (slots[which[i]] != values[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** The values of the query's parameters. Not to be changed. */
   public final @Nullable Object[] arguments() {
     return arguments;

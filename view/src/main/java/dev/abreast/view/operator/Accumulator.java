@@ -3,12 +3,10 @@ package dev.abreast.view.operator;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.cypher.value.Order;
-import dev.abreast.view.eval.Sizes;
+import dev.abreast.view.row.RowBag;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate in one group. A value can be taken back, and leaves no trace. */
@@ -19,56 +17,32 @@ sealed interface Accumulator {
   /** The aggregate, or a thrown {@link dev.abreast.cypher.value.QueryError}. */
   @Nullable Object value(Run run);
 
-  /** count(). */
-  final class Count implements Accumulator {
-    private long count;
-
-    @Override
-    public void add(Run run, Object value, long weight) {
-      count = Math.addExact(count, weight);
-    }
-
-    @Override
-    public Object value(Run run) {
-      return count;
-    }
-  }
-
   /** count(DISTINCT). */
   final class DistinctCount implements Accumulator {
-    private static final int VALUE_BYTES = 24;
-
-    private final Object2LongOpenHashMap<@Nullable Object> counts = new Object2LongOpenHashMap<>(1);
+    private final RowBag values = new RowBag();
 
     @Override
     public void add(Run run, Object value, long weight) {
-      Object key = Equality.groupKey(value);
-      long before = counts.addTo(key, weight);
-      if (before == 0) {
-        run.hold(VALUE_BYTES + Sizes.of(key));
-      } else if (before + weight == 0) {
-        counts.removeLong(key);
-        run.hold(-VALUE_BYTES - Sizes.of(key));
-      }
+      values.add(new @Nullable Object[] {Equality.groupKey(value)}, weight);
+      run.holdGrowth(values);
     }
 
     @Override
     public Object value(Run run) {
-      return (long) counts.size();
+      return (long) values.size();
     }
   }
 
   /** sum() and avg(). */
   final class Sum implements Accumulator {
-    private static final int VALUE_BYTES = 128;
 
     private final ExactSum sum = new ExactSum();
     private final boolean averages;
-    private final @Nullable Map<@Nullable Object, Variants> distinct;
+    private final @Nullable Variants distinct;
 
     Sum(boolean averages, boolean distinct) {
       this.averages = averages;
-      this.distinct = distinct ? new HashMap<>() : null;
+      this.distinct = distinct ? new Variants(Variants.WORDS) : null;
     }
 
     @Override
@@ -78,19 +52,17 @@ sealed interface Accumulator {
         return;
       }
       Object key = Equality.groupKey(value);
-      int size = distinct.size();
-      Variants variants =
-          distinct.computeIfAbsent(key, _ -> new Variants(new @Nullable Object[] {key}));
-      if (!variants.isEmpty()) {
-        sum.add(variants.least()[0], -1);
+      int group = distinct.findOrAdd(new @Nullable Object[] {key});
+      if (!distinct.isEmpty(group)) {
+        sum.add(distinct.least(group)[0], -1);
       }
-      variants.add(value.equals(key) ? null : new Object[] {value}, weight);
-      if (variants.isEmpty()) {
-        distinct.remove(key);
+      distinct.count(run, group, value.equals(key) ? null : new Object[] {value}, weight);
+      if (distinct.isEmpty(group)) {
+        distinct.remove(group);
       } else {
-        sum.add(variants.least()[0], 1);
+        sum.add(distinct.least(group)[0], 1);
       }
-      run.hold((long) VALUE_BYTES * (distinct.size() - size));
+      run.holdGrowth(distinct);
     }
 
     @Override
@@ -100,12 +72,11 @@ sealed interface Accumulator {
   }
 
   /** min() and max(). A live view keeps every value, since the extreme one may go. */
-  final class Extreme implements Accumulator {
+  final class Extreme extends SortedRows implements Accumulator {
     private static final RowOrder ASCENDING =
         new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
 
     private final boolean greatest;
-    private final SortedRows values = new SortedRows();
 
     /** All that a one-off read keeps. */
     private @Nullable Object best;
@@ -117,8 +88,8 @@ sealed interface Accumulator {
     @Override
     public void add(Run run, Object value, long weight) {
       if (run.watches != null) {
-        values.add(run, ASCENDING, new Object[] {value}, weight);
-        values.keepUp(run, ASCENDING);
+        add(run, ASCENDING, new Object[] {value}, weight);
+        keepUp(run, ASCENDING);
       } else if (best == null || (Order.TOTAL.compare(value, best) > 0) == greatest) {
         best = value;
       }
@@ -126,16 +97,19 @@ sealed interface Accumulator {
 
     @Override
     public @Nullable Object value(Run run) {
-      RowTree sorted = values.merged(run, ASCENDING);
+      RowTree sorted = merged(run, ASCENDING);
       return sorted.isEmpty() ? best : (greatest ? sorted.last() : sorted.first()).values()[0];
     }
   }
 
   /** collect(). */
-  final class Collect implements Accumulator {
+  final class Collect extends SortedRows implements Accumulator {
+    /** A list this long is worth keeping, to spare building it again before the next change. */
+    private static final int LONG_LIST = 32;
+
     private final Listing listing;
     private final boolean distinct;
-    private final SortedRows rows = new SortedRows();
+    private @Nullable List<?> kept;
 
     Collect(Listing listing, boolean distinct) {
       this.listing = listing;
@@ -144,13 +118,16 @@ sealed interface Accumulator {
 
     @Override
     public void add(Run run, Object value, long weight) {
-      rows.add(run, listing.order(), listing.capture(run), weight);
-      rows.keepUp(run, listing.order());
+      kept = null;
+      add(run, listing.order(), listing.capture(run), weight);
+      keepUp(run, listing.order());
     }
 
     @Override
     public Object value(Run run) {
-      return listing.list(run, rows, distinct);
+      List<?> list = kept != null ? kept : listing.list(run, this, distinct);
+      kept = list.size() >= LONG_LIST ? list : null;
+      return list;
     }
   }
 }

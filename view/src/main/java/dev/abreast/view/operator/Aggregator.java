@@ -3,6 +3,7 @@ package dev.abreast.view.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation.Kind;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,28 @@ public record Aggregator(
   /** The argument of {@code count(*)}. */
   public static final int EVERY_ROW = -1;
 
+  /** Whether its value is just how many values it has had. */
+  boolean isPlainCount() {
+    return kind == Kind.COUNT && !distinct;
+  }
+
+  /** Whether a count and a sum give its value, while all that it has had are integers. */
+  boolean isPlainSum() {
+    return (kind == Kind.SUM || kind == Kind.AVG) && !distinct;
+  }
+
+  @Nullable Object ofNothing() {
+    return switch (kind) {
+      case COUNT, SUM -> 0L;
+      case AVG, MIN, MAX -> null;
+      case COLLECT -> List.of();
+    };
+  }
+
+  /** The state for values that a count and a sum can't stand for. */
   Accumulator start() {
     return switch (kind) {
-      case COUNT -> distinct ? new Accumulator.DistinctCount() : new Accumulator.Count();
+      case COUNT -> new Accumulator.DistinctCount();
       case SUM, AVG -> new Accumulator.Sum(kind == Kind.AVG, distinct);
       case MIN, MAX -> new Accumulator.Extreme(kind == Kind.MAX);
       case COLLECT -> new Accumulator.Collect(requireNonNull(listing), distinct);

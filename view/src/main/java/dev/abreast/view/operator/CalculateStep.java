@@ -21,6 +21,10 @@ public final class CalculateStep extends Step {
         : new CalculateStep(calculation, errorScope);
   }
 
+  Calculation calculation() {
+    return calculation;
+  }
+
   static BitSet inputOf(Calculation calculation, BitSet later, int errorScope) {
     BitSet input = without(later, calculation.writes());
     input.or(calculation.reads());

@@ -1,11 +1,8 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.row.RowBag;
-import dev.abreast.view.row.RowMap;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Begins a subquery: feeds it one row for each {@link Scope}, and leaves the outer rows with the
@@ -13,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * changes in something the subquery doesn't read doesn't run it again.
  */
 public final class ForkStep extends StatefulStep {
-  private static final int SCOPE_BYTES = 160;
 
   private final JoinStep join;
+  private final Operator operator = Operator.keepingNothing(Fork::new);
   private int[] imports = NO_SLOTS;
 
   public ForkStep(JoinStep join) {
@@ -32,54 +29,38 @@ public final class ForkStep extends StatefulStep {
 
   @Override
   Operator start(Run run) {
-    return new Fork();
+    return operator;
   }
 
-  private final class Fork extends Operator {
-    private final RowMap<Scope> scopes = new RowMap<>();
-    private @Nullable ArrayDeque<Scope> changed;
+  private final class Fork extends Task {
+    /** The scopes whose outer rows have changed. */
+    private final List<Scope> changed = new ArrayList<>(2);
+
+    private int flushed;
 
     @Override
     void accept(Run run, long weight) {
-      Join end = (Join) run.operator(join);
-      @Nullable Object[] key = run.capture(imports);
-      Scope scope = scopes.get(key);
-      if (scope == null) {
-        scope = new Scope(key, end, Yield.start(join.yields));
-        scopes.put(key, scope);
-        run.hold(SCOPE_BYTES + Sizes.ofRow(key));
-      }
-      if (scope.outerChanges == null) {
-        scope.outerChanges = new RowBag();
-        changed = changed == null ? new ArrayDeque<>(2) : changed;
+      Scope scope = join.changes(run).acceptOuter(run, run.capture(imports), weight);
+      if (!scope.hasOuterChanges) {
+        scope.hasOuterChanges = true;
         changed.add(scope);
         unflushed = true;
-        end.noteChange(scope);
       }
-      @Nullable Object[] row = run.capture(join.outer);
-      run.hold(scope.outerChanges.add(row, weight) * Join.bytesOf(row));
-      scope.outerWeight = Math.addExact(scope.outerWeight, weight);
     }
 
     @Override
     void flush(Run run) {
-      for (long end = run.sliceEnd(); run.work() < end && changed != null; ) {
+      Join.Changes scopes = join.changes(run);
+      for (long end = run.sliceEnd(); run.work() < end && flushed < changed.size(); ) {
         run.charge(1);
-        Scope scope = changed.removeFirst();
-        changed = changed.isEmpty() ? null : changed;
-        boolean needed = scope.outerWeight > 0;
-        if (needed != scope.isOpen) {
-          scope.isOpen = needed;
-          run.restore(imports, scope.imports);
-          run.set(join.scope, scope);
-          emit(run, needed ? 1 : -1);
-        }
-        if (!needed) {
-          scopes.remove(scope.imports);
-          run.hold(-SCOPE_BYTES - Sizes.ofRow(scope.imports));
+        Scope scope = changed.get(flushed++);
+        if (scopes.isNeeded(scope) == scope.isNew) {
+          run.restore(imports, scopes.imports(scope));
+          run.set(join.scope, scope.number);
+          emit(run, scope.isNew ? 1 : -1);
         }
       }
-      unflushed = changed != null;
+      unflushed = flushed < changed.size();
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.view.Watches;
+import dev.abreast.view.row.ReadAhead;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.LongConsumer;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Once they are a large share of their label, or very many, it trades them for one watch on the
  * label and keeps nothing, at the price of being touched for vertices that it hasn't found.
  */
-final class FoundVertices {
+final class FoundVertices implements ReadAhead.Holder {
   /** From {@link #soleSource}: no source leads to the vertex. */
   static final int NONE = -1;
 
@@ -41,10 +42,20 @@ final class FoundVertices {
   private long ways;
 
   /** Null once the whole label is watched. */
-  private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
+  private @Nullable Entries entries = new Entries();
 
-  /** Vertices whose watch may have to begin or end when the advance does. */
-  private @Nullable IntArrayList unsettled;
+  @SuppressWarnings("serial") // Never serialized.
+  private static final class Entries extends Int2LongOpenHashMap implements ReadAhead.Holder {
+    Entries() {
+      super(0);
+    }
+
+    @Override
+    public void offerParts(ReadAhead ahead) {
+      ahead.add(key);
+      ahead.add(value);
+    }
+  }
 
   FoundVertices(@Nullable Name label, long mask) {
     this.label = label;
@@ -56,20 +67,20 @@ final class FoundVertices {
     return entries == null && ways < limit(run) / LABEL_SHARE;
   }
 
-  /** One more or one fewer way leads from a source to a vertex. */
-  void count(Run run, int vertex, int source, int change) {
+  /**
+   * One more or one fewer way leads from a source to a vertex. Returns whether the vertex has to be
+   * {@linkplain #settle settled}.
+   */
+  boolean count(Run run, int vertex, int source, int change) {
     ways += change;
     if (entries == null) {
-      return;
+      return false;
     }
     long old = entries.get(vertex);
     long entry = (old ^ source) + ((long) change << COUNT_SHIFT);
     int size = entries.size();
     entries.put(vertex, entry);
-    if (old >> COUNT_SHIFT == 0 || entry >> COUNT_SHIFT == 0) {
-      unsettled = unsettled == null ? new IntArrayList() : unsettled;
-      unsettled.add(vertex);
-    }
+
     run.hold((long) VERTEX_BYTES * (entries.size() - size));
     limit = entries.size() > limit ? limit(run) : limit;
     if (entries.size() > limit) {
@@ -78,8 +89,8 @@ final class FoundVertices {
       run.hold((long) -VERTEX_BYTES * entries.size());
       release(watches);
       entries = null;
-      unsettled = null;
     }
+    return old >> COUNT_SHIFT == 0 || entry >> COUNT_SHIFT == 0;
   }
 
   /** The source of the only way to a vertex, else {@link #NONE} or {@link #UNKNOWN}. */
@@ -93,8 +104,8 @@ final class FoundVertices {
   }
 
   /** Begins and ends watches for the net change of the advance. */
-  void settle(Run run) {
-    if (entries == null || unsettled == null) {
+  void settle(Run run, IntArrayList unsettled) {
+    if (entries == null) {
       return;
     }
     Watches watches = requireNonNull(run.watches);
@@ -113,7 +124,7 @@ final class FoundVertices {
         watches.watch(Keys.vertex(vertex), mask);
       }
     }
-    unsettled = null;
+
     run.hold((long) VERTEX_BYTES * (entries.size() - size));
   }
 
@@ -127,6 +138,11 @@ final class FoundVertices {
 
   void release(Watches watches) {
     forEachKey(key -> watches.unwatch(key, mask));
+  }
+
+  @Override
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(entries);
   }
 
   private long limit(Run run) {

@@ -6,7 +6,6 @@ import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,24 +15,11 @@ final class Hop extends Lookup {
   /** About how many edges can be walked for the cost of finding those between two vertices. */
   private static final int EDGES_PER_PROBE = 8;
 
-  /** The source of a hop whose ends are both given. */
-  record Ends(int near, int far) {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Ends ends && near == ends.near && far == ends.far;
-    }
-
-    @Override
-    public int hashCode() {
-      return HashCommon.mix(near) + far;
-    }
-  }
-
   private record EdgesWatch(int vertex, long mask) {}
 
   private final HopStep step;
 
-  /** How many {@link Ends} share each watch. */
+  /** How many pairs of {@link #ends} share each watch. */
   private final @Nullable Object2IntOpenHashMap<EdgesWatch> sharers;
 
   Hop(HopStep step, Run run) {
@@ -41,6 +27,15 @@ final class Hop extends Lookup {
     this.step = step;
     this.sharers = step.closes ? new Object2IntOpenHashMap<>(0) : null;
     updateMasks(run);
+  }
+
+  /** The source of a hop whose ends are both given. */
+  static long ends(int near, int far) {
+    return ((long) near << Integer.SIZE) | far;
+  }
+
+  private static int near(long ends) {
+    return (int) (ends >>> Integer.SIZE);
   }
 
   @Override
@@ -54,7 +49,7 @@ final class Hop extends Lookup {
       step.edges.watch((Integer) source, mask, on, watches);
       return;
     }
-    EdgesWatch watch = new EdgesWatch(((Ends) source).near, mask);
+    EdgesWatch watch = new EdgesWatch(near((Long) source), mask);
     if (sharers.addTo(watch, on ? 1 : -1) == (on ? 0 : 1)) {
       step.edges.watch(watch.vertex, mask, on, watches);
       sharers.remove(watch, 0);
@@ -75,9 +70,9 @@ final class Hop extends Lookup {
 
   @Override
   boolean advance(Walk walk, Object source, Snapshot graph) {
-    walk.prefetches = step.label != null || step.readsVertex();
-    return source instanceof Ends(int near, int far)
-        ? step.edges.advance(walk, near, far, graph)
+
+    return source instanceof Long ends
+        ? step.edges.advance(walk, near(ends), ends.intValue(), graph)
         : step.edges.advance(walk, (Integer) source, Snapshot.NONE, graph);
   }
 
@@ -123,8 +118,8 @@ final class Hop extends Lookup {
   }
 
   private void suspectEdge(Snapshot graph, int near, int far, long edge, Suspects suspects) {
-    Object source = step.closes ? new Ends(near, far) : Integer.valueOf(near);
-    if (sources.get(source) != null && step.admits(graph, far)) {
+    Object source = step.closes ? (Object) ends(near, far) : (Object) near;
+    if (hasSource(source) && step.admits(graph, far)) {
       suspects.anyEdge = true;
       suspects.add(new Candidate(source, far, edge, false));
     }
@@ -159,15 +154,14 @@ final class Hop extends Lookup {
         if (!suspects.isNewHub(vertex)) {
           return;
         }
-        if (step.backwards.estimateDegree(vertex, graph)
-            > (long) EDGES_PER_PROBE * sources.size()) {
+        if (step.backwards.estimateDegree(vertex, graph) > (long) EDGES_PER_PROBE * sourceCount()) {
 
-          sources.forEach(
+          forEachSource(
               source -> suspectEdgesBetween(run, walk, (Integer) source, vertex, suspects));
           return;
         }
       }
-      if (sources.hasVertex(walk.vertex)) {
+      if (hasSource(walk.vertex)) {
         suspects.add(new Candidate(walk.vertex, vertex, walk.edge, true));
       }
     }

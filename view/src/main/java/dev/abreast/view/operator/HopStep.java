@@ -1,8 +1,10 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,10 @@ public final class HopStep extends LookupStep {
   final Edges backwards;
   final RecentHub recentHub = new RecentHub();
 
-  /** Whether both ends are in the row. A source is then a {@link Hop.Ends}, else an Integer. */
+  /** Whether both ends are in the row. A source is then their {@link Hop#ends}, else an Integer. */
   final boolean closes;
+
+  private @Nullable Screen screen;
 
   private HopStep(Code source, Edges edges, @Nullable Name label, boolean closes) {
     super(source, label);
@@ -34,7 +38,7 @@ public final class HopStep extends LookupStep {
             frame ->
                 near.scalar().eval(frame) instanceof Integer first
                         && far.scalar().eval(frame) instanceof Integer second
-                    ? new Hop.Ends(first, second)
+                    ? Long.valueOf(Hop.ends(first, second))
                     : null,
             near,
             far);
@@ -47,6 +51,36 @@ public final class HopStep extends LookupStep {
     watches.addAll(describeLoads(Load.Kind.EDGE_PROPERTY, "those edges"));
     watches.addAll(describeVertexLoads());
     return watches;
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    BitSet input = super.require(later);
+    screen = closes ? null : Screen.of(this);
+    return input;
+  }
+
+  @Override
+  @Nullable Screen screen() {
+    return screen;
+  }
+
+  @Override
+  boolean prefetches() {
+    return label != null || super.prefetches();
+  }
+
+  @Override
+  boolean mayBeWoken(Run run) {
+    Touches touches = run.touches;
+    for (int i = 0; i < touches.size(); i++) {
+      if (Keys.concernsEdges(touches.key(i))
+          ? edges.hasTypeOf(touches.detail(i), run.graph())
+          : readsVertexProperty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

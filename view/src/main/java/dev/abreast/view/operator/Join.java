@@ -1,117 +1,188 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.eval.Sizes;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBag;
+import dev.abreast.view.row.RowBags;
+import dev.abreast.view.row.RowTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator of a {@link JoinStep}. For each scope that changed it emits three products: outer
- * rows that go with the old yield, those that stay with the change in it, and those that come with
- * the new yield. So it never emits a row that wasn't true at one of the two revisions.
+ * The operator of a {@link JoinStep}, which holds the subquery's {@linkplain Scope scopes}. For
+ * each that changed it emits three products: outer rows that go with the old yield, those that stay
+ * with the change in it, and those that come with the new yield. So it never emits a row that
+ * wasn't true at one of the two revisions.
  */
 final class Join extends Operator {
-  private static final int ROW_BYTES = 24;
+  /** The words of a scope: the weight of its outer rows, and that of the subquery's rows. */
+  private static final int OUTER_WEIGHT = 0;
+
+  static final int MATCHES = 1;
+
+  /** While it changes: its {@link Scope#index} plus 1. */
+  private static final int CHANGE = 2;
 
   private final JoinStep step;
-  private @Nullable Agenda agenda;
+
+  /** By their imports. */
+  private final RowTable scopes = new RowTable(3);
+
+  private final RowBags outer = new RowBags();
+  private final Yield results;
 
   private record Product(List<Row> outer, List<Row> yielded) {}
 
-  private static final class Agenda {
-    final ArrayDeque<Scope> scopes = new ArrayDeque<>(2);
-    final ArrayDeque<Product> products = new ArrayDeque<>(3);
-
-    /** How many pairs of the first product have been emitted. */
-    long done;
-  }
-
   Join(JoinStep step) {
     this.step = step;
+    this.results = Yield.start(step, scopes);
   }
 
-  static long bytesOf(@Nullable Object[] row) {
-    return ROW_BYTES + Sizes.ofRow(row);
+  /** Whether the subquery has given a row in the scope of the frame's row. */
+  boolean hasMatch(Run run) {
+    return scopes.word(run.scope(step.scope), MATCHES) > 0;
   }
 
-  /** Moves a change, which has been counted as memory while it waited, into a bag. */
-  static void apply(Run run, Row change, RowBag rows) {
-    run.hold((rows.add(change.values(), change.weight()) - 1) * bytesOf(change.values()));
+  @Override
+  Task newTask() {
+    return new Changes();
   }
 
-  void noteChange(Scope scope) {
-    if (!scope.isChanged) {
-      scope.isChanged = true;
-      agenda = agenda == null ? new Agenda() : agenda;
-      agenda.scopes.add(scope);
-      unflushed = true;
+  final class Changes extends Task {
+    private final List<Scope> changed = new ArrayList<>(2);
+
+    /** The rows that wait to be joined, by {@link Scope#index}. A new scope's don't have to. */
+    private final RowBags outerChanges = new RowBags();
+
+    private final RowBags innerChanges = new RowBags();
+    private final ArrayDeque<Product> products = new ArrayDeque<>(3);
+    private int committed;
+
+    /** How many pairs of the first product have been emitted. */
+    private long done;
+
+    /** Takes the outer row in the frame, and returns its scope. */
+    Scope acceptOuter(Run run, @Nullable Object[] imports, long weight) {
+      int size = scopes.size();
+      int number = scopes.findOrAdd(imports);
+      Scope scope = change(run, number, scopes.size() > size);
+      scopes.addToWord(number, OUTER_WEIGHT, weight);
+      RowBags bags = scope.isNew ? outer : outerChanges;
+      bags.add(scope.isNew ? number : scope.index, run.capture(step.outer), weight);
+      run.holdGrowth(scopes);
+      run.holdGrowth(bags);
+      return scope;
     }
-  }
 
-  @Override
-  void accept(Run run, long weight) {
-    Scope scope = run.scope(step.scope);
-    scope.yield.add(run, step.yielded, weight);
-    noteChange(scope);
-  }
+    /** Whether a scope has outer rows, once those that wait are counted. */
+    boolean isNeeded(Scope scope) {
+      return scopes.word(scope.number, OUTER_WEIGHT) > 0;
+    }
 
-  @Override
-  void flush(Run run) {
-    for (long end = run.sliceEnd(); run.work() < end && agenda != null; ) {
-      run.charge(1);
-      if (agenda.products.isEmpty()) {
-        commit(run, agenda.scopes.removeFirst(), agenda);
-      } else {
-        emitOne(run, agenda);
+    @Nullable Object[] imports(Scope scope) {
+      return scopes.key(scope.number);
+    }
+
+    @Override
+    void accept(Run run, long weight) {
+      Scope scope = change(run, run.scope(step.scope), false);
+      scopes.addToWord(scope.number, MATCHES, weight);
+      results.add(run, scope, weight, innerChanges);
+    }
+
+    void fail(Run run, QueryError error, long weight) {
+      results.fail(change(run, run.scope(step.scope), false), error, weight);
+    }
+
+    private Scope change(Run run, int number, boolean isNew) {
+      int index = (int) scopes.word(number, CHANGE) - 1;
+      if (index >= 0) {
+        return changed.get(index);
       }
-      agenda = agenda.scopes.isEmpty() && agenda.products.isEmpty() ? null : agenda;
+      Scope scope = new Scope(number, changed.size(), isNew);
+      changed.add(scope);
+      scopes.setWord(number, CHANGE, changed.size());
+      unflushed = true;
+      if (!isNew) {
+        results.remember(run, scope);
+      }
+      return scope;
     }
-    unflushed = agenda != null;
+
+    @Override
+    void flush(Run run) {
+      for (long end = run.sliceEnd(); run.work() < end && unflushed; ) {
+        run.charge(1);
+        if (products.isEmpty()) {
+          commit(run, changed.get(committed++));
+        } else {
+          emitOne(run);
+        }
+        unflushed = committed < changed.size() || !products.isEmpty();
+      }
+    }
+
+    private void commit(Run run, Scope scope) {
+      if (scope.isNew) {
+        schedule(outer.rows(scope.number), results.rows(run, scope));
+      } else {
+        commitChanges(run, scope);
+      }
+      scopes.setWord(scope.number, CHANGE, 0);
+      if (!isNeeded(scope)) {
+        results.forget(scope);
+        scopes.remove(scope.number);
+        run.holdGrowth(scopes);
+      }
+    }
+
+    private void commitChanges(Run run, Scope scope) {
+      List<Row> going = new ArrayList<>(0);
+      List<Row> coming = new ArrayList<>(0);
+      outerChanges.take(scope.index).forEach(row -> (row.weight() < 0 ? going : coming).add(row));
+      if (!going.isEmpty()) {
+        going.forEach(row -> outer.add(scope.number, row.values(), row.weight()));
+        schedule(going, results.oldRows(run, scope));
+      }
+      List<Row> changes = results.commit(run, scope, innerChanges);
+      if (!changes.isEmpty()) {
+        schedule(outer.rows(scope.number), changes);
+      }
+      if (!coming.isEmpty()) {
+        coming.forEach(row -> outer.add(scope.number, row.values(), row.weight()));
+        schedule(coming, results.rows(run, scope));
+      }
+      run.holdGrowth(outerChanges);
+      run.holdGrowth(outer);
+    }
+
+    private void schedule(List<Row> outerRows, List<Row> yielded) {
+      if (!outerRows.isEmpty() && !yielded.isEmpty()) {
+        products.add(new Product(outerRows, yielded));
+      }
+    }
+
+    private void emitOne(Run run) {
+      Product product = products.getFirst();
+      int count = product.yielded.size();
+      Row outerRow = product.outer.get((int) (done / count));
+      Row yielded = product.yielded.get((int) (done % count));
+      if (++done == (long) count * product.outer.size()) {
+        products.removeFirst();
+        done = 0;
+      }
+      run.restore(step.outer, outerRow.values());
+      run.restore(step.yielded, yielded.values());
+      step.emit(run, Math.multiplyExact(outerRow.weight(), yielded.weight()));
+    }
   }
 
-  private void commit(Run run, Scope scope, Agenda work) {
-    int width = step.yielded.length;
-    List<Row> going = new ArrayList<>(0);
-    List<Row> coming = new ArrayList<>(0);
-    if (scope.outerChanges != null) {
-      scope.outerChanges.rows().forEach(row -> (row.weight() < 0 ? going : coming).add(row));
-    }
-    scope.outerChanges = null;
-    scope.isChanged = false;
-    if (!going.isEmpty()) {
-      going.forEach(row -> apply(run, row, scope.outer));
-      schedule(going, scope.yield.rows(width), work);
-    }
-    List<Row> changes = scope.yield.commit(run, width);
-    if (!changes.isEmpty()) {
-      schedule(scope.outer.rows(), changes, work);
-    }
-    if (!coming.isEmpty()) {
-      coming.forEach(row -> apply(run, row, scope.outer));
-      schedule(coming, scope.yield.rows(width), work);
-    }
-  }
-
-  private static void schedule(List<Row> outer, List<Row> yielded, Agenda work) {
-    if (!outer.isEmpty() && !yielded.isEmpty()) {
-      work.products.add(new Product(outer, yielded));
-    }
-  }
-
-  private void emitOne(Run run, Agenda work) {
-    Product product = work.products.getFirst();
-    int count = product.yielded.size();
-    Row outer = product.outer.get((int) (work.done / count));
-    Row yielded = product.yielded.get((int) (work.done % count));
-    if (++work.done == (long) count * product.outer.size()) {
-      work.products.removeFirst();
-      work.done = 0;
-    }
-    run.restore(step.outer, outer.values());
-    run.restore(step.yielded, yielded.values());
-    step.emit(run, Math.multiplyExact(outer.weight(), yielded.weight()));
+  @Override
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(scopes);
+    ahead.add(outer);
+    ahead.add(results);
   }
 }

@@ -4,7 +4,7 @@ import java.util.BitSet;
 
 /** Ends a subquery: extends each outer row by what the subquery yields for its scope. */
 public final class JoinStep extends StatefulStep {
-  /** The slot of the {@link Scope}. */
+  /** The slot of the {@link Scope}'s number. */
   final int scope;
 
   /** What later steps read: of the outer row, and of what is yielded. */
@@ -29,6 +29,10 @@ public final class JoinStep extends StatefulStep {
 
   public void setYields(Yields what) {
     yields = what;
+  }
+
+  Join.Changes changes(Run run) {
+    return (Join.Changes) run.task(this);
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.abreast.cypher.value.Equality;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +25,9 @@ public record Listing(List<Integer> slots, RowOrder order, int position) {
       Object value = row.values()[position];
       if (seen == null || seen.add(Equality.groupKey(value))) {
         long room = Bounds.ELEMENTS + 1L - list.size();
-        list.addAll(Collections.nCopies((int) Math.min(distinct ? 1 : row.weight(), room), value));
+        for (long n = Math.min(distinct ? 1 : row.weight(), room); n > 0; n--) {
+          list.add(value);
+        }
       }
     });
     return Bounds.checked(list);

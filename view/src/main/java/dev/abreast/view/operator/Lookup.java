@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
-import dev.abreast.view.eval.Sizes;
+import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBag;
+import dev.abreast.view.row.RowBags;
+import dev.abreast.view.row.RowTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Lookup extends Operator {
   static final long NO_EDGE = -1;
 
-  private static final int SOURCE_BYTES = 48;
+  /** Numbers the sources, each as a key of one value. */
+  private final RowTable sources = new RowTable(0);
 
-  final Sources sources = new Sources();
+  private final RowBags rows = new RowBags();
 
   /** The aspects that are watched: of vertices found, and of what sources lead to. */
   long vertexMask;
@@ -34,14 +38,6 @@ abstract class Lookup extends Operator {
   @Nullable FoundVertices found;
 
   private final LookupStep step;
-
-  /** The work that is left, if any: first the touches, then the input. */
-  private @Nullable Suspects suspects;
-
-  private @Nullable ArrayDeque<Input> queue;
-
-  /** Whether this advance has given it any work. */
-  private boolean worked;
 
   private static final class Input extends Waiting {
     final Object source;
@@ -116,188 +112,230 @@ abstract class Lookup extends Operator {
     vertexMask = step.mask(Load.Kind.VERTEX_PROPERTY, run.graph());
     sourceMask = sourceMask(run.graph());
     if (sourceMask != oldSourceMask) {
-      sources.forEach(source -> watch(source, sourceMask, true, watches));
-      sources.forEach(source -> watch(source, oldSourceMask, false, watches));
+      forEachSource(source -> watch(source, sourceMask, true, watches));
+      forEachSource(source -> watch(source, oldSourceMask, false, watches));
     }
     if (found != null) {
       found.setMask(vertexMask, watches);
     }
   }
 
+  final int sourceCount() {
+    return sources.size();
+  }
+
+  final boolean hasSource(Object source) {
+    return sources.find(new Object[] {source}) != RowTable.NONE;
+  }
+
+  final void forEachSource(Consumer<Object> visitor) {
+    sources.forEachNumber(number -> visitor.accept(requireNonNull(sources.key(number)[0])));
+  }
+
   @Override
   void begin(Run run) {
     Touches touches = run.touches;
-    for (int i = 0; i < touches.size() && !busy; i++) {
-      busy = mayConcern(touches.key(i), touches.mask(i), touches.detail(i));
-    }
-    if (busy) {
-      suspects = new Suspects(touches);
-      run.mustStartOver |= found != null && found.isTooCoarse(run);
-    }
-  }
-
-  @Override
-  final void accept(Run run, long weight) {
-    Object source = step.source.scalar().eval(run);
-    if (source != null) {
-      queue = queue == null ? new ArrayDeque<>(4) : queue;
-      queue.add(new Input(source, run, step.input, weight));
-      busy = true;
+    for (int i = 0; i < touches.size(); i++) {
+      if (mayConcern(touches.key(i), touches.mask(i), touches.detail(i))) {
+        ((Work) run.task(step)).suspect(touches);
+        run.mustStartOver |= found != null && found.isTooCoarse(run);
+        return;
+      }
     }
   }
 
   @Override
-  final void work(Run run) {
-    worked = true;
-    if (suspects != null) {
-      followTouches(run, suspects);
-      suspects = suspects.candidate() == null && !suspects.hasTouch() ? null : suspects;
-    } else {
-      expand(run, requireNonNull(queue));
-    }
-    busy = suspects != null || (queue != null && !queue.isEmpty());
+  final Task newTask() {
+    return new Work();
   }
 
   @Override
-  final void end(Run run) {
-    if (!worked) {
-      return;
-    }
-    worked = false;
-    queue = null;
-    if (found != null) {
-      found.settle(run);
-    }
-    if (vertexMask == Keys.ALL_PROPERTIES || (sourceMask | Keys.EXISTENCE) == -1) {
-      updateMasks(run);
-    }
+  public final void offerParts(ReadAhead ahead) {
+    ahead.add(sources);
+    ahead.add(rows);
+    ahead.add(found);
   }
 
   @Override
   final void release(Watches watches) {
-    sources.forEach(source -> watch(source, sourceMask, false, watches));
+    forEachSource(source -> watch(source, sourceMask, false, watches));
     if (found != null) {
       found.release(watches);
     }
   }
 
-  private void followTouches(Run run, Suspects work) {
-    if (work.candidate() == null) {
-      Touches touches = run.touches;
-      int touch = work.takeTouch();
-      if (mayConcern(touches.key(touch), touches.mask(touch), touches.detail(touch))) {
-        follow(run, touches.key(touch), touches.detail(touch), work);
+  /** The work that is left: first the touches, then the input. */
+  private final class Work extends Task {
+    private @Nullable Suspects suspects;
+    private @Nullable ArrayDeque<Input> queue;
+
+    /** Vertices whose watch may have to begin or end when the advance does. */
+    private @Nullable IntArrayList unsettled;
+
+    void suspect(Touches touches) {
+      suspects = new Suspects(touches);
+      busy = true;
+    }
+
+    @Override
+    void accept(Run run, long weight) {
+      Object source = step.source.scalar().eval(run);
+      if (source != null) {
+        queue = queue == null ? new ArrayDeque<>(4) : queue;
+        queue.add(new Input(source, run, step.input, weight));
+        busy = true;
       }
     }
-    Candidate candidate = work.candidate();
-    if (candidate != null) {
-      revisit(run, candidate, work);
-    }
-  }
 
-  /** Joins a candidate with a slice of its source's rows, at both revisions. */
-  private void revisit(Run run, Candidate candidate, Suspects work) {
-    int vertex = candidate.vertex();
-    boolean existed = candidate.lasts() || exists(candidate, run.before);
-    boolean exists = candidate.lasts() || exists(candidate, run.graph());
-    if (work.nextRow == 0) {
-      work.rows = requireNonNull(sources.get(candidate.source())).rows();
-      countFound(run, candidate.source(), vertex, Boolean.compare(exists, existed));
+    @Override
+    void work(Run run) {
+      if (suspects != null) {
+        followTouches(run, suspects);
+        suspects = suspects.candidate() == null && !suspects.hasTouch() ? null : suspects;
+      } else {
+        expand(run, requireNonNull(queue));
+      }
+      busy = suspects != null || (queue != null && !queue.isEmpty());
     }
-    for (long end = run.sliceEnd(); run.work() < end && work.nextRow < work.rows.size(); ) {
-      Row row = work.rows.get(work.nextRow++);
-      run.charge(2);
-      run.restore(step.input, row.values());
-      boolean matched = existed && step.bind(run, run.before, vertex, candidate.edge(), null);
-      @Nullable Object[] old = matched ? run.capture(step.output) : null;
-      if (exists && step.bind(run, run.graph(), vertex, candidate.edge(), null)) {
-        if (old != null && run.holds(step.output, old)) {
-          continue;
+
+    @Override
+    void end(Run run) {
+      if (found != null && unsettled != null) {
+        found.settle(run, unsettled);
+      }
+      if (vertexMask == Keys.ALL_PROPERTIES || (sourceMask | Keys.EXISTENCE) == -1) {
+        updateMasks(run);
+      }
+    }
+
+    private void followTouches(Run run, Suspects work) {
+      if (work.candidate() == null) {
+        Touches touches = run.touches;
+        int touch = work.takeTouch();
+        if (mayConcern(touches.key(touch), touches.mask(touch), touches.detail(touch))) {
+          follow(run, touches.key(touch), touches.detail(touch), work);
         }
-        step.emit(run, row.weight());
       }
-      if (old != null) {
-        run.restore(step.output, old);
-        step.emit(run, -row.weight());
+      Candidate candidate = work.candidate();
+      if (candidate != null) {
+        revisit(run, candidate, work);
       }
     }
-    if (work.nextRow == work.rows.size()) {
-      work.nextCandidate();
-    }
-  }
 
-  /** Joins the first input row with a slice of what its source leads to. */
-  private void expand(Run run, ArrayDeque<Input> inputs) {
-    Input input = inputs.getFirst();
-    if (input.walk == null && input.shared == null) {
-      input.sourceChange = run.watches == null || !canChange() ? 0 : keep(run, input, run.watches);
-      List<RecentHub.Found> read = readAlready(input.source, run);
-      input.shared = read == null ? null : read.iterator();
-      input.walk = read == null ? Walk.take() : null;
-    }
-    run.restore(step.input, input.values);
-    if (input.walk != null
-        ? walk(run, input, input.walk)
-        : replay(run, input, requireNonNull(input.shared))) {
-      inputs.removeFirst().leave(run);
-    }
-  }
-
-  /** Returns whether it came to the end. */
-  private boolean replay(Run run, Input input, Iterator<RecentHub.Found> shared) {
-    for (long end = run.sliceEnd(); run.work() < end && shared.hasNext(); ) {
-      RecentHub.Found next = shared.next();
-      run.charge(1);
-      countFound(run, input.source, next.vertex, input.sourceChange);
-      if (step.bindValues(run, next.values)) {
-        step.emit(run, input.weight);
+    /** Joins a candidate with a slice of its source's rows, at both revisions. */
+    private void revisit(Run run, Candidate candidate, Suspects work) {
+      int vertex = candidate.vertex();
+      boolean existed = candidate.lasts() || exists(candidate, run.before);
+      boolean exists = candidate.lasts() || exists(candidate, run.graph());
+      if (work.nextRow == 0) {
+        work.rows = rows.rows(sources.find(new Object[] {candidate.source()}));
+        countFound(run, candidate.source(), vertex, Boolean.compare(exists, existed));
+      }
+      for (long end = run.sliceEnd(); run.work() < end && work.nextRow < work.rows.size(); ) {
+        Row row = work.rows.get(work.nextRow++);
+        run.charge(2);
+        run.restore(step.input, row.values());
+        boolean matched = existed && step.bind(run, run.before, vertex, candidate.edge(), null);
+        @Nullable Object[] old = matched ? run.capture(step.output) : null;
+        if (exists && step.bind(run, run.graph(), vertex, candidate.edge(), null)) {
+          if (old != null && run.holds(step.output, old)) {
+            continue;
+          }
+          step.emit(run, row.weight());
+        }
+        if (old != null) {
+          run.restore(step.output, old);
+          step.emit(run, -row.weight());
+        }
+      }
+      if (work.nextRow == work.rows.size()) {
+        work.nextCandidate();
       }
     }
-    return !shared.hasNext();
-  }
 
-  /** Returns whether it came to the end. */
-  private boolean walk(Run run, Input input, Walk walk) {
-    Snapshot graph = run.graph();
-    for (long end = run.sliceEnd(); run.work() < end; ) {
-      if (!advance(walk, input.source, graph)) {
-        walk.giveBack();
-        return true;
+    /** Joins the first input row with a slice of what its source leads to. */
+    private void expand(Run run, ArrayDeque<Input> inputs) {
+      Input input = inputs.getFirst();
+      if (input.walk == null && input.shared == null) {
+        input.sourceChange =
+            run.watches == null || !canChange() ? 0 : keep(run, input, run.watches);
+        List<RecentHub.Found> read = readAlready(input.source, run);
+        input.shared = read == null ? null : read.iterator();
+        input.walk = read == null ? Walk.take() : null;
       }
-      run.charge(1);
-      if (admits(input.source, walk.vertex, graph)) {
-        countFound(run, input.source, walk.vertex, input.sourceChange);
-        if (step.bind(run, graph, walk.vertex, walk.edge, walk.cursor)) {
+      run.restore(step.input, input.values);
+      if (input.walk != null
+          ? walk(run, input, input.walk)
+          : replay(run, input, requireNonNull(input.shared))) {
+        inputs.removeFirst().leave(run);
+      }
+    }
+
+    /** Returns whether it came to the end. */
+    private boolean replay(Run run, Input input, Iterator<RecentHub.Found> shared) {
+      for (long end = run.sliceEnd(); run.work() < end && shared.hasNext(); ) {
+        RecentHub.Found next = shared.next();
+        run.charge(1);
+        countFound(run, input.source, next.vertex, input.sourceChange);
+        if (step.bindValues(run, next.values)) {
           step.emit(run, input.weight);
         }
       }
+      return !shared.hasNext();
     }
-    return false;
-  }
 
-  /** Adds the row to the state, and returns {@link Input#sourceChange}. */
-  private int keep(Run run, Input input, Watches watches) {
-    RowBag rows = sources.get(input.source);
-    int sourceChange = rows == null ? 1 : 0;
-    rows = rows == null ? sources.add(input.source) : rows;
-    int rowChange = rows.add(input.values, input.weight);
-    if (rows.isEmpty()) {
-      sources.remove(input.source);
-      sourceChange = -1;
-    }
-    if (sourceChange != 0) {
-      watch(input.source, sourceMask, sourceChange > 0, watches);
-    }
-    run.hold(rowChange * Sizes.ofRow(input.values) + (long) sourceChange * SOURCE_BYTES);
-    return sourceChange;
-  }
-
-  private void countFound(Run run, Object source, int vertex, int change) {
-    if (change != 0 && vertexMask != 0 && watchesFound(source)) {
-      if (found == null) {
-        found = new FoundVertices(step.label, vertexMask);
+    /** Returns whether it came to the end. */
+    private boolean walk(Run run, Input input, Walk walk) {
+      Snapshot graph = run.graph();
+      Screen screen = vertexMask == 0 ? step.screen() : null;
+      Sort ranking = screen == null ? null : screen.ranking(run);
+      walk.prefetches = step.prefetches() && ranking == null;
+      for (long end = run.sliceEnd(); run.work() < end; ) {
+        if (step.isDecided(run) || !advance(walk, input.source, graph)) {
+          walk.giveBack();
+          return true;
+        }
+        run.charge(1);
+        if (screen != null && ranking != null && screen.drops(run, ranking, walk)) {
+          continue;
+        }
+        if (admits(input.source, walk.vertex, graph)) {
+          countFound(run, input.source, walk.vertex, input.sourceChange);
+          if (step.bind(run, graph, walk.vertex, walk.edge, walk.cursor)) {
+            step.emit(run, input.weight);
+          }
+        }
       }
-      found.count(run, vertex, source instanceof Integer origin ? origin : 0, change);
+      return false;
+    }
+
+    /** Adds the row to the state, and returns {@link Input#sourceChange}. */
+    private int keep(Run run, Input input, Watches watches) {
+      int size = sources.size();
+      int number = sources.findOrAdd(new Object[] {input.source});
+      if (sources.size() > size) {
+        watch(input.source, sourceMask, true, watches);
+      }
+      rows.add(number, input.values, input.weight);
+      if (rows.isEmpty(number)) {
+        sources.remove(number);
+        watch(input.source, sourceMask, false, watches);
+      }
+      run.holdGrowth(sources);
+      run.holdGrowth(rows);
+      return sources.size() - size;
+    }
+
+    private void countFound(Run run, Object source, int vertex, int change) {
+      if (change != 0 && vertexMask != 0 && watchesFound(source)) {
+        if (found == null) {
+          found = new FoundVertices(step.label, vertexMask);
+        }
+        if (found.count(run, vertex, source instanceof Integer origin ? origin : 0, change)) {
+          unsettled = unsettled == null ? new IntArrayList(4) : unsettled;
+          unsettled.add(vertex);
+        }
+      }
     }
   }
 }

@@ -37,7 +37,11 @@ public abstract class LookupStep extends StatefulStep {
   private int[] slots = NO_SLOTS;
   private int loadsBeforeTest;
   private boolean readsEdge;
-  private boolean readsVertex;
+  private boolean readsVertexProperty;
+  private boolean prefetches;
+
+  /** The EXISTS that this step is part of, if one row settles that. */
+  private @Nullable JoinStep decidedBy;
 
   LookupStep(Code source, @Nullable Name label) {
     this.source = source;
@@ -54,8 +58,18 @@ public abstract class LookupStep extends StatefulStep {
     conditions = tests;
   }
 
+  /** Notes that a later step follows the edges of the vertices found. */
+  public final void leadOn() {
+    prefetches = true;
+  }
+
+  /** Notes that this step is part of an EXISTS in which nothing can fail. */
+  public final void stopAtFirstMatchOf(JoinStep exists) {
+    decidedBy = exists;
+  }
+
   @Override
-  final BitSet require(BitSet later) {
+  BitSet require(BitSet later) {
     BitSet tested = conditions.reads();
     BitSet written = conditions.writes();
     List<Load> needed = new ArrayList<>();
@@ -70,7 +84,9 @@ public abstract class LookupStep extends StatefulStep {
     loads = needed.toArray(Load[]::new);
     slots = needed.stream().mapToInt(load -> offered.getOrDefault(load, -1)).toArray();
     readsEdge = needed.stream().anyMatch(Load::isOfEdge);
-    readsVertex =
+    readsVertexProperty =
+        needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
+    prefetches |=
         needed.stream()
             .anyMatch(load -> !load.isOfEdge() && load.kind() != Load.Kind.VERTEX_HANDLE);
     output = written.stream().filter(later::get).toArray();
@@ -114,9 +130,35 @@ public abstract class LookupStep extends StatefulStep {
     return readsEdge;
   }
 
-  /** Whether the record of each vertex found is read. */
-  final boolean readsVertex() {
-    return readsVertex;
+  final boolean readsVertexProperty() {
+    return readsVertexProperty;
+  }
+
+  /** Whether the record of each vertex found is read, here or later. */
+  boolean prefetches() {
+    return prefetches;
+  }
+
+  @Nullable Screen screen() {
+    return null;
+  }
+
+  /** Whether more rows for the frame's row would change nothing. A live view has to count all. */
+  final boolean isDecided(Run run) {
+    return decidedBy != null
+        && run.watches == null
+        && ((Join) run.operator(decidedBy)).hasMatch(run);
+  }
+
+  final Conditions conditions() {
+    return conditions;
+  }
+
+  /** The loads that write any of these slots. */
+  final Map<Load, Integer> loadsOf(BitSet wanted) {
+    Map<Load, Integer> some = new LinkedHashMap<>(offered);
+    some.values().removeIf(slot -> !wanted.get(slot));
+    return some;
   }
 
   final boolean admits(Snapshot graph, int vertex) {

@@ -1,29 +1,16 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.view.Watches;
+import dev.abreast.view.row.ReadAhead;
+import java.util.function.Supplier;
 
-/** The state of one step in one view. An advance calls these methods in about this order. */
-abstract class Operator {
-  /** Whether there are rows to emit before those from upstream. The pipeline reads it. */
-  boolean busy;
-
-  /** Whether there is something to emit once upstream is done. The pipeline reads it. */
-  boolean unflushed;
-
+/** What one view keeps for one step between advances. What lasts only for one is a {@link Task}. */
+abstract class Operator implements ReadAhead.Holder {
   /** An advance begins, with the touches in {@code run}. Not called for the first. */
   void begin(Run run) {}
 
-  /** Takes the row in the frame. */
-  abstract void accept(Run run, long weight);
-
-  /** Does one slice of work, while {@link #busy}. */
-  void work(Run run) {}
-
-  /** Does one slice of the flush, while {@link #unflushed}. */
-  void flush(Run run) {}
-
-  /** The advance ends. */
-  void end(Run run) {}
+  /** The operator's share of an advance. One that has nothing to do is never asked. */
+  abstract Task newTask();
 
   /** The first time at which the clock alone gives this operator work. */
   long nextThresholdMillis() {
@@ -32,4 +19,17 @@ abstract class Operator {
 
   /** Ends every watch. It may come at any point of an advance. */
   void release(Watches watches) {}
+
+  @Override
+  public void offerParts(ReadAhead ahead) {}
+
+  /** For a step that keeps nothing. All views can share it. */
+  static Operator keepingNothing(Supplier<Task> tasks) {
+    return new Operator() {
+      @Override
+      Task newTask() {
+        return tasks.get();
+      }
+    };
+  }
 }

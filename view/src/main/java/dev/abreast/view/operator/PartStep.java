@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives the rows of a shared part. It keeps nothing. */
 public final class PartStep extends StatefulStep {
   private final int[] columns;
+  private final Operator operator = new Part();
 
   /** Takes the slot for each of the part's columns. */
   public PartStep(int[] columns) {
@@ -31,35 +32,44 @@ public final class PartStep extends StatefulStep {
   }
 
   @Override
+  boolean mayBeWoken(Run run) {
+    return run.touches.partBefore != null;
+  }
+
+  @Override
   Operator start(Run run) {
-    return new Part();
+    return operator;
   }
 
   private final class Part extends Operator {
-    private @Nullable ArrayDeque<Row> changes;
-
     @Override
     void begin(Run run) {
-      Output before = run.touches.partBefore;
-      if (before != null) {
-        fail(run, before.error(), -1);
-        takeChangesSince(before.rows(), run);
-      }
+      Output before = requireNonNull(run.touches.partBefore);
+      Changes.fail(run, before.error(), -1);
+      ((Changes) run.task(PartStep.this)).takeChangesSince(before.rows(), run);
     }
+
+    @Override
+    Task newTask() {
+      return new Changes();
+    }
+  }
+
+  private final class Changes extends Task {
+    private final ArrayDeque<Row> pending = new ArrayDeque<>(4);
 
     /** Takes the row that starts the plan. */
     @Override
     void accept(Run run, long weight) {
-      takeChangesSince(RowTree.EMPTY, run);
+      takeChangesSince(RowTree.empty(), run);
     }
 
     private void takeChangesSince(RowTree old, Run run) {
       Output part = requireNonNull(run.part);
-      ArrayDeque<Row> found = new ArrayDeque<>(4);
+
       TreeDiff.between(
-          old, part.rows(), part.order(), (row, _, n) -> found.add(new Row(row.values(), n)));
-      busy = !found.isEmpty();
-      changes = busy ? found : null;
+          old, part.rows(), part.order(), (row, _, n) -> pending.add(new Row(row.values(), n)));
+      busy = !pending.isEmpty();
       fail(run, part.error(), 1);
     }
 
@@ -71,7 +81,7 @@ public final class PartStep extends StatefulStep {
 
     @Override
     void work(Run run) {
-      ArrayDeque<Row> pending = requireNonNull(changes);
+
       Output part = requireNonNull(run.part);
       for (long end = run.sliceEnd(); run.work() < end && !pending.isEmpty(); ) {
         Row row = pending.removeFirst();
@@ -82,7 +92,6 @@ public final class PartStep extends StatefulStep {
         emit(run, row.weight());
       }
       busy = !pending.isEmpty();
-      changes = busy ? pending : null;
     }
   }
 }

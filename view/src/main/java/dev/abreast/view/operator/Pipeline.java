@@ -2,17 +2,22 @@ package dev.abreast.view.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.ViewLimits;
 import dev.abreast.view.Watches;
+import dev.abreast.view.row.ReadAhead;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The operators of one view, and the order in which they work. For one thread at a time. */
-public final class Pipeline {
+public final class Pipeline implements ReadAhead.Holder {
   private static final Operator[] NO_OPERATORS = {};
-  private static final int OPERATOR_BYTES = 160;
+  private static final int OPERATOR_BYTES = 200;
+  private static final int ROOMY_BYTES = 1 << 20;
+  private static final int SHRUNK_SHARE = 8;
 
   /** About the work of following up one touch, in the units of a first evaluation. */
   private static final long TOUCH_WORK = 4;
@@ -23,15 +28,31 @@ public final class Pipeline {
   final Tuning tuning;
   final @Nullable Watches watches;
   Operator[] operators = NO_OPERATORS;
-  Errors errors = new Errors();
+
   long spareRows;
 
   /** The advance in progress. If one is left unfinished, the state is of no revision. */
   private @Nullable Run run;
 
+  private @Nullable Errors errors;
   private long work;
   private long fullWork;
   private long memoryBytes;
+  private long mostMemoryBytes;
+  private boolean mayHaveChanged;
+
+  /** A bit for each operator that had work in the last advance, and so is likely to in the next. */
+  private long lastAtWork;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record AtWork(Operator[] operators, long which) implements ReadAhead.Holder {
+    @Override
+    public void offerParts(ReadAhead ahead) {
+      for (int i = 0; i < operators.length; i++) {
+        ahead.add(((which >>> i) & 1) == 0 ? null : operators[i]);
+      }
+    }
+  }
 
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
@@ -59,11 +80,16 @@ public final class Pipeline {
     work = work();
     Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, part);
     run = next;
+    mayHaveChanged = false;
     next.mustStartOver =
-        !exact || (touches.size() > tuning.fewTouches() && touches.size() * TOUCH_WORK > fullWork);
+        !exact
+            || hasShrunk()
+            || (touches.size() > tuning.fewTouches() && touches.size() * TOUCH_WORK > fullWork);
     if (!next.mustStartOver) {
-      for (Operator operator : operators) {
-        operator.begin(next);
+      for (StatefulStep step : plan.stateful) {
+        if (step.mayBeWoken(next)) {
+          next.operator(step).begin(next);
+        }
       }
     }
   }
@@ -91,9 +117,14 @@ public final class Pipeline {
     return true;
   }
 
+  /** Whether the advance that has just ended came as far as the result. */
+  public boolean mayHaveChanged() {
+    return mayHaveChanged;
+  }
+
   /** As of the advance that has just ended. */
   public Output output() {
-    return ((Sort) operators[operators.length - 1]).output(errors.least());
+    return ((Sort) operators[operators.length - 1]).output(errors == null ? null : errors.least());
   }
 
   public long nextThresholdMillis() {
@@ -108,6 +139,11 @@ public final class Pipeline {
     return work + (run == null ? 0 : run.work());
   }
 
+  /** The work of the last evaluation from scratch, or of this one so far. */
+  long fullWork() {
+    return run != null && run.fromScratch ? run.work() : fullWork;
+  }
+
   public long memoryBytes() {
     return memoryBytes;
   }
@@ -120,8 +156,15 @@ public final class Pipeline {
       }
     }
     operators = NO_OPERATORS;
-    errors = new Errors();
+    errors = null;
     memoryBytes = 0;
+    mostMemoryBytes = 0;
+  }
+
+  void fail(QueryError error, long weight) {
+    errors = errors == null ? new Errors() : errors;
+    errors.add(error, weight);
+    mayHaveChanged = true;
   }
 
   void hold(long bytes) {
@@ -135,20 +178,32 @@ public final class Pipeline {
     }
   }
 
+  @Override
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(arguments);
+    ahead.add(operators);
+    ahead.add(new AtWork(operators, lastAtWork));
+  }
+
+  /** Tables keep their room when rows leave, so a view that has lost most of many starts over. */
+  private boolean hasShrunk() {
+    return mostMemoryBytes > ROOMY_BYTES && memoryBytes < mostMemoryBytes / SHRUNK_SHARE;
+  }
+
   /** Returns false if there was nothing left to do. */
   private boolean workOneSlice(Run current) {
     if (current.mustStartOver) {
       startOver(current);
       return true;
     }
-    Operator firstUnflushed = null;
-    for (int i = operators.length - 1; i >= 0; i--) {
-      Operator operator = operators[i];
-      if (operator.busy) {
-        operator.work(current);
+    Task firstUnflushed = null;
+    for (int i = current.tasks.length - 1; i >= 0; i--) {
+      Task task = current.tasks[i];
+      if (task != null && task.busy) {
+        task.work(current);
         return true;
       }
-      firstUnflushed = operator.unflushed ? operator : firstUnflushed;
+      firstUnflushed = task != null && task.unflushed ? task : firstUnflushed;
     }
     if (firstUnflushed == null) {
       return false;
@@ -161,6 +216,7 @@ public final class Pipeline {
     clear();
     current.mustStartOver = false;
     current.fromScratch = true;
+    Arrays.fill(current.tasks, null);
     Operator[] fresh = new Operator[plan.stateful.length];
     for (int i = 0; i < fresh.length; i++) {
       fresh[i] = plan.stateful[i].start(current);
@@ -176,9 +232,16 @@ public final class Pipeline {
       throw new AbreastException(
           ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
     }
-    for (Operator operator : operators) {
-      operator.end(current);
+    lastAtWork = 0;
+    for (int i = 0; i < current.tasks.length; i++) {
+      Task task = current.tasks[i];
+      if (task != null) {
+        task.end(current);
+        lastAtWork |= 1L << i;
+      }
     }
+    mayHaveChanged |= current.fromScratch || current.tasks[plan.last.stateIndex] != null;
+    mostMemoryBytes = Math.max(mostMemoryBytes, memoryBytes);
     fullWork = current.fromScratch ? current.work() : fullWork;
     work += current.work();
     run = null;

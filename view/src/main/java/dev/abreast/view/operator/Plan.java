@@ -34,6 +34,16 @@ public final class Plan {
     this.indexes = steps.stream().map(Step::index).filter(Objects::nonNull).distinct().toList();
   }
 
+  /** The step that ends the subquery whose scope is in a slot. */
+  JoinStep joinOf(int scope) {
+    for (StatefulStep step : stateful) {
+      if (step instanceof JoinStep join && join.scope == scope) {
+        return join;
+      }
+    }
+    throw new IllegalArgumentException("slot " + scope + " holds no scope");
+  }
+
   public List<WantedIndex> indexes() {
     return indexes;
   }

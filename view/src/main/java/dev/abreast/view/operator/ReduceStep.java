@@ -9,6 +9,7 @@ public final class ReduceStep extends StatefulStep {
   final int stage;
   final int errorScope;
   final Aggregator[] aggregators;
+  final int[] firstWords;
 
   /** How many of {@link #group} are keys. */
   final int keyCount;
@@ -22,6 +23,7 @@ public final class ReduceStep extends StatefulStep {
     this.stage = stage;
     this.errorScope = errorScope;
     this.aggregators = aggregators.toArray(Aggregator[]::new);
+    this.firstWords = Groups.firstWords(this.aggregators);
     this.keyCount = keys.length;
     this.group = keys;
     this.results = aggregators.stream().mapToInt(Aggregator::result).toArray();
@@ -40,7 +42,7 @@ public final class ReduceStep extends StatefulStep {
 
       @Override
       void accept(Run run, long weight) {
-        ((Reduce) run.operator(ReduceStep.this)).count(run, weight);
+        ((Reduce.Changes) run.task(ReduceStep.this)).count(run, weight);
       }
     };
   }

@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.row.RowColumn;
 import org.jspecify.annotations.Nullable;
 
 /** One advance of one view: all that is needed only while it lasts. */
@@ -22,6 +23,9 @@ final class Run extends Frame {
 
   /** Null for a one-off read, which keeps no state for later. */
   final @Nullable Watches watches;
+
+  /** By the index of their operators. Null for those that have had nothing to do. */
+  final @Nullable Task[] tasks;
 
   /** Whether the state began empty, so that no row goes and every row that comes is true. */
   boolean fromScratch;
@@ -43,6 +47,7 @@ final class Run extends Frame {
     this.touches = touches;
     this.part = part;
     this.watches = pipeline.watches;
+    this.tasks = new Task[pipeline.plan.stateful.length];
   }
 
   /** The count of work at which a slice that begins now should end. */
@@ -54,6 +59,19 @@ final class Run extends Frame {
     return pipeline.operators[step.stateIndex];
   }
 
+  Task task(Step step) {
+    Task task = tasks[step.stateIndex];
+    if (task == null) {
+      task = operator(step).newTask();
+      tasks[step.stateIndex] = task;
+    }
+    return task;
+  }
+
+  void holdGrowth(RowColumn rows) {
+    hold(rows.takeGrowth());
+  }
+
   /** Counts state that an operator takes on or, if negative, gives up. */
   void hold(long bytes) {
     pipeline.hold(bytes);
@@ -62,13 +80,14 @@ final class Run extends Frame {
   /** Counts an error against the subquery whose scope is in this slot, or against the query. */
   void fail(int errorScope, QueryError error, long weight) {
     if (errorScope == Step.NO_SCOPE) {
-      pipeline.errors.add(error, weight);
+      pipeline.fail(error, weight);
     } else {
-      scope(errorScope).fail(error, weight);
+      pipeline.plan.joinOf(errorScope).changes(this).fail(this, error, weight);
     }
   }
 
-  Scope scope(int slot) {
-    return (Scope) requireNonNull(get(slot));
+  /** The number of the scope that is in a slot. */
+  int scope(int slot) {
+    return (Integer) requireNonNull(get(slot));
   }
 }

@@ -1,55 +1,29 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.RowBag;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a subquery, for all the outer rows that give it the same imports. Each row inside the
- * subquery carries its scope, which keeps the runs apart in the same operators.
+ * A scope is one run of a subquery, for all the outer rows that give it the same imports. Each row
+ * inside the subquery carries its scope's number, which keeps the runs apart in the same operators.
+ * This object stands for one that changes, until its {@link Join} has flushed it.
  */
 final class Scope {
-  final @Nullable Object[] imports;
+  final int number;
 
-  /** The outer rows that have been joined with the subquery's rows, and those that wait to be. */
-  final RowBag outer = new RowBag();
+  /** Its position among the scopes that change in this advance. */
+  final int index;
 
-  @Nullable RowBag outerChanges;
+  /** Whether this advance made it, so that it has emitted nothing. */
+  final boolean isNew;
 
-  /** The weight of both. */
-  long outerWeight;
+  boolean hasOuterChanges;
 
-  /** Whether the subquery has been given this scope's row to start from. */
-  boolean isOpen;
+  /** For a subquery that gives a value: what that was before the advance. */
+  @Nullable Object oldValue;
 
-  final Yield yield;
-
-  /** Whether the join has this scope on its list. */
-  boolean isChanged;
-
-  private final Join join;
-  private final int hash;
-
-  Scope(@Nullable Object[] imports, Join join, Yield yield) {
-    this.imports = imports;
-    this.join = join;
-    this.yield = yield;
-    this.hash = RowBag.BY_VALUES.hashCode(imports);
-  }
-
-  void fail(QueryError error, long weight) {
-    this.yield.fail(error, weight);
-    join.noteChange(this);
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return this == other;
-  }
-
-  /** Not the identity's, which would make tables iterate differently from one run to the next. */
-  @Override
-  public int hashCode() {
-    return hash;
+  Scope(int number, int index, boolean isNew) {
+    this.number = number;
+    this.index = index;
+    this.isNew = isNew;
   }
 }

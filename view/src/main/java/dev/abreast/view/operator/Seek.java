@@ -79,7 +79,7 @@ final class Seek extends Lookup {
     }
     if (first && scans(source)) {
       graph.vertices(step.label, walk.cursor);
-      if (lacksIndex || step.readsVertex()) {
+      if (lacksIndex || walk.prefetches) {
         walk.cursor.prefetchVertices();
       }
     } else if (first) {
@@ -141,7 +141,7 @@ final class Seek extends Lookup {
   }
 
   private void suspect(@Nullable Object source, int vertex, Suspects suspects) {
-    if (source != null && sources.get(source) != null) {
+    if (source != null && hasSource(source)) {
       suspects.add(new Candidate(source, vertex, NO_EDGE, step.mode == Mode.VISIT));
     }
   }

@@ -4,6 +4,7 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
@@ -121,6 +122,19 @@ public final class SeekStep extends LookupStep {
     return mode == Mode.PROPERTY && label != null && property != null
         ? new WantedIndex(label.text(), property.text())
         : null;
+  }
+
+  @Override
+  boolean mayBeWoken(Run run) {
+    Touches touches = run.touches;
+    boolean readsProperty = mode == Mode.PROPERTY || readsVertexProperty();
+    for (int i = 0; i < touches.size(); i++) {
+      if (!Keys.concernsEdges(touches.key(i))
+          && (readsProperty || (touches.mask(i) & Keys.EXISTENCE) != 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

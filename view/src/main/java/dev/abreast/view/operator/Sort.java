@@ -1,43 +1,47 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowOrder;
+import dev.abreast.view.row.RowTable;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
-import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The operator of a {@link SortStep}. With a limit, it keeps the rows up to a boundary that lies
  * some spares beyond the range, and only counts the rest. If the spares run out, the view starts
- * over with four times as many, so that a ranking whose top keeps leaving soon keeps enough.
+ * over with up to four times as many, so that a ranking whose top keeps leaving soon keeps enough.
  */
 final class Sort extends Operator {
   private static final int SPARE_GROWTH = 4;
+
+  /** A view that costs this times the square of n has n more spares. */
+  private static final double SPARE_WORK = 64;
+
   private static final long NO_END = Long.MAX_VALUE / 4;
 
   /** How many rows wait, at the least, before a first evaluation sorts them to find a boundary. */
-  private static final int FIRST_BATCH = 32;
+  private static final int FIRST_BATCH = 24;
 
   private final SortStep step;
   private final long start;
   private final long end;
-  private final long capacity;
+
   private final boolean isLast;
 
   /** The one ranking outside a subquery, or those of its scopes. */
-  private final Ranking whole = new Ranking(null);
+  private final Ranking whole = new Ranking(RowTable.NONE);
 
-  private final @Nullable Map<Scope, Ranking> byScope;
-  private final @Nullable ArrayDeque<Ranking> changed;
+  private final @Nullable Int2ObjectOpenHashMap<Ranking> byScope;
 
-  private static final class Ranking {
-    final @Nullable Scope scope;
-    final SortedRows kept = new SortedRows();
-    RowTree shown = RowTree.EMPTY;
+  private static final class Ranking extends SortedRows {
+    final int scope;
+    RowTree shown = RowTree.empty();
     boolean isChanged;
 
     /** Every row that sorts after this one is counted in {@link #beyond}, and not kept. */
@@ -45,8 +49,18 @@ final class Sort extends Operator {
 
     long beyond;
 
-    Ranking(@Nullable Scope scope) {
+    /** Whether a {@link Screen} has dropped rows uncounted, so that there may always be more. */
+    boolean isScreened;
+
+    Ranking(int scope) {
       this.scope = scope;
+    }
+
+    @Override
+    public void offerParts(ReadAhead ahead) {
+      super.offerParts(ahead);
+      ahead.add(boundary);
+      ahead.add(boundary == null ? null : shown);
     }
   }
 
@@ -55,57 +69,98 @@ final class Sort extends Operator {
     this.step = step;
     this.start = Math.min(step.range.skip().applyAsLong(run), NO_END);
     this.end = Math.min(start + Math.min(step.range.limit().applyAsLong(run), NO_END), NO_END);
-    this.capacity = Math.max(1, end + (run.watches == null ? 0 : run.pipeline.spareRows));
+
     this.isLast = step == run.pipeline.plan.last;
-    this.byScope = step.scope == Step.NO_SCOPE ? null : new IdentityHashMap<>(1);
-    this.changed = byScope == null ? null : new ArrayDeque<>(1);
+    this.byScope = step.scope == Step.NO_SCOPE ? null : new Int2ObjectOpenHashMap<>(1);
   }
 
   Output output(@Nullable QueryError error) {
     return new Output(error, whole.shown, step);
   }
 
+  boolean hasBoundary() {
+    return whole.boundary != null;
+  }
+
+  /** Whether any row with this first key is beyond the boundary. It then needn't be passed on. */
+  boolean dropsUnseen(@Nullable Object firstKey) {
+    boolean drops =
+        whole.boundary != null && step.order.compareKey(0, firstKey, whole.boundary) > 0;
+    whole.isScreened |= drops;
+    return drops;
+  }
+
   @Override
-  void accept(Run run, long weight) {
-    Ranking ranking =
-        byScope == null ? whole : byScope.computeIfAbsent(run.scope(step.scope), Ranking::new);
-    if (!ranking.isChanged) {
-      ranking.isChanged = true;
-      unflushed = true;
-      if (changed != null) {
+  Task newTask() {
+    return new Changes();
+  }
+
+  private final class Changes extends Task {
+    private final List<Ranking> changed = new ArrayList<>(1);
+
+    @Override
+    void accept(Run run, long weight) {
+      Ranking ranking =
+          byScope == null ? whole : byScope.computeIfAbsent(run.scope(step.scope), Ranking::new);
+      if (!ranking.isChanged) {
+        ranking.isChanged = true;
+        unflushed = true;
         changed.add(ranking);
       }
+      if (ranking.boundary != null && isAfter(run, ranking.boundary)) {
+        ranking.beyond = Math.addExact(ranking.beyond, weight);
+        return;
+      }
+      ranking.add(run, step.order, run.capture(step.layout), weight);
+      if (run.fromScratch && ranking.pendingCount() >= Math.max(FIRST_BATCH, end)) {
+        merge(run, ranking);
+      }
     }
-    if (ranking.boundary != null && isAfter(run, ranking.boundary)) {
-      ranking.beyond = Math.addExact(ranking.beyond, weight);
-      return;
-    }
-    ranking.kept.add(run, step.order, run.capture(step.layout), weight);
-    if (run.fromScratch && ranking.kept.pendingCount() >= Math.max(FIRST_BATCH, capacity)) {
-      merge(run, ranking, capacity);
+
+    @Override
+    void flush(Run run) {
+      Ranking ranking = changed.removeLast();
+      unflushed = !changed.isEmpty();
+      ranking.isChanged = false;
+      refresh(run, ranking);
     }
   }
 
   @Override
-  void flush(Run run) {
-    Ranking ranking = changed == null ? whole : changed.removeFirst();
-    unflushed = changed != null && !changed.isEmpty();
-    RowTree kept =
-        merge(run, ranking, run.fromScratch ? capacity : capacity + run.pipeline.spareRows);
-    ranking.isChanged = false;
-    if (ranking.beyond == 0) {
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(whole);
+  }
+
+  private void refresh(Run run, Ranking ranking) {
+    boolean hasChanges = ranking.pendingCount() > 0 || run.fromScratch;
+    RowTree kept = merge(run, ranking);
+    if (ranking.beyond == 0 && !ranking.isScreened) {
       ranking.boundary = null;
     } else if (kept.size() < end) {
       run.pipeline.spareRows *= SPARE_GROWTH;
       run.mustStartOver = true;
       return;
     }
+    if (hasChanges) {
+      show(run, ranking, kept);
+    }
+    if (byScope != null && kept.isEmpty() && ranking.beyond == 0) {
+      byScope.remove(ranking.scope);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A slice of all the rows is the tree itself.
+  private void show(Run run, Ranking ranking, RowTree kept) {
     RowTree old = ranking.shown;
-    ranking.shown = kept.slice(start, end);
+    RowTree now = kept.slice(start, end);
+    if (now != kept && !TreeDiff.any(old, now, step.order)) {
+      return;
+    }
+    ranking.shown = now;
     if (!isLast) {
       TreeDiff.between(
           old,
-          ranking.shown,
+          now,
           step.order,
           (row, _, weight) -> {
             run.beginSlice();
@@ -113,9 +168,6 @@ final class Sort extends Operator {
             run.restore(step.layout, row.values());
             step.emit(run, weight);
           });
-    }
-    if (byScope != null && kept.isEmpty() && ranking.beyond == 0) {
-      byScope.remove(ranking.scope);
     }
   }
 
@@ -132,14 +184,22 @@ final class Sort extends Operator {
     return false;
   }
 
+  /** The dearer a view is to evaluate, the more it keeps. Each scope can afford only a few. */
+  private long spares(Run run) {
+    long work = byScope != null ? 0 : run.pipeline.fullWork();
+    return run.watches == null ? 0 : run.pipeline.spareRows + (long) Math.sqrt(work / SPARE_WORK);
+  }
+
   /** Sorts the pending rows in, and moves the boundary up if that leaves too many. */
-  private RowTree merge(Run run, Ranking ranking, long tooMany) {
-    RowTree all = ranking.kept.merged(run, step.order);
-    if (all.size() <= tooMany) {
+  private RowTree merge(Run run, Ranking ranking) {
+    RowTree all = ranking.merged(run, step.order);
+    long spares = spares(run);
+    long capacity = Math.max(1, end + spares);
+    if (all.size() <= (run.fromScratch ? capacity : capacity + spares)) {
       return all;
     }
-    RowTree best = ranking.kept.truncate(run, all.endOfCopies(capacity - 1));
-    ranking.boundary = best.last();
+    RowTree best = ranking.truncate(run, all.endOfCopies(capacity - 1));
+    ranking.boundary = best.last().detached();
     ranking.beyond = Math.addExact(ranking.beyond, all.size() - best.size());
     return best;
   }

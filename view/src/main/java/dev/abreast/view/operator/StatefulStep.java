@@ -5,8 +5,15 @@ public abstract class StatefulStep extends Step {
   /** The empty state of this step, for one view. */
   abstract Operator start(Run run);
 
+  /**
+   * Whether the run's touches or its clock could give the operator work, as far as the plan knows.
+   */
+  boolean mayBeWoken(Run run) {
+    return false;
+  }
+
   @Override
   final void accept(Run run, long weight) {
-    run.operator(this).accept(run, weight);
+    run.task(this).accept(run, weight);
   }
 }

@@ -48,6 +48,11 @@ public abstract class Step {
   /** Does the work of {@link #prepare}, and returns the slots that this step must be given. */
   abstract BitSet require(BitSet later);
 
+  /** The step that takes this one's rows, unless there are several. */
+  final @Nullable Step onlyNext() {
+    return next.length == 1 ? next[0] : null;
+  }
+
   /** Takes the row in the frame. */
   abstract void accept(Run run, long weight);
 

@@ -29,7 +29,7 @@ final class Track extends Operator {
   private final RowMap<Entry> entries = new RowMap<>();
   private final Readers<Entry> readers = new Readers<>();
   private final TreeSet<Entry> expiring = new TreeSet<>(BY_EXPIRY);
-  private @Nullable ObjectLinkedOpenHashSet<Entry> stale;
+
   private long nextNumber;
 
   private static final class Entry {
@@ -63,18 +63,39 @@ final class Track extends Operator {
   @Override
   void begin(Run run) {
     for (int i = 0; i < run.touches.size(); i++) {
-      readers.forEach(run.touches.key(i), run.touches.detail(i), this::markStale);
+      readers.forEach(run.touches.key(i), run.touches.detail(i), entry -> markStale(run, entry));
     }
     for (Entry entry : expiring) {
       if (entry.expiryMillis > run.clockMillis()) {
         break;
       }
-      markStale(entry);
+      markStale(run, entry);
     }
   }
 
   @Override
-  void accept(Run run, long weight) {
+  Task newTask() {
+    return new Stale();
+  }
+
+  /** The entries that have to be calculated again. */
+  private final class Stale extends Task {
+    final ObjectLinkedOpenHashSet<Entry> pending = new ObjectLinkedOpenHashSet<>(2);
+
+    @Override
+    void accept(Run run, long weight) {
+      take(run, weight);
+    }
+
+    @Override
+    void work(Run run) {
+      Entry entry = pending.removeFirst();
+      busy = !pending.isEmpty();
+      refresh(run, entry);
+    }
+  }
+
+  private void take(Run run, long weight) {
     if (run.watches == null) {
       emit(run, calculate(run, null), weight);
       return;
@@ -93,12 +114,7 @@ final class Track extends Operator {
     emit(run, outcome, weight);
   }
 
-  @Override
-  void work(Run run) {
-    ObjectLinkedOpenHashSet<Entry> pending = requireNonNull(stale);
-    Entry entry = pending.removeFirst();
-    busy = !pending.isEmpty();
-    stale = busy ? pending : null;
+  private void refresh(Run run, Entry entry) {
     Object old = entry.outcome;
     run.restore(step.input, entry.row);
     recalculate(run, entry);
@@ -118,12 +134,10 @@ final class Track extends Operator {
     readers.release(watches);
   }
 
-  private void markStale(Entry entry) {
-    if (stale == null) {
-      stale = new ObjectLinkedOpenHashSet<>(2);
-    }
-    stale.add(entry);
-    busy = true;
+  private void markStale(Run run, Entry entry) {
+    Stale stale = (Stale) run.task(step);
+    stale.pending.add(entry);
+    stale.busy = true;
   }
 
   private void recalculate(Run run, Entry entry) {

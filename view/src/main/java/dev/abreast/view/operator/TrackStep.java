@@ -30,6 +30,11 @@ final class TrackStep extends StatefulStep {
   }
 
   @Override
+  boolean mayBeWoken(Run run) {
+    return true;
+  }
+
+  @Override
   Operator start(Run run) {
     return new Track(this);
   }

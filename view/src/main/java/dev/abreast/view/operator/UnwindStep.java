@@ -7,12 +7,11 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives a row for each element of a list. Its only state is the list that it is in the middle of.
- */
+/** Gives a row for each element of a list. It keeps nothing. */
 public final class UnwindStep extends StatefulStep {
   private final Code list;
   private final int element;
+  private final Operator operator = Operator.keepingNothing(Unwind::new);
 
   /** The list's code neither fails nor is tracked. */
   public UnwindStep(Code list, int element) {
@@ -29,10 +28,10 @@ public final class UnwindStep extends StatefulStep {
 
   @Override
   Operator start(Run run) {
-    return new Unwind();
+    return operator;
   }
 
-  private final class Unwind extends Operator {
+  private final class Unwind extends Task {
     private final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
     private @Nullable List<?> elements;
     private int next;

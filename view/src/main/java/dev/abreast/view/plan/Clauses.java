@@ -136,6 +136,7 @@ final class Clauses {
       flow.append(step.seed(), "");
       flow.tails = rows;
     }
+    flow.noteFailure();
     flow.append(step, describe(aggregate));
     flow.seal();
   }

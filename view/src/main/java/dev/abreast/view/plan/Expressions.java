@@ -146,8 +146,10 @@ final class Expressions {
             ? Code.ofSlot(found.handle())
             : compile(unary.operand()).code();
     Scalar scalar = operand.scalar();
+    boolean isSafe =
+        testsNull || (operator == UnaryOperator.NOT && unary.operand() instanceof Expr.Exists);
     return new Typed(
-        Code.over(frame -> operator.apply(scalar.eval(frame)), operand).failingIf(!testsNull),
+        Code.over(frame -> operator.apply(scalar.eval(frame)), operand).failingIf(!isSafe),
         Kind.PLAIN);
   }
 

@@ -102,6 +102,7 @@ final class Filters {
     boolean isBoolean =
         condition instanceof Expr.Binary
             || condition instanceof Expr.Unary
+            || condition instanceof Expr.Exists
             || condition instanceof Expr.HasLabel;
     return new Expressions(flow).compile(condition).code().failingIf(!isBoolean);
   }

@@ -9,7 +9,9 @@ import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Calculation;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.CalculateStep;
+import dev.abreast.view.operator.LookupStep;
 import dev.abreast.view.operator.Step;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +38,12 @@ final class Flow {
   /** The steps whose rows the next step takes. */
   List<Step> tails = List.of();
 
+  /** Whether a step of this block, or of a subquery in it, may fail a row. */
+  boolean canFail;
+
+  /** The lookups that run in this block's scope. */
+  final List<LookupStep> lookups;
+
   private final @Nullable Flow outer;
   private final int depth;
   private final Map<Variable, Binding> bindings;
@@ -50,6 +58,7 @@ final class Flow {
     this.errorScope = Step.NO_SCOPE;
     this.bindings = new LinkedHashMap<>();
     this.inherited = Set.of();
+    this.lookups = new ArrayList<>();
     assign(0, List.of(), "");
     heads = tails;
   }
@@ -62,6 +71,7 @@ final class Flow {
     this.errorScope = errorScope;
     this.bindings = new LinkedHashMap<>(outer.bindings);
     this.inherited = new HashMap<>(outer.bindings).keySet();
+    this.lookups = scope == outer.scope ? outer.lookups : new ArrayList<>();
     this.heads = outer.heads;
     this.tails = outer.tails;
   }
@@ -89,6 +99,15 @@ final class Flow {
     tails.forEach(tail -> tail.feed(step));
     draft.add(step, depth, text);
     tails = List.of(step);
+    if (step instanceof LookupStep lookup) {
+      lookups.add(lookup);
+    }
+  }
+
+  void noteFailure() {
+    for (Flow flow = this; flow != null; flow = flow.outer) {
+      flow.canFail = true;
+    }
   }
 
   void calculate(Calculation calculation, String text) {
@@ -96,6 +115,9 @@ final class Flow {
   }
 
   void assign(int stage, List<Assignment> assignments, String text) {
+    if (assignments.stream().anyMatch(each -> each.value().canFail())) {
+      noteFailure();
+    }
     calculate(new Assignments(stage, assignments), text);
   }
 

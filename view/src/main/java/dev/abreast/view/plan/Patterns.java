@@ -108,6 +108,7 @@ final class Patterns {
 
   private void follow(Move.Follow move) {
     Hop hop = move.hop();
+    leadOn(move.near());
     HopStep step =
         move.closes()
             ? HopStep.between(handle(move.near()), edges(move), handle(move.far()))
@@ -133,6 +134,7 @@ final class Patterns {
     int end = flow.newSlot();
     int trail = flow.newSlot();
     int path = flow.newSlot();
+    leadOn(move.near());
     Code vertex = handle(move.near());
     Code handles = Code.pure(_ -> List.of());
     Code edges = handles;
@@ -143,6 +145,9 @@ final class Patterns {
         Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
         List<Code> tests = testsOfReuse(hop, Code.ofSlot(edge.handle()));
         tests.add(Handles.isNotAmong(Code.ofSlot(edge.handle()), handles));
+        if (taken < length.max() || move.far().label() != null) {
+          step.leadOn();
+        }
         filters.append(step, "expand " + describe(move) + ", edge " + taken, tests);
         vertex = Code.ofSlot(new Binding.Found(step, Kind.VERTEX, flow).handle());
         handles = stored(Handles.extended(handles, edge.handle(), true));
@@ -183,6 +188,12 @@ final class Patterns {
       }
     }
     return tests;
+  }
+
+  private void leadOn(Node near) {
+    if (flow.binding(near.variable()) instanceof Binding.Found found) {
+      found.step().leadOn();
+    }
   }
 
   private Code stored(Code value) {

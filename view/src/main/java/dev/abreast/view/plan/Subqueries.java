@@ -40,7 +40,12 @@ final class Subqueries {
     join.setYields(yields(subquery, inner));
     int slot = inner.newSlot();
     close(join, flow, inner);
-    return new Typed(Code.pure(Scalars.outcome(slot), slot).failingIf(true), kind(subquery, inner));
+    if (subquery instanceof Expr.Exists && !inner.canFail) {
+      inner.lookups.forEach(lookup -> lookup.stopAtFirstMatchOf(join));
+    }
+    boolean canFail = inner.canFail || subquery instanceof Expr.Collect;
+    return new Typed(
+        Code.pure(Scalars.outcome(slot), slot).failingIf(canFail), kind(subquery, inner));
   }
 
   private static JoinStep open(Block body, String text, Flow flow, Flow inner) {

@@ -1,8 +1,9 @@
 package dev.abreast.view.row;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
-/** Walks two trees of one order side by side, and steps over every node that they share. */
+/** Walks two trees of one order side by side, and steps over every item that they share. */
 @SuppressWarnings("ReferenceEquality") // Only what both trees share is skipped unseen.
 public final class TreeDiff {
   /** Hears of the differences, in ascending order. */
@@ -16,111 +17,137 @@ public final class TreeDiff {
     void differs(Row row, long position, long weight);
   }
 
-  private TreeDiff() {}
+  private final Cursor before;
+  private final Cursor after;
+  private final Comparator<Row> order;
+
+  /** Null if the walk is to stop at the first difference. */
+  private final @Nullable Visitor visitor;
+
+  private boolean differs;
+
+  private TreeDiff(RowTree old, RowTree now, Comparator<Row> order, @Nullable Visitor visitor) {
+    this.before = new Cursor(old);
+    this.after = new Cursor(now);
+    this.order = order;
+    this.visitor = visitor;
+  }
 
   /** Whether the trees differ at all. */
   public static boolean any(RowTree old, RowTree now, Comparator<Row> order) {
-    boolean[] found = {old.size() != now.size()};
-    if (!found[0]) {
-      between(old, now, order, (_, _, _) -> found[0] = true);
-    }
-    return found[0];
+    return old != now
+        && (old.size() != now.size()
+            || old.bytes() != now.bytes()
+            || new TreeDiff(old, now, order, null).walk());
   }
 
   public static void between(RowTree old, RowTree now, Comparator<Row> order, Visitor visitor) {
-    if (old == now) {
-      return;
+    if (old != now) {
+      var _ = new TreeDiff(old, now, order, visitor).walk();
     }
-    Cursor before = new Cursor(old, -1, visitor);
-    Cursor after = new Cursor(now, 1, visitor);
-    while (before.hasMore() && after.hasMore()) {
-      if (before.peek() == after.peek()) {
-        before.skip();
-        after.skip();
-      } else if (before.level >= Math.max(1, after.level)) {
-        before.descend();
-      } else if (after.level > 0) {
-        after.descend();
-      } else {
-        compareRows(before, after, order);
-      }
-    }
-    before.reportRest();
-    after.reportRest();
   }
 
-  private static void compareRows(Cursor before, Cursor after, Comparator<Row> order) {
-    Row old = (Row) before.peek();
-    Row now = (Row) after.peek();
+  private boolean walk() {
+    while (before.hasMore() && after.hasMore() && goesOn()) {
+      int oldHeight = before.node.height();
+      int newHeight = after.node.height();
+      int shared =
+          oldHeight == newHeight ? before.node.shared(before.item, after.node, after.item) : 0;
+      if (shared > 0) {
+        before.skip(shared);
+        after.skip(shared);
+      } else if (oldHeight >= Math.max(1, newHeight)) {
+        before.descend();
+      } else if (newHeight > 0) {
+        after.descend();
+      } else {
+        compareRows();
+      }
+    }
+    reportRest(before, -1);
+    reportRest(after, 1);
+    return differs;
+  }
+
+  private boolean goesOn() {
+    return visitor != null || !differs;
+  }
+
+  private void compareRows() {
+    Row old = before.row();
+    Row now = after.row();
     int comparison = order.compare(old, now);
     long common =
         comparison == 0 && old.hasValuesOf(now) ? Math.min(old.weight(), now.weight()) : 0;
     if (comparison <= 0) {
-      before.report(common);
+      report(before, -1, common);
     }
     if (comparison >= 0) {
-      after.report(common);
+      report(after, 1, common);
     }
   }
 
-  /** A path from the root to the next item, which is a row at level 0 and a subtree above. */
+  /** Passes the cursor's row, of which the other tree holds {@code common} copies. */
+  private void report(Cursor cursor, int sign, long common) {
+    Row row = cursor.row();
+    if (row.weight() > common) {
+      differs = true;
+      if (visitor != null) {
+        visitor.differs(row, cursor.position + common, sign * (row.weight() - common));
+      }
+    }
+    cursor.skip(1);
+  }
+
+  private void reportRest(Cursor cursor, int sign) {
+    while (cursor.hasMore() && goesOn()) {
+      if (cursor.node.height() > 0) {
+        cursor.descend();
+      } else {
+        report(cursor, sign, 0);
+      }
+    }
+  }
+
+  /** The next item of a tree, and the way back up from it. */
   private static final class Cursor {
-    int level;
+    RowTree node;
+    int item;
+    long position;
 
-    private final RowTree[] nodes;
-    private final int[] next;
-    private final int sign;
-    private final Visitor visitor;
-    private long position;
+    private @Nullable Row row;
+    private @Nullable Above above;
 
-    Cursor(RowTree tree, int sign, Visitor visitor) {
-      this.sign = sign;
-      this.visitor = visitor;
-      level = tree.height;
-      nodes = new RowTree[level + 1];
-      next = new int[level + 1];
-      nodes[level] = tree;
+    private record Above(RowTree node, int item, @Nullable Above next) {}
+
+    Cursor(RowTree tree) {
+      node = tree;
     }
 
     boolean hasMore() {
-      while (next[level] == nodes[level].items.length && level + 1 < nodes.length) {
-        level++;
+      while (item == node.items() && above != null) {
+        node = above.node;
+        item = above.item;
+        above = above.next;
       }
-      return next[level] < nodes[level].items.length;
+      return item < node.items();
     }
 
-    Object peek() {
-      return nodes[level].items[next[level]];
+    Row row() {
+      row = row == null ? node.head(item) : row;
+      return row;
     }
 
-    void skip() {
-      position += nodes[level].sizeAt(next[level]++);
+    void skip(int count) {
+      position += node.sizeOf(item, item + count);
+      item += count;
+      row = null;
     }
 
     void descend() {
-      RowTree child = (RowTree) peek();
-      next[level--]++;
-      nodes[level] = child;
-      next[level] = 0;
-    }
-
-    /** Passes the next row, of which the other tree holds {@code common} copies. */
-    void report(long common) {
-      Row row = (Row) peek();
-      if (row.weight() > common) {
-        visitor.differs(row, position + common, sign * (row.weight() - common));
-      }
-      skip();
-    }
-
-    void reportRest() {
-      while (hasMore()) {
-        if (level > 0) {
-          descend();
-        } else {
-          report(0);
-        }
-      }
+      above = new Above(node, item + 1, above);
+      node = ((Branch) node).child(item);
+      item = 0;
     }
   }
 }

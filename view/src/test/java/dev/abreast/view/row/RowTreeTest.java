@@ -21,7 +21,7 @@ class RowTreeTest {
   void followsASortedListAsItGrowsAndShrinks(int distinctValues) {
     Random random = new Random(distinctValues);
     List<Long> model = new ArrayList<>();
-    List<RowTree> versions = new ArrayList<>(List.of(RowTree.EMPTY));
+    List<RowTree> versions = new ArrayList<>(List.of(RowTree.empty()));
     for (int round = 0; round < 400; round++) {
       List<Row> changes = new ArrayList<>();
       for (int n = random.nextInt(random.nextBoolean() ? 3 : 120); n >= 0; n--) {
@@ -62,7 +62,7 @@ class RowTreeTest {
         };
     List<Row> rows =
         new ArrayList<>(LongStream.range(0, 100_000).mapToObj(i -> row(i, 1)).toList());
-    RowTree old = RowTree.EMPTY.plus(rows, ORDER);
+    RowTree old = RowTree.empty().plus(rows, ORDER);
     List<Long> positions = new ArrayList<>();
 
     RowTree now = old.plus(new ArrayList<>(List.of(row(7, -1), row(90_000, 1))), counting);

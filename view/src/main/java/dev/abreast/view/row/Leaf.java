@@ -1,0 +1,176 @@
+package dev.abreast.view.row;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lowest node of a {@link RowTree}. Its rows are {@linkplain Packer records} in one array, so a
+ * change reads a few adjacent cache lines, and leaves the collector two objects to move.
+ */
+final class Leaf extends RowTree {
+  static final Leaf EMPTY = new Leaf(new byte[0], null, 0, 0, 0);
+
+  static final int MAX_ROWS = 64;
+  static final int MAX_BYTES = 1024;
+  static final int END_BYTES = 2;
+
+  private static final int SMALL_SHARE = 4;
+
+  /** The records, and then where each ends. A boxed row's adds its rank and its values' bytes. */
+  final byte[] data;
+
+  /** The values of each boxed row, or null if there is none. */
+  final @Nullable Object @Nullable [] @Nullable [] boxes;
+
+  private final long boxedBytes;
+
+  Leaf(
+      byte[] data,
+      @Nullable Object @Nullable [] @Nullable [] boxes,
+      long boxedBytes,
+      long size,
+      int entries) {
+    super(size, entries);
+    this.data = data;
+    this.boxes = boxes;
+    this.boxedBytes = boxedBytes;
+  }
+
+  @Override
+  public long bytes() {
+    return data.length + boxedBytes;
+  }
+
+  @Override
+  int height() {
+    return 0;
+  }
+
+  @Override
+  int items() {
+    return entries();
+  }
+
+  /** Where a row's record starts, or where the last one ends. */
+  int start(int item) {
+    int at = data.length - END_BYTES * (entries() - item + 1);
+    return item == 0 ? 0 : (data[at] & 0xFF) | ((data[at + 1] & 0xFF) << Byte.SIZE);
+  }
+
+  @Override
+  long sizeAt(int item) {
+    return size() == entries() ? 1 : new Unpacker(data, start(item)).weight;
+  }
+
+  @Override
+  long rankAt(int item) {
+    Unpacker record = new Unpacker(data, start(item));
+    return record.isBoxed() ? record.integer() : record.rank();
+  }
+
+  @Override
+  @Nullable Object[] valuesAt(int item) {
+    Unpacker record = new Unpacker(data, start(item));
+    return record.isBoxed() ? requireNonNull(boxAt(item)) : record.values();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Equal values in other boxes are found by comparing.
+  int shared(int item, RowTree other, int otherItem) {
+    Leaf leaf = (Leaf) other;
+    int from = start(item);
+    int to = start(entries());
+    int sameBytes =
+        Arrays.mismatch(
+            data, from, to, leaf.data, leaf.start(otherItem), leaf.start(leaf.entries()));
+    int end = sameBytes < 0 ? to : from + sameBytes;
+    int count = 0;
+    while (item + count < entries()
+        && start(item + count + 1) <= end
+        && boxAt(item + count) == leaf.boxAt(otherItem + count)) {
+      count++;
+    }
+    return count;
+  }
+
+  @Override
+  boolean isSmall() {
+    return entries() < MAX_ROWS / SMALL_SHARE && data.length < MAX_BYTES / SMALL_SHARE;
+  }
+
+  @Override
+  void withChanges(List<Row> changes, Comparator<Row> order, List<RowTree> nodes) {
+    LeafBuilder builder = LeafBuilder.take();
+    builder.fetch(this);
+    Row probe = new Row(this, 0, 0, 0);
+    int next = 0;
+    for (int i = 0; i < changes.size(); i++) {
+      Row row = changes.get(i);
+      int kept = next;
+      int high = entries();
+      int replaced = 0;
+      while (kept < high && replaced == 0) {
+        // The more changes are left, the nearer the next one is likely to be.
+        int middle = kept + (high - kept) / (kept == next ? changes.size() - i + 1 : 2);
+        int comparison = order.compare(probe.probing(this, middle), row);
+        replaced = comparison == 0 ? 1 : 0;
+        high = comparison > 0 ? middle : high;
+        kept = comparison < 0 ? middle + 1 : comparison == 0 ? middle : kept;
+      }
+      builder.add(this, next, kept);
+      next = kept + replaced;
+      long weight = replaced == 0 ? row.weight() : Math.addExact(sizeAt(kept), row.weight());
+      if (weight < 0) {
+        throw new IllegalStateException("a row left a sorted bag that didn't hold it");
+      }
+      if (weight > 0) {
+        builder.add(row, weight);
+      }
+      builder.buildIfFull(nodes);
+    }
+    builder.add(this, next, entries());
+    builder.build(nodes);
+  }
+
+  @Override
+  void withNeighbour(RowTree next, List<RowTree> nodes) {
+    LeafBuilder builder = LeafBuilder.take();
+    builder.add(this, 0, entries());
+    builder.add((Leaf) next, 0, next.entries());
+    builder.build(nodes);
+  }
+
+  @Override
+  RowTree part(long from, long to) {
+    LeafBuilder builder = LeafBuilder.take();
+    if (size() == entries()) {
+      builder.add(this, Math.clamp(from, 0, entries()), Math.clamp(to, 0, entries()));
+      return builder.buildOne();
+    }
+    long start = 0;
+    for (int item = 0; item < entries() && start < to; item++) {
+      long end = start + sizeAt(item);
+      long overlap = Math.min(to, end) - Math.max(from, start);
+      if (overlap == end - start) {
+        builder.add(this, item, item + 1);
+      } else if (overlap > 0) {
+        builder.add(head(item), overlap);
+      }
+      start = end;
+    }
+    return builder.buildOne();
+  }
+
+  @Override
+  public void offerParts(ReadAhead ahead) {
+    ahead.add(data);
+  }
+
+  private @Nullable Object @Nullable [] boxAt(int item) {
+    return boxes == null ? null : boxes[item];
+  }
+}

@@ -1,0 +1,178 @@
+package dev.abreast.view.row;
+
+import dev.abreast.view.eval.VertexRef;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one row as a record of bytes: a header, the weight unless that is 1, and a tag and a
+ * payload for each value. Rows that are equal get equal records, and no record begins another.
+ *
+ * <p>A row that is long, or that holds a value with no tag, is <em>boxed</em>: its record has only
+ * the weight, and the collection keeps the values beside it.
+ */
+final class Packer {
+  static final int MAX_BYTES = 120;
+
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  // The header is one of these, perhaps with WEIGHTED. That of a packed row adds its width.
+  static final int NO_ROW = 0;
+  static final int BOXED = 1;
+  static final int PACKED = 2;
+  static final int WEIGHTED = 0x80;
+
+  // The tags. Those of numbers add the length of the payload, and the last adds the value itself.
+  static final int NULL = 0;
+  static final int FALSE = 1;
+  static final int TRUE = 2;
+  static final int DOUBLE = 3;
+  static final int LATIN_STRING = 4;
+  static final int LIST = 5;
+  static final int VERTEX = 6;
+  static final int HANDLE = 7;
+  static final int INTEGER = HANDLE + Long.BYTES;
+  static final int SMALL_INTEGER = INTEGER + Long.BYTES + 1;
+
+  private static final int BYTE_VALUES = 256;
+  private static final ThreadLocal<Packer> OWN = ThreadLocal.withInitial(Packer::new);
+
+  /** With room for a few numbers past the limit, so that only long values check it first. */
+  final byte[] bytes = new byte[MAX_BYTES + 4 * Long.BYTES];
+
+  int length;
+
+  private Packer() {}
+
+  /** This thread's packer, which holds the row's record until the thread packs another. */
+  static Packer of(@Nullable Object[] values, long weight, int maxBytes) {
+    Packer packer = OWN.get();
+    if (!packer.pack(values, weight) || packer.length > maxBytes) {
+      packer.start(BOXED, weight);
+    }
+    return packer;
+  }
+
+  /** This thread's packer, with a copy of a record. */
+  static Packer copyOf(byte[] data, int at, int length) {
+    Packer packer = OWN.get();
+    System.arraycopy(data, at, packer.bytes, 0, length);
+    packer.length = length;
+    return packer;
+  }
+
+  static boolean isBoxed(byte[] data, int at) {
+    return (data[at] & (WEIGHTED - 1)) == BOXED;
+  }
+
+  boolean isBoxed() {
+    return isBoxed(bytes, 0);
+  }
+
+  /** Zeros after a record make no difference to its hash. */
+  int hash() {
+    LONGS.set(bytes, length, 0L);
+    long hash = 0;
+    for (int at = 0; at < length; at += Long.BYTES) {
+      hash += HashCommon.mix((long) LONGS.get(bytes, at)) * (at + 1);
+    }
+    return (int) (HashCommon.mix(hash) >> Integer.SIZE);
+  }
+
+  void integer(long value) {
+    if (value >= 0 && value < BYTE_VALUES - SMALL_INTEGER) {
+      bytes[length++] = (byte) (SMALL_INTEGER + value);
+    } else {
+      number(INTEGER, value);
+    }
+  }
+
+  private boolean pack(@Nullable Object[] values, long weight) {
+    start(PACKED + values.length, weight);
+    for (Object value : values) {
+      if (!value(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void start(int header, long weight) {
+    bytes[0] = (byte) (weight == 1 ? header : header | WEIGHTED);
+    length = 1;
+    if (weight != 1) {
+      integer(weight);
+    }
+  }
+
+  private boolean value(@Nullable Object value) {
+    if (value instanceof Long integer) {
+      integer(integer);
+    } else if (value instanceof Integer handle) {
+      number(HANDLE, handle);
+    } else if (value instanceof Double real) {
+      bytes[length] = DOUBLE;
+      LONGS.set(bytes, length + 1, Double.doubleToLongBits(real));
+      length += 1 + Long.BYTES;
+    } else if (value == null) {
+      bytes[length++] = NULL;
+    } else if (value instanceof Boolean truth) {
+      bytes[length++] = (byte) (truth ? TRUE : FALSE);
+    } else {
+      return longValue(value);
+    }
+    return length <= MAX_BYTES;
+  }
+
+  private boolean longValue(Object value) {
+    if (value instanceof String text) {
+      return string(text);
+    }
+    if (value instanceof VertexRef vertex) {
+      bytes[length++] = VERTEX;
+      integer(vertex.vertex());
+      return string(vertex.id().label()) && value(vertex.id().id());
+    }
+    if (!(value instanceof List<?> list) || !sized(LIST, list.size())) {
+      return false;
+    }
+    for (Object element : list) {
+      if (!value(element)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean string(String text) {
+    if (!sized(LATIN_STRING, text.length())) {
+      return false;
+    }
+    int allChars = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      allChars |= next;
+      bytes[length + i] = (byte) next;
+    }
+    length += text.length();
+    return allChars < BYTE_VALUES;
+  }
+
+  private boolean sized(int tag, int size) {
+    bytes[length++] = (byte) tag;
+    bytes[length++] = (byte) size;
+    return size <= MAX_BYTES - length;
+  }
+
+  private void number(int tag, long value) {
+    int size = (Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE + 1;
+    bytes[length] = (byte) (tag + size);
+    LONGS.set(bytes, length + 1, value);
+    length += 1 + size;
+  }
+}
