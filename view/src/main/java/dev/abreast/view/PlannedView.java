@@ -7,12 +7,11 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Touches;
-import dev.abreast.view.row.ReadAhead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
-final class PlannedView implements View, ReadAhead.Holder {
+final class PlannedView implements View {
   private static final Touches NO_TOUCHES = new Touches();
 
   private final ShapeKey key;
@@ -102,12 +101,5 @@ final class PlannedView implements View, ReadAhead.Holder {
   @Override
   public void close() {
     pipeline.clear();
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(pipeline);
-    ahead.add(key);
-    ahead.add(result);
   }
 }

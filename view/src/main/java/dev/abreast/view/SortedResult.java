@@ -6,7 +6,6 @@ import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Failure;
 import dev.abreast.view.operator.Output;
-import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
@@ -20,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
-final class SortedResult implements Result, ReadAhead.Holder {
+final class SortedResult implements Result {
   private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
 
   /** For values whose vertices and edges have been given their properties already. */
@@ -106,11 +105,6 @@ final class SortedResult implements Result, ReadAhead.Holder {
       return false;
     }
     return !differsFrom(other) || (output.hasHiddenKeys() && diffFrom(other).isEmpty());
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(output);
   }
 
   private boolean differsFrom(SortedResult other) {

@@ -1,7 +1,6 @@
 package dev.abreast.view;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.row.ReadAhead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +16,6 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public interface View {
-  /**
-   * Fetches from memory what these views are likely to need, which costs them much less together
-   * than each in its own advance. It pays for 8 to 32 views that this thread is about to advance.
-   */
-  static void readAhead(List<View> views) {
-    ReadAhead.of(views);
-  }
-
   ViewKey key();
 
   /** Indexes to build before the first advance. Without them the view scans, and is still exact. */

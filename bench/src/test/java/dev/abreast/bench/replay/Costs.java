@@ -62,6 +62,10 @@ final class Costs {
     all.add(nanos, bytes);
   }
 
+  long nanos(String name) {
+    return byName.getOrDefault(name, new Sum()).nanos;
+  }
+
   void print(String title) {
     System.out.printf(
         "%n%-22s %10s %10s %10s %10s %11s%n",

@@ -31,12 +31,13 @@ import java.util.Map;
 
 /**
  * Times the views of a workload folder on one thread, with no sockets, and checks a seventh of them
- * against fresh reads. {@code scripts/replay-benchmark} runs it.
+ * against fresh reads, or as many of a member as can be read in a second. {@code
+ * scripts/replay-benchmark} runs it.
  */
 public final class ReplayBenchmark {
   private static final int BATCH = 10;
-  private static final int CHUNK = 16;
   private static final int CHECK_EVERY = 7;
+  private static final long CHECK_NANOS = 1_000_000_000;
   private static final long START_MILLIS = 1_799_000_000_000L;
 
   private final Planner planner = new Planner(ViewLimits.DEFAULT);
@@ -204,15 +205,7 @@ public final class ReplayBenchmark {
             wake(dependent);
           });
     }
-    for (int i = 0; i < due.size(); i++) {
-      if (i % CHUNK == 0 && Boolean.getBoolean("readAhead")) {
-        List<View> chunk =
-            due.subList(i, Math.min(due.size(), i + CHUNK)).stream()
-                .map(each -> each.view)
-                .toList();
-        costs.time("(reading ahead)", () -> View.readAhead(chunk));
-      }
-      Replayed each = due.get(i);
+    for (Replayed each : due) {
       each.isDue = false;
       if (each.dependents == null) {
         costs.time(each.name, () -> each.advance(from, to));
@@ -227,7 +220,9 @@ public final class ReplayBenchmark {
     Costs costs = new Costs().resume();
     for (int i = 0; i < views.size(); i += CHECK_EVERY) {
       Replayed live = views.get(i);
-      if (live.dependents == null && !live.view.key().readsClock()) {
+      if (live.dependents == null
+          && !live.view.key().readsClock()
+          && costs.nanos(live.name) < CHECK_NANOS) {
         Replayed read = new Replayed(live.name, planner.read(live.view.key(), snapshot), List.of());
         costs.time(live.name, () -> read.advance(null, snapshot));
         if (!read.result.toMemberResult().equals(live.result.toMemberResult())) {

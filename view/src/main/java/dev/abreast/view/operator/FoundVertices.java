@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.view.Watches;
-import dev.abreast.view.row.ReadAhead;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.LongConsumer;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Once they are a large share of their label, or very many, it trades them for one watch on the
  * label and keeps nothing, at the price of being touched for vertices that it hasn't found.
  */
-final class FoundVertices implements ReadAhead.Holder {
+final class FoundVertices {
   /** From {@link #soleSource}: no source leads to the vertex. */
   static final int NONE = -1;
 
@@ -42,20 +41,7 @@ final class FoundVertices implements ReadAhead.Holder {
   private long ways;
 
   /** Null once the whole label is watched. */
-  private @Nullable Entries entries = new Entries();
-
-  @SuppressWarnings("serial") // Never serialized.
-  private static final class Entries extends Int2LongOpenHashMap implements ReadAhead.Holder {
-    Entries() {
-      super(0);
-    }
-
-    @Override
-    public void offerParts(ReadAhead ahead) {
-      ahead.add(key);
-      ahead.add(value);
-    }
-  }
+  private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
 
   FoundVertices(@Nullable Name label, long mask) {
     this.label = label;
@@ -138,11 +124,6 @@ final class FoundVertices implements ReadAhead.Holder {
 
   void release(Watches watches) {
     forEachKey(key -> watches.unwatch(key, mask));
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(entries);
   }
 
   private long limit(Run run) {

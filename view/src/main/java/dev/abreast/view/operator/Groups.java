@@ -2,7 +2,6 @@ package dev.abreast.view.operator;
 
 import dev.abreast.cypher.ast.Aggregation.Kind;
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.ReadAhead;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -83,12 +82,6 @@ final class Groups extends Variants {
       remove(group);
       run.holdGrowth(this);
     }
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    super.offerParts(ahead);
-    ahead.add(accumulators);
   }
 
   /** Adds to a sum of integers, unless the value is none or the sum would overflow. */

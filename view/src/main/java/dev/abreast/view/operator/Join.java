@@ -1,7 +1,6 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
 import dev.abreast.view.row.RowTable;
@@ -177,12 +176,5 @@ final class Join extends Operator {
       run.restore(step.yielded, yielded.values());
       step.emit(run, Math.multiplyExact(outerRow.weight(), yielded.weight()));
     }
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(scopes);
-    ahead.add(outer);
-    ahead.add(results);
   }
 }

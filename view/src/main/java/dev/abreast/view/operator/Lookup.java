@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
-import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
 import dev.abreast.view.row.RowTable;
@@ -147,13 +146,6 @@ abstract class Lookup extends Operator {
   @Override
   final Task newTask() {
     return new Work();
-  }
-
-  @Override
-  public final void offerParts(ReadAhead ahead) {
-    ahead.add(sources);
-    ahead.add(rows);
-    ahead.add(found);
   }
 
   @Override

@@ -1,11 +1,10 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.view.Watches;
-import dev.abreast.view.row.ReadAhead;
 import java.util.function.Supplier;
 
 /** What one view keeps for one step between advances. What lasts only for one is a {@link Task}. */
-abstract class Operator implements ReadAhead.Holder {
+abstract class Operator {
   /** An advance begins, with the touches in {@code run}. Not called for the first. */
   void begin(Run run) {}
 
@@ -19,9 +18,6 @@ abstract class Operator implements ReadAhead.Holder {
 
   /** Ends every watch. It may come at any point of an advance. */
   void release(Watches watches) {}
-
-  @Override
-  public void offerParts(ReadAhead ahead) {}
 
   /** For a step that keeps nothing. All views can share it. */
   static Operator keepingNothing(Supplier<Task> tasks) {

@@ -8,12 +8,11 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.ViewLimits;
 import dev.abreast.view.Watches;
-import dev.abreast.view.row.ReadAhead;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The operators of one view, and the order in which they work. For one thread at a time. */
-public final class Pipeline implements ReadAhead.Holder {
+public final class Pipeline {
   private static final Operator[] NO_OPERATORS = {};
   private static final int OPERATOR_BYTES = 200;
   private static final int ROOMY_BYTES = 1 << 20;
@@ -40,19 +39,6 @@ public final class Pipeline implements ReadAhead.Holder {
   private long memoryBytes;
   private long mostMemoryBytes;
   private boolean mayHaveChanged;
-
-  /** A bit for each operator that had work in the last advance, and so is likely to in the next. */
-  private long lastAtWork;
-
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record AtWork(Operator[] operators, long which) implements ReadAhead.Holder {
-    @Override
-    public void offerParts(ReadAhead ahead) {
-      for (int i = 0; i < operators.length; i++) {
-        ahead.add(((which >>> i) & 1) == 0 ? null : operators[i]);
-      }
-    }
-  }
 
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
@@ -178,13 +164,6 @@ public final class Pipeline implements ReadAhead.Holder {
     }
   }
 
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(arguments);
-    ahead.add(operators);
-    ahead.add(new AtWork(operators, lastAtWork));
-  }
-
   /** Tables keep their room when rows leave, so a view that has lost most of many starts over. */
   private boolean hasShrunk() {
     return mostMemoryBytes > ROOMY_BYTES && memoryBytes < mostMemoryBytes / SHRUNK_SHARE;
@@ -232,12 +211,9 @@ public final class Pipeline implements ReadAhead.Holder {
       throw new AbreastException(
           ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
     }
-    lastAtWork = 0;
-    for (int i = 0; i < current.tasks.length; i++) {
-      Task task = current.tasks[i];
+    for (Task task : current.tasks) {
       if (task != null) {
         task.end(current);
-        lastAtWork |= 1L << i;
       }
     }
     mayHaveChanged |= current.fromScratch || current.tasks[plan.last.stateIndex] != null;

@@ -2,7 +2,6 @@ package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.ReadAhead;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,11 +99,6 @@ final class Reduce extends Operator {
       }
       unflushed = !changed.isEmpty();
     }
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(groups);
   }
 
   private void refresh(Run run, int group, Shown old) {

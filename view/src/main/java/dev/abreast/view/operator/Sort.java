@@ -1,7 +1,6 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTable;
@@ -54,13 +53,6 @@ final class Sort extends Operator {
 
     Ranking(int scope) {
       this.scope = scope;
-    }
-
-    @Override
-    public void offerParts(ReadAhead ahead) {
-      super.offerParts(ahead);
-      ahead.add(boundary);
-      ahead.add(boundary == null ? null : shown);
     }
   }
 
@@ -124,11 +116,6 @@ final class Sort extends Operator {
       ranking.isChanged = false;
       refresh(run, ranking);
     }
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(whole);
   }
 
   private void refresh(Run run, Ranking ranking) {

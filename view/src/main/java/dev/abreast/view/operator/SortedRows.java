@@ -1,7 +1,6 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
@@ -10,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A tree of rows, the changes that wait to be sorted into it, and the memory of both. */
-class SortedRows implements ReadAhead.Holder {
+class SortedRows {
   private static final int ROW_BYTES = 40;
   private static final int BATCH = 4096;
 
@@ -50,11 +49,6 @@ class SortedRows implements ReadAhead.Holder {
   final RowTree truncate(Run run, long size) {
     replace(run, tree.slice(0, size));
     return tree;
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(tree);
   }
 
   private void replace(Run run, RowTree next) {

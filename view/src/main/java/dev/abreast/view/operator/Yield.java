@@ -1,7 +1,6 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.ReadAhead;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
 import dev.abreast.view.row.RowTable;
@@ -40,7 +39,7 @@ sealed interface Yield {
   void forget(Scope scope);
 
   /** The rows of CALL or OPTIONAL MATCH. */
-  final class Table implements Yield, ReadAhead.Holder {
+  final class Table implements Yield {
     private final int[] slots;
     private final boolean optional;
     private final RowBags rows = new RowBags();
@@ -94,11 +93,6 @@ sealed interface Yield {
 
     @Override
     public void forget(Scope scope) {}
-
-    @Override
-    public void offerParts(ReadAhead ahead) {
-      ahead.add(rows);
-    }
   }
 
   /** The value of EXISTS, COUNT or COLLECT. An error takes the value's place. */

@@ -143,12 +143,6 @@ final class Branch extends RowTree {
     return builder.branch(0, builder.count);
   }
 
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(facts);
-    ahead.add(children);
-  }
-
   private static long sum(long[] facts, int fact) {
     long sum = 0;
     for (int at = fact; at < facts.length; at += FACTS) {

@@ -165,11 +165,6 @@ final class Leaf extends RowTree {
     return builder.buildOne();
   }
 
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(data);
-  }
-
   private @Nullable Object @Nullable [] boxAt(int item) {
     return boxes == null ? null : boxes[item];
   }

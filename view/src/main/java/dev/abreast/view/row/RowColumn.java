@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A row or none for each number from 0, as {@linkplain Packer records} of one width in one array. A
  * change writes in place, and leaves the collector nothing to do.
  */
-public abstract class RowColumn implements ReadAhead.Holder {
+public abstract class RowColumn {
   /** One long row widens every record, so this is less than a packer can take. */
   static final int MAX_BYTES = 64;
 
@@ -88,11 +88,6 @@ public abstract class RowColumn implements ReadAhead.Holder {
     if (boxes != null) {
       boxes[number] = null;
     }
-  }
-
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    ahead.add(data);
   }
 
   /** A record's length, without the zeros that it ends in, or else what its box takes. */

@@ -95,13 +95,6 @@ public class RowTable extends RowColumn {
     }
   }
 
-  @Override
-  public void offerParts(ReadAhead ahead) {
-    super.offerParts(ahead);
-    ahead.add(index);
-    ahead.add(wordsEach == 0 ? null : words);
-  }
-
   private int find(Packer packed, @Nullable Object[] key) {
     long[] entries = index;
     if (entries == null) {

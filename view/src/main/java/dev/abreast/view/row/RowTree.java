@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node's <em>items</em> are the rows of a {@link Leaf}, or the children of a {@link Branch}.
  */
-public abstract sealed class RowTree implements ReadAhead.Holder permits Leaf, Branch {
+public abstract sealed class RowTree permits Leaf, Branch {
   private final long size;
   private final int entries;
 
