@@ -3,7 +3,7 @@ package dev.abreast.view;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.plan.Gate;
-import dev.abreast.view.row.TreeDiff;
+import dev.abreast.view.row.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -79,8 +79,8 @@ public final class Dependents<T> {
 
   /** Visits, once each, the views that may differ between two results of the part. */
   public void forEachConcerned(Result before, Result after, Consumer<T> visitor) {
-    Output old = ((SortedResult) before).output;
-    Output now = ((SortedResult) after).output;
+    Output old = (SortedResult) before;
+    Output now = (SortedResult) after;
     ungated.forEach(visitor);
     gated.forEach((gate, byThreshold) -> {
       List<Span> spans =
@@ -95,24 +95,20 @@ public final class Dependents<T> {
   private static List<Span> spans(Gate gate, Output old, Output now) {
     int position = now.position(gate.column());
     Map<List<@Nullable Object>, Alike> changes = new LinkedHashMap<>();
-    TreeDiff.between(
-        old.rows(),
-        now.rows(),
-        now.order(),
-        (row, _, weight) -> {
-          Object value = comparable(row.values()[position]);
-          if (value != null) {
-            List<@Nullable Object> seen = Arrays.asList(row.values().clone());
-            if (!gate.isReadLater() && gate.passes() != Gate.Passes.NO_OTHER) {
-              seen.set(position, value instanceof Number);
-            }
-            Alike alike = changes.computeIfAbsent(seen, _ -> new Alike(value));
-            alike.least = Order.ASCENDING.compare(value, alike.least) < 0 ? value : alike.least;
-            alike.greatest =
-                Order.ASCENDING.compare(value, alike.greatest) > 0 ? value : alike.greatest;
-            alike.weight += weight;
-          }
-        });
+    for (Row row : now.changesSince(old.tree())) {
+      Object value = comparable(row.values()[position]);
+      if (value != null) {
+        List<@Nullable Object> seen = Arrays.asList(row.values().clone());
+        if (!gate.isReadLater() && gate.passes() != Gate.Passes.NO_OTHER) {
+          seen.set(position, value instanceof Number);
+        }
+        Alike alike = changes.computeIfAbsent(seen, _ -> new Alike(value));
+        alike.least = Order.ASCENDING.compare(value, alike.least) < 0 ? value : alike.least;
+        alike.greatest =
+            Order.ASCENDING.compare(value, alike.greatest) > 0 ? value : alike.greatest;
+        alike.weight += row.weight();
+      }
+    }
     List<Span> spans = new ArrayList<>();
     for (Alike alike : changes.values()) {
       boolean cancels = alike.weight == 0;

@@ -48,13 +48,13 @@ final class PlannedView implements View {
   public void touchParts(List<Result> before) {
     if (!before.isEmpty()) {
       touches = touches == null ? new Touches() : touches;
-      touches.addPart(((SortedResult) before.getFirst()).output);
+      touches.addPart((SortedResult) before.getFirst());
     }
   }
 
   @Override
   public void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts) {
-    Output part = parts.isEmpty() ? null : ((SortedResult) parts.getFirst()).output;
+    Output part = parts.isEmpty() ? null : (SortedResult) parts.getFirst();
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, part);
     touches = null;
   }

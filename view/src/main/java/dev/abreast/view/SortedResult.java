@@ -19,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
-final class SortedResult implements Result {
+final class SortedResult extends Output implements Result {
   private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
 
   /** For values whose vertices and edges have been given their properties already. */
@@ -37,19 +37,17 @@ final class SortedResult implements Result {
         }
       };
 
-  final Output output;
-
   private final List<String> columns;
   private final @Nullable Failure failure;
 
   SortedResult(List<String> columns, Output output, int rowLimit) {
+    super(output);
     this.columns = columns;
-    this.output = output;
-    QueryError error = output.error();
+    QueryError error = error();
     if (error != null) {
       this.failure = error.failure();
     } else {
-      this.failure = output.rows().size() > rowLimit ? QueryError.tooManyRows(rowLimit) : null;
+      this.failure = tree().size() > rowLimit ? QueryError.tooManyRows(rowLimit) : null;
     }
   }
 
@@ -65,24 +63,24 @@ final class SortedResult implements Result {
 
   @Override
   public int rowCount() {
-    return failure == null ? (int) output.rows().size() : 0;
+    return failure == null ? (int) tree().size() : 0;
   }
 
   @Override
   public List<List<@Nullable Object>> rows() {
-    return failure == null ? rowsOf(output.rows()) : List.of();
+    return failure == null ? rowsOf(tree()) : List.of();
   }
 
   @Override
   public Diff diffFrom(Result older) {
-    RowTree old = ((SortedResult) older).output.rows();
-    IntList removed = new IntArrayList();
-    IntList addedAt = new IntArrayList();
-    List<List<@Nullable Object>> added = new ArrayList<>();
+    RowTree old = ((SortedResult) older).tree();
+    IntList removed = new IntArrayList(2);
+    IntList addedAt = new IntArrayList(2);
+    List<List<@Nullable Object>> added = new ArrayList<>(2);
     TreeDiff.between(
         old,
-        output.rows(),
-        output.order(),
+        tree(),
+        order(),
         (row, position, weight) -> {
           for (int i = 0; i < Math.abs(weight); i++) {
             (weight < 0 ? removed : addedAt).add((int) position + i);
@@ -96,24 +94,24 @@ final class SortedResult implements Result {
   boolean isSameAs(SortedResult other) {
     if (columns.isEmpty()) {
       // A shared part is read with its error's stage, and with its rows even while it fails.
-      return Objects.equals(output.error(), other.output.error()) && !differsFrom(other);
+      return Objects.equals(error(), other.error()) && !differsFrom(other);
     }
     if (failure != null || other.failure != null) {
       return Objects.equals(failure, other.failure);
     }
-    if (output.rows().size() != other.output.rows().size()) {
+    if (tree().size() != other.tree().size()) {
       return false;
     }
-    return !differsFrom(other) || (output.hasHiddenKeys() && diffFrom(other).isEmpty());
+    return !differsFrom(other) || (hasHiddenKeys() && diffFrom(other).isEmpty());
   }
 
   private boolean differsFrom(SortedResult other) {
-    return TreeDiff.any(other.output.rows(), output.rows(), output.order());
+    return TreeDiff.any(other.tree(), tree(), order());
   }
 
   /** A hidden sort key can change, and even move its row, while the list of rows stays the same. */
   private boolean looksTheSame(RowTree old, IntList removed, IntList addedAt) {
-    if (removed.size() != addedAt.size() || removed.isEmpty() || !output.hasHiddenKeys()) {
+    if (removed.size() != addedAt.size() || removed.isEmpty() || !hasHiddenKeys()) {
       return removed.isEmpty() && addedAt.isEmpty();
     }
     // Outside these spans, as many rows have gone as have come, so the rest are where they were.
@@ -121,7 +119,7 @@ final class SortedResult implements Result {
     for (int i = 0; i < removed.size(); i++) {
       at = Math.max(at, Math.min(removed.getInt(i), addedAt.getInt(i)));
       for (; at <= Math.max(removed.getInt(i), addedAt.getInt(i)); at++) {
-        if (!visible(old.rowAt(at)).equals(visible(output.rows().rowAt(at)))) {
+        if (!visible(old.rowAt(at)).equals(visible(tree().rowAt(at)))) {
           return false;
         }
       }
@@ -147,7 +145,7 @@ final class SortedResult implements Result {
   private List<@Nullable Object> visible(Row row) {
     @Nullable Object[] values = new Object[columns.size()];
     for (int i = 0; i < values.length; i++) {
-      Object value = row.values()[output.position(i)];
+      Object value = row.values()[position(i)];
       values[i] =
           value instanceof Number || value instanceof String
               ? value

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Listing(List<Integer> slots, RowOrder order, int position) {
   /** The elements of a tree's rows. It fails if the list is too large. */
   static List<?> of(RowTree rows, int position, boolean distinct) {
-    List<@Nullable Object> list = new ArrayList<>();
+    List<@Nullable Object> list = new ArrayList<>(rows.entries());
     Set<@Nullable Object> seen = distinct ? new HashSet<>() : null;
     rows.forEach(row -> {
       Object value = row.values()[position];

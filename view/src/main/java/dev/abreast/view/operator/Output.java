@@ -1,28 +1,72 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
+import dev.abreast.view.row.TreeDiff;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a pipeline yields. It is immutable.
- *
- * @param error if there is one, the rows mean nothing
- * @param step the one that sorted the rows
- */
-public record Output(@Nullable QueryError error, RowTree rows, SortStep step) {
-  public RowOrder order() {
+/** What a pipeline yields. It doesn't change, and any thread may use it. */
+public class Output {
+  private static final int FEW_CHANGES = 1024;
+
+  private final @Nullable QueryError error;
+  private final RowTree rows;
+  private final SortStep step;
+
+  /** The last that were asked for, since all that take a shared part ask for the same. */
+  private volatile @Nullable Changes changes;
+
+  private record Changes(RowTree since, List<Row> rows) {}
+
+  Output(@Nullable QueryError error, RowTree rows, SortStep step) {
+    this.error = error;
+    this.rows = rows;
+    this.step = step;
+  }
+
+  protected Output(Output other) {
+    this(other.error, other.rows, other.step);
+  }
+
+  /** If there is one, the rows mean nothing. */
+  public final @Nullable QueryError error() {
+    return error;
+  }
+
+  public final RowTree tree() {
+    return rows;
+  }
+
+  public final RowOrder order() {
     return step.order;
   }
 
   /** Where a column is in a row, which may also hold sort keys. */
-  public int position(int column) {
+  public final int position(int column) {
     return step.columns[column];
   }
 
   /** Whether rows are sorted by something that isn't a column. */
-  public boolean hasHiddenKeys() {
+  public final boolean hasHiddenKeys() {
     return step.hasHiddenKeys;
+  }
+
+  /** The rows that came and went, with their weights. */
+  @SuppressWarnings("ReferenceEquality") // Trees have no equality but identity.
+  public final List<Row> changesSince(RowTree old) {
+    Changes known = changes;
+    if (known != null && known.since == old) {
+      return known.rows;
+    }
+    List<Row> found = new ArrayList<>();
+    TreeDiff.between(old, rows, order(), (row, _, n) -> found.add(new Row(row.values(), n)));
+    if (found.size() <= FEW_CHANGES) {
+      changes = new Changes(old, found);
+    }
+    return found;
   }
 }

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowTree;
-import dev.abreast.view.row.TreeDiff;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,7 @@ public final class PartStep extends StatefulStep {
     void begin(Run run) {
       Output before = requireNonNull(run.touches.partBefore);
       Changes.fail(run, before.error(), -1);
-      ((Changes) run.task(PartStep.this)).takeChangesSince(before.rows(), run);
+      ((Changes) run.task(PartStep.this)).takeChangesSince(before.tree(), run);
     }
 
     @Override
@@ -56,7 +54,8 @@ public final class PartStep extends StatefulStep {
   }
 
   private final class Changes extends Task {
-    private final ArrayDeque<Row> pending = new ArrayDeque<>(4);
+    private List<Row> pending = List.of();
+    private int next;
 
     /** Takes the row that starts the plan. */
     @Override
@@ -67,8 +66,7 @@ public final class PartStep extends StatefulStep {
     private void takeChangesSince(RowTree old, Run run) {
       Output part = requireNonNull(run.part);
 
-      TreeDiff.between(
-          old, part.rows(), part.order(), (row, _, n) -> pending.add(new Row(row.values(), n)));
+      pending = part.changesSince(old);
       busy = !pending.isEmpty();
       fail(run, part.error(), 1);
     }
@@ -83,15 +81,15 @@ public final class PartStep extends StatefulStep {
     void work(Run run) {
 
       Output part = requireNonNull(run.part);
-      for (long end = run.sliceEnd(); run.work() < end && !pending.isEmpty(); ) {
-        Row row = pending.removeFirst();
+      for (long end = run.sliceEnd(); run.work() < end && next < pending.size(); ) {
+        Row row = pending.get(next++);
         for (int i = 0; i < columns.length; i++) {
           run.set(columns[i], row.values()[part.position(i)]);
         }
         run.charge(1);
         emit(run, row.weight());
       }
-      busy = !pending.isEmpty();
+      busy = next < pending.size();
     }
   }
 }

@@ -43,9 +43,9 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
       throw error;
     }
     if (yields instanceof Yields.Counted(boolean onlyExistence)) {
-      return onlyExistence ? (Object) !output.rows().isEmpty() : (Object) output.rows().size();
+      return onlyExistence ? (Object) !output.tree().isEmpty() : (Object) output.tree().size();
     }
-    return Listing.of(output.rows(), output.position(0), false);
+    return Listing.of(output.tree(), output.position(0), false);
   }
 
   private record Recorder(Reads reads) implements Watches {

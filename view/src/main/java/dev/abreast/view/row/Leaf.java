@@ -1,7 +1,5 @@
 package dev.abreast.view.row;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +13,7 @@ final class Leaf extends RowTree {
   static final Leaf EMPTY = new Leaf(new byte[0], null, 0, 0, 0);
 
   static final int MAX_ROWS = 64;
-  static final int MAX_BYTES = 1024;
+  static final int MAX_BYTES = 640;
   static final int END_BYTES = 2;
 
   private static final int SMALL_SHARE = 4;
@@ -63,19 +61,18 @@ final class Leaf extends RowTree {
 
   @Override
   long sizeAt(int item) {
-    return size() == entries() ? 1 : new Unpacker(data, start(item)).weight;
+    return size() == entries() ? 1 : Records.weight(data, start(item));
   }
 
   @Override
   long rankAt(int item) {
-    Unpacker record = new Unpacker(data, start(item));
-    return record.isBoxed() ? record.integer() : record.rank();
+    return Records.rank(data, start(item));
   }
 
   @Override
   @Nullable Object[] valuesAt(int item) {
-    Unpacker record = new Unpacker(data, start(item));
-    return record.isBoxed() ? requireNonNull(boxAt(item)) : record.values();
+    @Nullable Object[] box = boxAt(item);
+    return box != null ? box : Records.values(data, start(item));
   }
 
   @Override

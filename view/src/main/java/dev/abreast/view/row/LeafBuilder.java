@@ -112,12 +112,9 @@ final class LeafBuilder {
     long size = 0;
     long boxedBytes = 0;
     for (int item = from; item < to; item++) {
-      Unpacker record = new Unpacker(records, starts[item]);
-      size = Math.addExact(size, record.weight);
-      if (record.isBoxed()) {
-        var _ = record.integer();
-        boxedBytes += record.integer();
-      }
+      int record = starts[item];
+      size = Math.addExact(size, Records.weight(records, record));
+      boxedBytes += Records.isBoxed(records, record) ? Records.boxBytes(records, record) : 0;
     }
     var own = boxedBytes == 0 ? null : Arrays.copyOfRange(boxes(0), from, to);
     return new Leaf(data, own, boxedBytes, size, to - from);

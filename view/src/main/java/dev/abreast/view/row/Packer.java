@@ -66,12 +66,8 @@ final class Packer {
     return packer;
   }
 
-  static boolean isBoxed(byte[] data, int at) {
-    return (data[at] & (WEIGHTED - 1)) == BOXED;
-  }
-
   boolean isBoxed() {
-    return isBoxed(bytes, 0);
+    return Records.isBoxed(bytes, 0);
   }
 
   /** Zeros after a record make no difference to its hash. */
@@ -110,6 +106,7 @@ final class Packer {
     }
   }
 
+  @SuppressWarnings("IfChainToSwitch") // A switch on types is a call that isn't always inlined.
   private boolean value(@Nullable Object value) {
     if (value instanceof Long integer) {
       integer(integer);

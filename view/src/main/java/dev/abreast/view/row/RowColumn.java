@@ -55,8 +55,10 @@ public abstract class RowColumn {
   }
 
   final @Nullable Object[] valuesAt(int number) {
-    Unpacker record = new Unpacker(data, number * width);
-    return record.isBoxed() ? requireNonNull(requireNonNull(boxes)[number]) : record.values();
+    int at = number * width;
+    return Records.isBoxed(data, at)
+        ? requireNonNull(requireNonNull(boxes)[number])
+        : Records.values(data, at);
   }
 
   final Packer recordAt(int number) {
@@ -64,7 +66,7 @@ public abstract class RowColumn {
   }
 
   final long weightAt(int number) {
-    return new Unpacker(data, number * width).weight;
+    return Records.weight(data, number * width);
   }
 
   /** Puts a row where there is none. */
@@ -93,7 +95,7 @@ public abstract class RowColumn {
   /** A record's length, without the zeros that it ends in, or else what its box takes. */
   private long bytesAt(int number) {
     int at = number * width;
-    if (Packer.isBoxed(data, at)) {
+    if (Records.isBoxed(data, at)) {
       return Sizes.ofRow(valuesAt(number));
     }
     int length = width;

@@ -9,7 +9,7 @@ public final class RowOrder implements Comparator<Row> {
   private final int[] positions;
   private final Order[] orders;
 
-  /** What to multiply the order of two {@link Ranks} by. */
+  /** How a row compares with one of lower {@linkplain Ranks rank}. */
   private final int direction;
 
   /** The first key, if there is any, must be a row's first value. */
@@ -38,17 +38,21 @@ public final class RowOrder implements Comparator<Row> {
 
   /** Compares a value with a row's, as one key of the order does. */
   public int compareKey(int key, @Nullable Object value, Row row) {
-    int byRank = key == 0 ? Long.compare(Ranks.of(value), row.rank) : 0;
-    return byRank != 0
-        ? direction * byRank
+    long rank = key == 0 ? Ranks.of(value) : row.rank;
+    return rank != row.rank
+        ? compareRanks(rank, row.rank)
         : orders[key].compare(value, row.values()[positions[key]]);
   }
 
   @Override
   public int compare(Row left, Row right) {
     return left.rank != right.rank
-        ? direction * Long.compare(left.rank, right.rank)
+        ? compareRanks(left.rank, right.rank)
         : compareValues(left.values(), right.values());
+  }
+
+  private int compareRanks(long left, long right) {
+    return left < right ? -direction : direction;
   }
 
   private int compareValues(@Nullable Object[] left, @Nullable Object[] right) {

@@ -151,7 +151,7 @@ public abstract sealed class RowTree permits Leaf, Branch {
   /** The weight of a range of items. */
   final long sizeOf(int from, int to) {
     if (size == entries && this instanceof Leaf) {
-      return to - from;
+      return (long) to - from;
     }
     long sum = 0;
     for (int item = from; item < to; item++) {

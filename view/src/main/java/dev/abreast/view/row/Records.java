@@ -1,0 +1,135 @@
+package dev.abreast.view.row;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.model.VertexId;
+import dev.abreast.view.eval.VertexRef;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records that a {@link Packer} wrote, each given by an array and where it starts. */
+final class Records {
+  private Records() {}
+
+  static boolean isBoxed(byte[] data, int record) {
+    return header(data, record) == Packer.BOXED;
+  }
+
+  static long weight(byte[] data, int record) {
+    return data[record] < 0 ? integer(data, record + 1) : 1;
+  }
+
+  /** The values of a packed row. */
+  static @Nullable Object[] values(byte[] data, int record) {
+    return values(data, body(data, record), header(data, record) - Packer.PACKED);
+  }
+
+  /** The {@link Ranks rank} of a leaf's row, without an object for a number. */
+  static long rank(byte[] data, int record) {
+    if (header(data, record) == Packer.PACKED) {
+      return 0;
+    }
+    int at = body(data, record);
+    int tag = data[at] & 0xFF;
+    if (tag > Packer.INTEGER) {
+      long integer = integer(data, at);
+      return isBoxed(data, record) ? integer : Ranks.ofNumber((double) integer);
+    }
+    return tag == Packer.DOUBLE ? Ranks.ofNumber(real(data, at)) : Ranks.of(value(data, at));
+  }
+
+  /** What the values of a leaf's boxed row take. */
+  static long boxBytes(byte[] data, int record) {
+    return integer(data, end(data, body(data, record)));
+  }
+
+  private static int header(byte[] data, int record) {
+    return data[record] & (Packer.WEIGHTED - 1);
+  }
+
+  private static int body(byte[] data, int record) {
+    return data[record] < 0 ? end(data, record + 1) : record + 1;
+  }
+
+  private static @Nullable Object[] values(byte[] data, int first, int count) {
+    @Nullable Object[] values = new Object[count];
+    for (int i = 0, at = first; i < count; i++, at = end(data, at)) {
+      values[i] = value(data, at);
+    }
+    return values;
+  }
+
+  private static @Nullable Object value(byte[] data, int at) {
+    int tag = data[at] & 0xFF;
+    if (tag > Packer.INTEGER) {
+      return Long.valueOf(integer(data, at));
+    }
+    return switch (tag) {
+      case Packer.NULL -> null;
+      case Packer.FALSE -> false;
+      case Packer.TRUE -> true;
+      case Packer.DOUBLE -> Double.valueOf(real(data, at));
+      case Packer.LATIN_STRING -> new String(data, at + 2, data[at + 1], ISO_8859_1);
+      case Packer.LIST -> Arrays.asList(values(data, at + 2, data[at + 1]));
+      case Packer.VERTEX -> vertex(data, at + 1);
+      default -> Integer.valueOf((int) number(data, at, tag - Packer.HANDLE));
+    };
+  }
+
+  /** Where the value that starts here ends. */
+  private static int end(byte[] data, int at) {
+    int tag = data[at] & 0xFF;
+    if (tag > Packer.HANDLE) {
+      return at
+          + 1
+          + (tag >= Packer.SMALL_INTEGER ? 0 : (tag - Packer.HANDLE - 1) % Long.BYTES + 1);
+    }
+    return switch (tag) {
+      case Packer.DOUBLE -> at + 1 + Long.BYTES;
+      case Packer.LATIN_STRING -> at + 2 + data[at + 1];
+      case Packer.LIST -> endOfAll(data, at + 2, data[at + 1]);
+      case Packer.VERTEX -> endOfAll(data, at + 1, 3);
+      default -> at + 1;
+    };
+  }
+
+  private static int endOfAll(byte[] data, int first, int count) {
+    int at = first;
+    for (int i = 0; i < count; i++) {
+      at = end(data, at);
+    }
+    return at;
+  }
+
+  private static VertexRef vertex(byte[] data, int at) {
+    int label = end(data, at);
+    Object id = requireNonNull(value(data, end(data, label)));
+    return new VertexRef(
+        (int) integer(data, at), new VertexId((String) requireNonNull(value(data, label)), id));
+  }
+
+  private static double real(byte[] data, int at) {
+    return Double.longBitsToDouble((long) Packer.LONGS.get(data, at + 1));
+  }
+
+  private static long integer(byte[] data, int at) {
+    int tag = data[at] & 0xFF;
+    return tag >= Packer.SMALL_INTEGER
+        ? tag - Packer.SMALL_INTEGER
+        : number(data, at, tag - Packer.INTEGER);
+  }
+
+  /** Where it can, it loads the long that ends with the payload, and shifts the rest out. */
+  private static long number(byte[] data, int at, int size) {
+    int last = at + size;
+    if (last >= Long.BYTES) {
+      return (long) Packer.LONGS.get(data, last + 1 - Long.BYTES) >> (Long.SIZE - size * Byte.SIZE);
+    }
+    long value = data[last];
+    for (int i = last - 1; i > at; i--) {
+      value = (value << Byte.SIZE) | (data[i] & 0xFF);
+    }
+    return value;
+  }
+}
