@@ -30,7 +30,7 @@ final class BenchOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads that read sockets, in each process (default: 1 for 8 cores, up to 4).")
+      description = "Threads that read sockets, in each process (default: 1 for 4 cores, up to 4).")
   private int threads = defaultThreads();
 
   @Option(
@@ -52,7 +52,7 @@ final class BenchOptions {
   private double checks = 30;
 
   static int defaultThreads() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   }
 
   /** How many processes it takes to hold this many sockets. */
