@@ -32,7 +32,7 @@ final class SocketThread implements Executor {
 
   SocketThread(EventLoop loop, LiveEngine engine) {
     this.loop = loop;
-    this.lane = engine.lane(this);
+    this.lane = engine.lane(new LaneTasks(this));
   }
 
   Lane lane() {
@@ -59,6 +59,13 @@ final class SocketThread implements Executor {
       loop.execute(Fatal.guarded(task));
     } catch (RejectedExecutionException stopped) {
       LOG.trace("Dropped a task after closing", stopped);
+    }
+  }
+
+  /** Runs a task once the loop has looked at its sockets again, as it does before any timer. */
+  void afterReading(Runnable task) {
+    if (!loop.isShuttingDown()) {
+      var _ = schedule(0, task);
     }
   }
 
