@@ -51,8 +51,10 @@ public final class Node implements AutoCloseable {
     PrometheusRegistry registry = new PrometheusRegistry();
     traffic = new Traffic(maxConnections(), registry);
 
+    Heap heap = new Heap();
+    heap.fit(0);
     LiveOptions limits =
-        LiveOptions.forHeap(Runtime.getRuntime().maxMemory()).withMaxGroups(config.maxGroups());
+        LiveOptions.forHeap(heap.estimatedLimitBytes()).withMaxGroups(config.maxGroups());
     Coupling coupling = new Coupling(limits, traffic);
     replication =
         Replication.start(
@@ -67,7 +69,12 @@ public final class Node implements AutoCloseable {
                 config.history()),
             coupling);
     LiveEngine engine = coupling.startEngine(replication, threads.host());
-    threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
+    threads.every(
+        LiveEngine.TIMER_MILLIS,
+        () -> {
+          engine.onTimer();
+          heap.fit(engine.stats().memoryBytes());
+        });
 
     Gate gate =
         new Gate(

@@ -1,0 +1,38 @@
+package dev.abreast.server;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Keeps the Java heap in proportion to the node's views. ZGC lets garbage fill the heap up to its
+ * soft limit, however little is live, so one fixed limit would either waste memory on a node with
+ * few consoles or keep the collector of a full node running all the time.
+ */
+final class Heap {
+  private static final long LEAST_BYTES = 1L << 30;
+
+  /** The views themselves, the connections that watch them, and as much again for garbage. */
+  private static final int BYTES_FOR_A_VIEW_BYTE = 3;
+
+  private static final long STEP_BYTES = 64L << 20;
+
+  private final HotSpotDiagnosticMXBean jvm =
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+  private final long limitBytes = Runtime.getRuntime().maxMemory();
+  private long softLimitBytes;
+
+  /** The limit in the terms of the engine's estimates, which take a reference to be four bytes. */
+  long estimatedLimitBytes() {
+    boolean narrow = Boolean.parseBoolean(jvm.getVMOption("UseCompressedOops").getValue());
+    return narrow ? limitBytes : limitBytes / 3 * 2;
+  }
+
+  /** Moves the soft limit to suit views of this estimated size. One thread calls it. */
+  void fit(long viewBytes) {
+    long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes);
+    if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
+      softLimitBytes = wanted;
+      jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));
+    }
+  }
+}
