@@ -5,6 +5,7 @@ import dev.abreast.model.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** How a delta changes one member. */
@@ -41,35 +42,50 @@ public sealed interface MemberUpdate {
       if (!(before instanceof Rows(var columns, var old))) {
         throw new ProtocolViolation("a delta edits a member that has no rows");
       }
-      if (count < 0 || old.size() - remove.size() + add.size() != count) {
+      var rows = new ArrayList<List<@Nullable Object>>(old.size() + add.size());
+      splice(old.size(), (from, to) -> rows.addAll(old.subList(from, to)), rows::add);
+      return new Rows(columns, Collections.unmodifiableList(rows));
+    }
+
+    /**
+     * Goes through the new rows in order, as runs of old rows that stay and rows that come.
+     *
+     * @throws ProtocolViolation if the edit does not fit that many old rows
+     */
+    public void splice(int oldCount, Run keep, Consumer<List<@Nullable Object>> insert) {
+      if (count < 0 || oldCount - remove.size() + add.size() != count) {
         throw new ProtocolViolation(
             "%d rows, less %d, plus %d, are not %d"
-                .formatted(old.size(), remove.size(), add.size(), count));
+                .formatted(oldCount, remove.size(), add.size(), count));
       }
-      var rows = new ArrayList<List<@Nullable Object>>(count);
       int from = 0;
       int removed = 0;
       int added = 0;
-      while (from < old.size() || added < add.size()) {
-        int toRemove = (removed < remove.size() ? remove.get(removed) : old.size()) - from;
-        int toAdd = (added < add.size() ? add.get(added).position() : count) - rows.size();
-        int kept = Math.min(Math.min(toRemove, toAdd), old.size() - from);
+      while (from < oldCount || added < add.size()) {
+        int position = from - removed + added;
+        int toRemove = (removed < remove.size() ? remove.get(removed) : oldCount) - from;
+        int toAdd = (added < add.size() ? add.get(added).position() : count) - position;
+        int kept = Math.min(Math.min(toRemove, toAdd), oldCount - from);
         if (kept > 0) {
-          rows.addAll(old.subList(from, from + kept));
+          keep.accept(from, from + kept);
           from += kept;
         } else if (toAdd == 0 && added < add.size()) {
-          rows.add(add.get(added++).row());
-        } else if (toRemove == 0 && removed < remove.size() && from < old.size()) {
+          insert.accept(add.get(added++).row());
+        } else if (toRemove == 0 && removed < remove.size() && from < oldCount) {
           removed++;
           from++;
         } else {
           break;
         }
       }
-      if (removed < remove.size() || added < add.size() || rows.size() != count) {
+      if (removed < remove.size() || added < add.size() || from < oldCount) {
         throw new ProtocolViolation("a delta's positions do not ascend within the rows");
       }
-      return new Rows(columns, Collections.unmodifiableList(rows));
     }
+  }
+
+  /** Takes the old rows from one position up to another. */
+  interface Run {
+    void accept(int from, int to);
   }
 }

@@ -5,11 +5,9 @@ import dev.abreast.bench.measure.Sample;
 import dev.abreast.bench.net.Lane;
 import dev.abreast.bench.net.Link;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
-import dev.abreast.model.Rows;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
@@ -28,7 +26,7 @@ final class Auditor implements Link.Owner {
   /** How many times longer it rests than it waited for reads. */
   private static final int REST_FACTOR = 4;
 
-  private record Check(String claim, long revision, Map<String, MemberResult> held) {}
+  private record Check(String claim, long revision, Map<String, HeldMember> held) {}
 
   private final Link link;
   private final Consumer<Sample> samples;
@@ -56,7 +54,7 @@ final class Auditor implements Link.Owner {
   }
 
   void checkPush(
-      int console, Map<String, Member> members, long revision, Map<String, MemberResult> held) {
+      int console, Map<String, Member> members, long revision, Map<String, HeldMember> held) {
     read(
         members,
         new Check("console %d at revision %d".formatted(console, revision), revision, held));
@@ -64,13 +62,13 @@ final class Auditor implements Link.Owner {
 
   /** A push claims that the group was unchanged just before {@code first}, the clock apart. */
   void checkFirst(
-      int console, Map<String, Member> members, long first, Map<String, MemberResult> before) {
+      int console, Map<String, Member> members, long first, Map<String, HeldMember> before) {
     Map<String, Member> timeless = new LinkedHashMap<>(members);
     timeless
         .values()
         .removeIf(member -> member.query().toLowerCase(Locale.ROOT).contains("timestamp"));
     if (!timeless.isEmpty()) {
-      Map<String, MemberResult> held = new HashMap<>(before);
+      Map<String, HeldMember> held = new HashMap<>(before);
       held.keySet().retainAll(timeless.keySet());
       String claim =
           "console %d was told first=%d, but had changed before".formatted(console, first);
@@ -131,31 +129,13 @@ final class Auditor implements Link.Owner {
       return "a read at that revision was served at " + read.revision();
     }
     for (var member : check.held.entrySet()) {
-      String difference = difference(member.getValue(), read.members().get(member.getKey()));
+      MemberResult fresh = read.members().get(member.getKey());
+      String difference =
+          fresh == null ? "is missing from a read" : member.getValue().differenceFrom(fresh);
       if (difference != null) {
         return "member \"" + member.getKey() + "\" " + difference;
       }
     }
     return null;
-  }
-
-  private static @Nullable String difference(MemberResult held, @Nullable MemberResult read) {
-    if (held.equals(read)
-        || (held instanceof Failure mine
-            && read instanceof Failure theirs
-            && mine.code() == theirs.code())) {
-      return null;
-    }
-    if (held instanceof Rows mine && read instanceof Rows theirs) {
-      for (int i = 0; i < Math.min(mine.rows().size(), theirs.rows().size()); i++) {
-        if (!mine.rows().get(i).equals(theirs.rows().get(i))) {
-          return "holds %s in row %d, where a read gives %s"
-              .formatted(mine.rows().get(i), i, theirs.rows().get(i));
-        }
-      }
-      return "holds %d rows of %s, where a read gives %d of %s"
-          .formatted(mine.rows().size(), mine.columns(), theirs.rows().size(), theirs.columns());
-    }
-    return "holds %s, where a read gives %s".formatted(held, read);
   }
 }

@@ -8,7 +8,6 @@ import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
-import dev.abreast.model.MemberResult;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
@@ -154,7 +153,7 @@ final class Console implements Link.Owner {
               .formatted(push.revision(), leastFirstRevision));
     }
     long previous = state.revision();
-    Map<String, MemberResult> before = auditNext && !isFirst ? state.copy() : null;
+    Map<String, HeldMember> before = auditNext && !isFirst ? state.copy() : null;
     state.apply(push);
     samples.accept(
         isFirst

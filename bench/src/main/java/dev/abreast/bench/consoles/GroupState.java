@@ -1,6 +1,5 @@
 package dev.abreast.bench.consoles;
 
-import dev.abreast.model.MemberResult;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What a console holds, and the rules that each push must obey. */
 final class GroupState {
   private final Set<String> names;
-  private final Map<String, MemberResult> members = new HashMap<>();
+  private final Map<String, HeldMember> members = new HashMap<>();
   private long revision = Protocol.NONE;
   private long timeMillis = Long.MIN_VALUE;
   private @Nullable String fingerprint;
@@ -33,7 +32,7 @@ final class GroupState {
     return fingerprint;
   }
 
-  Map<String, MemberResult> copy() {
+  Map<String, HeldMember> copy() {
     return Map.copyOf(members);
   }
 
@@ -57,7 +56,7 @@ final class GroupState {
         if (!isEmpty()) {
           checkFirst(push);
         }
-        members.putAll(snapshot.members());
+        snapshot.members().forEach((name, result) -> members.put(name, HeldMember.of(result)));
         fingerprint = snapshot.fingerprint();
       }
       case Response.Delta delta -> {
@@ -68,7 +67,7 @@ final class GroupState {
           checkFirst(push);
         }
         for (var update : delta.members().entrySet()) {
-          if (members.computeIfPresent(update.getKey(), (_, old) -> update.getValue().applyTo(old))
+          if (members.computeIfPresent(update.getKey(), (_, old) -> old.after(update.getValue()))
               == null) {
             throw violation(push, "has the unknown member " + update.getKey());
           }
