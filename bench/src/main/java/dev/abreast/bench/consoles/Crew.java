@@ -30,6 +30,12 @@ final class Crew {
   /** A full inbox stops the socket threads, which then shows as latency. */
   private static final int INBOX_MESSAGES = 1 << 18;
 
+  /** A tick that brings this many times the usual number of messages is part of a burst. */
+  private static final int BURST_FACTOR = 2;
+
+  private static final int LEAST_BURST = 64;
+  private static final int MOST_TICKS_PUT_OFF = 100;
+
   private static final int FINAL_AUDITS = 500;
   private static final int FINAL_AUDITS_AT_ONCE = 16;
 
@@ -50,6 +56,8 @@ final class Crew {
   private long graphRevision;
   private double checksPerTick;
   private double checksOwed;
+  private double usualArrivals;
+  private int ticksPutOff;
 
   Crew(Dialer dialer, int place, Consumer<List<Sample>> sink) {
     this.sink = sink;
@@ -131,7 +139,8 @@ final class Crew {
       consoles.forEach(Console::close);
       auditor.link().close();
       auditor.onDown(0);
-      tick();
+      inbox.drainTo(drained);
+      work();
     });
   }
 
@@ -149,8 +158,20 @@ final class Crew {
     }
   }
 
+  /** Parsing waits for the end of a burst, so that it takes no core from the threads that read. */
   private void tick() {
-    inbox.drainTo(drained);
+    int arrivals = inbox.drainTo(drained);
+    usualArrivals += (arrivals - usualArrivals) / 1000;
+    if (arrivals > Math.max(LEAST_BURST, BURST_FACTOR * usualArrivals)
+        && ticksPutOff < MOST_TICKS_PUT_OFF) {
+      ticksPutOff++;
+    } else {
+      ticksPutOff = 0;
+      work();
+    }
+  }
+
+  private void work() {
     drained.forEach(Runnable::run);
     drained.clear();
     joining.removeIf(console -> !console.isJoining());
