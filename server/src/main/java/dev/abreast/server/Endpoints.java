@@ -32,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 
@@ -56,7 +57,7 @@ final class Endpoints {
     return List.of(
         new Route(POST, "/v1/commit", Role.WRITE, this::commit),
         new Route(POST, "/v1/query", Role.READ, this::query),
-        new Route(GET, "/v1/status", Role.READ, _ -> completedFuture(status())),
+        new Route(GET, "/v1/status", Role.READ, _ -> aside(this::status)),
         new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
         new Route(
@@ -69,11 +70,7 @@ final class Endpoints {
             "/v1/voters/remove",
             Role.ADMIN,
             body -> changeVoters(body, replication::removeVoter, Set::remove)),
-        new Route(
-            GET,
-            "/metrics",
-            Role.READ,
-            _ -> CompletableFuture.supplyAsync(metrics::scrape, backend.background())),
+        new Route(GET, "/metrics", Role.READ, _ -> aside(metrics::scrape)),
         // Load balancers probe with any of these.
         new Route(GET, "/readyz", null, _ -> readiness()),
         new Route(HEAD, "/readyz", null, _ -> readiness()),
@@ -107,6 +104,11 @@ final class Endpoints {
           }
         });
     return reply;
+  }
+
+  /** The first such answer loads classes for 200 ms, which no console should wait for. */
+  private CompletableFuture<Reply> aside(Supplier<Reply> answer) {
+    return CompletableFuture.supplyAsync(answer, backend.background());
   }
 
   private Reply status() {

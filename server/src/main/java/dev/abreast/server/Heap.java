@@ -9,6 +9,9 @@ import java.lang.management.ManagementFactory;
  * few consoles or keep the collector of a full node running all the time.
  */
 final class Heap {
+  /** How often {@link #fit} should be called. */
+  static final long FIT_MILLIS = 500;
+
   private static final long LEAST_BYTES = 1L << 30;
 
   /** The views themselves, the connections that watch them, and as much again for garbage. */
@@ -21,14 +24,23 @@ final class Heap {
   private final long limitBytes = Runtime.getRuntime().maxMemory();
   private long softLimitBytes;
 
+  Heap() {
+    setSoftLimit(0);
+  }
+
   /** The limit in the terms of the engine's estimates, which take a reference to be four bytes. */
   long estimatedLimitBytes() {
     boolean narrow = Boolean.parseBoolean(jvm.getVMOption("UseCompressedOops").getValue());
     return narrow ? limitBytes : limitBytes / 3 * 2;
   }
 
-  /** Moves the soft limit to suit views of this estimated size. One thread calls it. */
+  /** Suits the heap to views of this estimated size. It may take seconds. One thread calls it. */
   void fit(long viewBytes) {
+    setSoftLimit(viewBytes);
+    HugePages.collapseHeap();
+  }
+
+  private void setSoftLimit(long viewBytes) {
     long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes);
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;

@@ -52,7 +52,6 @@ public final class Node implements AutoCloseable {
     traffic = new Traffic(maxConnections(), registry);
 
     Heap heap = new Heap();
-    heap.fit(0);
     LiveOptions limits =
         LiveOptions.forHeap(heap.estimatedLimitBytes()).withMaxGroups(config.maxGroups());
     Coupling coupling = new Coupling(limits, traffic);
@@ -69,13 +68,8 @@ public final class Node implements AutoCloseable {
                 config.history()),
             coupling);
     LiveEngine engine = coupling.startEngine(replication, threads.host());
-    threads.every(
-        LiveEngine.TIMER_MILLIS,
-        () -> {
-          engine.onTimer();
-          heap.fit(engine.stats().memoryBytes());
-        });
-
+    threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
+    threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     Gate gate =
         new Gate(
             secret == null ? null : new Tokens(secret, InstantSource.system()),
