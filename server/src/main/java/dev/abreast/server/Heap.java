@@ -25,7 +25,7 @@ final class Heap {
   private long softLimitBytes;
 
   Heap() {
-    setSoftLimit(0);
+    fit(0);
   }
 
   /** The limit in the terms of the engine's estimates, which take a reference to be four bytes. */
@@ -34,13 +34,8 @@ final class Heap {
     return narrow ? limitBytes : limitBytes / 3 * 2;
   }
 
-  /** Suits the heap to views of this estimated size. It may take seconds. One thread calls it. */
+  /** Moves the soft limit to suit views of this estimated size. One thread calls it. */
   void fit(long viewBytes) {
-    setSoftLimit(viewBytes);
-    HugePages.collapseHeap();
-  }
-
-  private void setSoftLimit(long viewBytes) {
     long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes);
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
