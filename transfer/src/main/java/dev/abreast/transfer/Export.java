@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a graph that nobody writes to into the commits that build it: vertices, and then edges. */
@@ -113,6 +114,23 @@ public final class Export {
     return Update.setting(Collections.unmodifiableMap(properties));
   }
 
+  /** Properties that came in several commits may be too long, as JSON, for one request. */
+  private static Stream<Change> byProperty(Change change) {
+    return switch (change) {
+      case Change.Put(var vertex, var update) ->
+          apart(update).map(one -> new Change.Put(vertex, one));
+      case Change.Link(var edge, var update) ->
+          apart(update).map(one -> new Change.Link(edge, one));
+      case Change.Delete _, Change.Unlink _ -> Stream.of(change);
+    };
+  }
+
+  private static Stream<Update> apart(Update update) {
+    return update.set().entrySet().stream()
+        .map(property ->
+            Update.setting(Collections.singletonMap(property.getKey(), property.getValue())));
+  }
+
   private static int chars(@Nullable Object value) {
     return switch (value) {
       case Change.Put put -> chars(put.update().set());
@@ -157,7 +175,12 @@ public final class Export {
         var packer = new Batch.Packer(_ -> "", batch -> results.add(prepare.apply(batch.commit())));
         for (int i = 0; i < chunk.size(); i++) {
           Change change = changeOf.apply(chunk.getLong(i));
-          packer.add(0, List.of(change), chars(change));
+          int chars = chars(change);
+          if (chars <= Batch.MAX_CHARS) {
+            packer.add(0, List.of(change), chars);
+          } else {
+            byProperty(change).forEach(part -> packer.add(0, List.of(part), chars(part)));
+          }
         }
         packer.flush();
         return results;

@@ -197,6 +197,15 @@ class ImportTest {
   }
 
   @Test
+  void aVertexThatIsLongerThanARequestIsExportedInParts() throws IOException {
+    String line =
+        "{\"do\":[{\"put\":[\"A\",1],\"set\":{\"%s\":\"" + "\\n".repeat(5 << 20) + "\"}}]}\n";
+    String export = line.formatted("a") + line.formatted("b");
+    commits.add(write(export));
+    assertThat(load().equals(export)).isTrue();
+  }
+
+  @Test
   void aFaultyCommitIsRefusedWithItsLine() throws IOException {
     commits.add(write("{\"do\":[]}\n\n{\"do\":[{\"put\":[\"A\",1],\"sett\":{}}]}"));
     assertRefused("line 3", "sett");
