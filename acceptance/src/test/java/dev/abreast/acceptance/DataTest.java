@@ -131,6 +131,9 @@ class DataTest extends InShell {
     assertThat(shell.abreast("restore", "cut", "--data=x").awaitOutput("cut short").exitCode())
         .isEqualTo(1);
 
+    var overCluster = shell.abreast("restore", "saved", "--data=data");
+    assertThat(overCluster.awaitOutput("whole cluster's folder").exitCode()).isEqualTo(2);
+
     shell.abreast("restore", "saved", "--data=restored/voter-1").result();
     cluster = startCluster("restored", 3);
     assertThat(saved).contains("revision " + status(port + 3).path("revision") + ",");

@@ -24,6 +24,16 @@ final class ClusterFiles {
     manifest = folder.resolve("cluster.json");
   }
 
+  /** Data put straight into a cluster's folder would be passed over when that cluster starts. */
+  static Path requireNodeFolder(Path data) {
+    if (Files.exists(new ClusterFiles(data).layoutFile)) {
+      throw new IllegalArgumentException(
+          "%s is a whole cluster's folder; --data takes one node's, such as %s"
+              .formatted(data, data.resolve("voter-1")));
+    }
+    return data;
+  }
+
   /** The layout with which the cluster last became ready. */
   Optional<Layout> savedLayout() {
     return Files.exists(layoutFile)

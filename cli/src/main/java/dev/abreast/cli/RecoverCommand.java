@@ -30,7 +30,7 @@ final class RecoverCommand implements Callable<Integer> {
     if (!Files.isDirectory(data)) {
       throw new NoSuchFileException(data.toString());
     }
-    try (DataFolder folder = DataFolder.open(data)) {
+    try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data))) {
       NewCluster cluster = NewCluster.recover(folder);
       if (cluster.damage() != null) {
         System.err.println("abreast: the end of the log could not be read: " + cluster.damage());

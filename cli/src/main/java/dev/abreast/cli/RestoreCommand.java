@@ -43,7 +43,7 @@ final class RestoreCommand implements Callable<Integer> {
           System.out.printf("Restored %s, up to revision %d%n", Backups.describe(graph), revision);
         }
       } else {
-        try (DataFolder folder = DataFolder.open(data)) {
+        try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data))) {
           NewCluster cluster = NewCluster.restore(folder, graph);
           System.out.printf(
               "%s now starts cluster %s, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
