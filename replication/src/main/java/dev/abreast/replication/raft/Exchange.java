@@ -99,6 +99,9 @@ final class Exchange implements RpcPlugin.Outbox {
       }
       case RequestVoteRequest vote when !admission.allows(Position.of(vote)) ->
           reply.accept(Wire.refusal("the candidate is below this voter's floor"));
+      // JRaft's leader would back a rival whenever its slowest follower was late.
+      case RequestVoteRequest vote when vote.getPreVote() && node.isLeader(false) ->
+          reply.accept(Wire.refusal("this voter leads"));
       case RequestVoteRequest vote when vote.getPreVote() ->
           aside(done, () -> node.handlePreVoteRequest(vote));
       case RequestVoteRequest vote -> aside(done, () -> node.handleRequestVoteRequest(vote));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import java.io.IOException;
@@ -51,6 +52,28 @@ class ElectionTest extends PlayedVotersTestBase {
     grant(preVote);
 
     leadForAWhile(second, second.transport);
+  }
+
+  @Test
+  void aLeaderThatHasAMajorityBacksNoFollowerThatMissedItsHeartbeats() throws Exception {
+    for (int heartbeats = 0; heartbeats < 40; ) {
+      Asked asked = first.await(_ -> true);
+      if (asked.request() instanceof AppendEntriesRequest append) {
+        asked
+            .reply()
+            .accept(
+                AppendEntriesResponse.newBuilder()
+                    .setTerm(append.getTerm())
+                    .setSuccess(true)
+                    .build());
+        heartbeats++;
+        boolean backed =
+            second.winsPreVote(append.getTerm() + 1, new Position(append.getTerm(), 100));
+        assertThat(backed && self.equals(node.leader())).isFalse();
+      } else {
+        grant(asked);
+      }
+    }
   }
 
   /** The end of a link that was given up in a partition arrives long after that has healed. */

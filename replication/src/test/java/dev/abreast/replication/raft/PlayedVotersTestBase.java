@@ -98,6 +98,14 @@ abstract class PlayedVotersTestBase {
     }
 
     boolean winsVote(long inTerm, Position last) {
+      return isGranted(false, inTerm, last);
+    }
+
+    boolean winsPreVote(long inTerm, Position last) {
+      return isGranted(true, inTerm, last);
+    }
+
+    private boolean isGranted(boolean preVote, long inTerm, Position last) {
       Object answer =
           call(
               transport,
@@ -105,7 +113,7 @@ abstract class PlayedVotersTestBase {
                   .setGroupId(Exchange.GROUP)
                   .setServerId(address.toString())
                   .setPeerId(self.toString())
-                  .setPreVote(false)
+                  .setPreVote(preVote)
                   .setTerm(inTerm)
                   .setLastLogTerm(last.term())
                   .setLastLogIndex(last.index())
