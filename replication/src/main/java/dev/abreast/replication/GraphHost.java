@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Holds the node's present graph, and tells the server and the feed when it is replaced. */
 final class GraphHost implements Host {
-  private static final long LEAST_RING_BYTES = 128 << 20;
+  private static final long LEAST_RING_BYTES = 192 << 20;
 
   /** A block takes longer to replay than a graph of this many times its size takes to copy. */
   private static final int GRAPH_BYTES_PER_RING_BYTE = 10;
