@@ -26,6 +26,10 @@ public final class CheckpointSchedule {
   private static final long WRITTEN_BYTES_PER_SECOND = 16 << 20;
 
   private static final long LEAST_REPLAY_NANOS = SECONDS.toNanos(2);
+
+  /** No write is late until this share of the log for the next has come. Most end sooner. */
+  private static final double GRACE = 0.25;
+
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
   /**
@@ -115,7 +119,7 @@ public final class CheckpointSchedule {
 
   /** Whether, at its pace so far, a whole state would be written too late for a quick restart. */
   private synchronized boolean isLate(long writtenBytes) {
-    return writtenBytes < due(REPLAY_NANOS) * stateBytes;
+    return writtenBytes < (due(REPLAY_NANOS) - GRACE) / (1 - GRACE) * stateBytes;
   }
 
   /** Reaches 1 when a checkpoint is due. */
