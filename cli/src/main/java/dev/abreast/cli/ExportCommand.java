@@ -10,7 +10,6 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,21 +40,26 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file == null || file.toString().equals("-")) {
-      export(new FileOutputStream(FileDescriptor.out));
+      export(new FileOutputStream(FileDescriptor.out), false);
       return Exit.OK;
     }
     try (OutputFile output = new OutputFile(file)) {
-      OutputStream out = Channels.newOutputStream(output.channel());
-      export(file.toString().endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out);
+      export(Channels.newOutputStream(output.channel()), file.toString().endsWith(".gz"));
       output.publish();
       return Exit.OK;
     }
   }
 
-  private void export(OutputStream target) throws IOException, InterruptedException {
+  private void export(OutputStream target, boolean compressed)
+      throws IOException, InterruptedException {
     try (Graph graph = backup != null ? Backups.read(backup) : Backups.fetch(connection)) {
       try (OutputStream out = new BufferedOutputStream(target, BUFFER_BYTES)) {
-        new Export(graph, System.err::println).writeTo(out);
+        Export export = new Export(graph, System.err::println);
+        if (compressed) {
+          export.writeCompressedTo(out);
+        } else {
+          export.writeTo(out);
+        }
       }
       System.err.printf("Exported %s, at revision %d%n", Backups.describe(graph), graph.revision());
     }

@@ -101,6 +101,19 @@ public final class Graph implements AutoCloseable {
     return store.history.pinNewest();
   }
 
+  /** Fetches vertices that this thread is about to read, so that their cache misses overlap. */
+  public void prefetch(int[] vertices) {
+    CacheWarmer warmer = new CacheWarmer();
+    for (int vertex : vertices) {
+      store.entities.cells.warmSlot(vertex, warmer);
+    }
+    warmer.load(store.memory);
+    for (int vertex : vertices) {
+      store.entities.cells.warmValue(vertex, warmer);
+    }
+    warmer.load(store.memory);
+  }
+
   /**
    * Reports the keys touched by the revisions after {@code after}, up to and with {@code upTo}.
    *

@@ -11,17 +11,22 @@ import dev.abreast.model.Update;
 import dev.abreast.protocol.RequestJson;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a graph that nobody writes to into the commits that build it: vertices, and then edges. */
@@ -42,15 +47,41 @@ public final class Export {
 
   /** Writes JSON Lines, which {@link Import} reads. */
   public void writeTo(OutputStream out) {
+    write(out, UnaryOperator.identity());
+  }
+
+  /** Writes the same as gzip. Each line is a member of the file, so that all cores can compress. */
+  public void writeCompressedTo(OutputStream out) throws IOException {
+    out.write(compress(new byte[0])); // A file with no member is not gzip.
+    write(out, Export::compress);
+  }
+
+  private static byte[] compress(byte[] text) {
+    var compressed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(compressed)) {
+      out.write(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return compressed.toByteArray();
+  }
+
+  private static byte[] lineOf(Commit commit) {
+    byte[] json = RequestJson.encodeCommit(commit);
+    byte[] line = Arrays.copyOf(json, json.length + 1);
+    line[json.length] = '\n';
+    return line;
+  }
+
+  private void write(OutputStream out, UnaryOperator<byte[]> encoding) {
     Progress progress = newProgress();
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Line(byte[] json, int changes) {}
+    record Line(byte[] bytes, int changes) {}
     forEachCommit(
-        commit -> new Line(RequestJson.encodeCommit(commit), commit.changes().size()),
+        commit -> new Line(encoding.apply(lineOf(commit)), commit.changes().size()),
         line -> {
           try {
-            out.write(line.json());
-            out.write('\n');
+            out.write(line.bytes());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -85,20 +116,22 @@ public final class Export {
 
   /** Runs {@code prepare} on other cores, and {@code out} on this one, in order. */
   private <T> void forEachCommit(Function<Commit, T> prepare, Consumer<T> out) {
-    var chunks = new Chunks<>(prepare, out);
+    var work = new InOrder<List<T>>(results -> results.forEach(out));
+    var puts = new Chunks<>(vertex -> (int) vertex, this::put, prepare, work);
     Cursor vertices = new Cursor();
     for (snapshot.vertices(null, vertices); vertices.next(); ) {
-      chunks.add(vertices.vertex(), this::put);
+      puts.add(vertices.vertex());
     }
-    chunks.flush(this::put);
+    puts.flush();
+    var links = new Chunks<>(snapshot::to, this::link, prepare, work);
     Cursor edges = new Cursor();
     for (snapshot.vertices(null, vertices).prefetchVertices(); vertices.next(); ) {
       for (snapshot.edges(vertices.vertex(), null, Direction.OUT, edges); edges.next(); ) {
-        chunks.add(edges.edge(), this::link);
+        links.add(edges.edge());
       }
     }
-    chunks.flush(this::link);
-    chunks.work.finish();
+    links.flush();
+    work.finish();
   }
 
   private Change put(long vertex) {
@@ -135,7 +168,7 @@ public final class Export {
     return switch (value) {
       case Change.Put put -> chars(put.update().set());
       case Change.Link link -> chars(link.update().set());
-      case Map<?, ?> map -> chars(map.keySet()) + chars(map.values());
+      case Map<?, ?> map -> map.isEmpty() ? 0 : chars(map.keySet()) + chars(map.values());
       case Iterable<?> values -> {
         int chars = 0;
         for (Object element : values) {
@@ -149,28 +182,36 @@ public final class Export {
   }
 
   /** Gathers handles, and has each run of them made into commits. */
-  private static final class Chunks<T> {
-    final InOrder<List<T>> work;
-
+  private final class Chunks<T> {
+    private final LongToIntFunction coldVertexOf;
+    private final LongFunction<Change> changeOf;
     private final Function<Commit, T> prepare;
+    private final InOrder<List<T>> work;
     private LongList handles = new LongArrayList();
 
-    Chunks(Function<Commit, T> prepare, Consumer<T> out) {
+    Chunks(
+        LongToIntFunction coldVertexOf,
+        LongFunction<Change> changeOf,
+        Function<Commit, T> prepare,
+        InOrder<List<T>> work) {
+      this.coldVertexOf = coldVertexOf;
+      this.changeOf = changeOf;
       this.prepare = prepare;
-      this.work = new InOrder<>(results -> results.forEach(out));
+      this.work = work;
     }
 
-    void add(long handle, LongFunction<Change> changeOf) {
+    void add(long handle) {
       handles.add(handle);
       if (handles.size() == Batch.MAX_CHANGES) {
-        flush(changeOf);
+        flush();
       }
     }
 
-    void flush(LongFunction<Change> changeOf) {
+    void flush() {
       LongList chunk = handles;
       handles = new LongArrayList(Batch.MAX_CHANGES);
       work.submit(() -> {
+        graph.prefetch(chunk.longStream().mapToInt(coldVertexOf).toArray());
         List<T> results = new ArrayList<>();
         var packer = new Batch.Packer(_ -> "", batch -> results.add(prepare.apply(batch.commit())));
         for (int i = 0; i < chunk.size(); i++) {

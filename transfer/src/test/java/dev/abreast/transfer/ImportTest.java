@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -194,6 +199,21 @@ class ImportTest {
         """;
     commits.add(write("\uFEFF\n" + export.replace("\n", "\r\n\r\n")));
     assertThat(load()).isEqualTo(export);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000})
+  void aCompressedExportIsImportedWhole(int count) throws IOException {
+    Path file = folder.resolve("graph.jsonl.gz");
+    try (Graph graph = new Graph();
+        OutputStream out = Files.newOutputStream(file)) {
+      for (long id = 0; id < count; id++) {
+        graph.apply(0, Commit.of(new Change.Put(new VertexId("A", id), Update.NONE)));
+      }
+      new Export(graph, _ -> {}).writeCompressedTo(out);
+    }
+    commits.add(file);
+    assertThat(check().changes()).isEqualTo(count);
   }
 
   @Test
