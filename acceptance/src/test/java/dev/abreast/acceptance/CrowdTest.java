@@ -166,10 +166,13 @@ class CrowdTest extends InShell {
   }
 
   @Test
-  void aHandshakeThatBreaksTheRulesIsRefusedQuietly() throws Exception {
+  void aBrokenHandshakeOrRequestIsRefusedQuietly() throws Exception {
     shell.cluster(port, "--voters", 1);
     assertThat(readThrough(send(connect(), HANDSHAKE.replace(": 13", ": 8")), "\r\n\r\n"))
         .contains("426", "sec-websocket-version: 13");
+    Socket quitter = send(connect(), post("/v1/commit", 9) + "{");
+    quitter.shutdownOutput();
+    quitter.getInputStream().readAllBytes();
     send(connect(), HANDSHAKE + "too early").getInputStream().readAllBytes();
     assertThat(http(port, "/readyz", null).statusCode()).isEqualTo(200);
     assertThat(Files.readString(shell.folder.resolve("data/voter-1.log"))).doesNotContain("ERROR");

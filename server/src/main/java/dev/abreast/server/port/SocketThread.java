@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -105,7 +106,9 @@ final class SocketThread implements Executor {
 
   /** Closes a connection that failed. An error other than a lack of buffers halts the node. */
   static void drop(Channel channel, Throwable problem) {
-    if (problem instanceof IOException || problem instanceof DecoderException) {
+    if (problem instanceof IOException
+        || problem instanceof DecoderException
+        || problem instanceof PrematureChannelClosureException) {
       LOG.debug("Lost the connection from {}: {}", channel.remoteAddress(), problem.toString());
     } else if (problem instanceof Error && !(problem instanceof OutOfMemoryError)) {
       Fatal.escalate(problem);
