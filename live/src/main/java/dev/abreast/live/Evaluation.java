@@ -93,7 +93,9 @@ final class Evaluation {
     }
     long workBefore = running.work();
     boolean ended = running.proceed(budget);
-    chargedBytes = context.memory.charge(chargedBytes, resultBytes + running.memoryBytes());
+    chargedBytes =
+        context.memory.charge(
+            chargedBytes, resultBytes + running.memoryBytes() + running.plan().bytes());
     if (ended) {
       keep(running);
     }

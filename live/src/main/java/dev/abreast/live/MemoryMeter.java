@@ -1,6 +1,9 @@
 package dev.abreast.live;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.view.operator.Plan;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,6 +16,7 @@ final class MemoryMeter {
 
   private final long limitBytes;
   private final AtomicLong totalBytes = new AtomicLong();
+  private final Map<Plan, Integer> planUsers = new ConcurrentHashMap<>();
 
   MemoryMeter(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -42,6 +46,19 @@ final class MemoryMeter {
     }
     totalBytes.addAndGet(growth);
     return bytes;
+  }
+
+  /** Counts a plan once, for as long as it has users. */
+  void addUser(Plan plan) {
+    if (planUsers.merge(plan, 1, Integer::sum) == 1) {
+      totalBytes.addAndGet(plan.bytes());
+    }
+  }
+
+  void removeUser(Plan plan) {
+    if (planUsers.computeIfPresent(plan, (_, users) -> users == 1 ? null : users - 1) == null) {
+      release(plan.bytes());
+    }
   }
 
   void release(long chargedBytes) {

@@ -42,6 +42,7 @@ final class Runner implements Watches {
     if (view == null) {
       memberBytes = RequestMemory.weigh(List.of(member));
       view = context.planner.watch(key, snapshot, this);
+      context.memory.addUser(view.plan());
     }
     return view;
   }
@@ -74,6 +75,7 @@ final class Runner implements Watches {
     context.memory.release(chargedBytes);
     if (view != null) {
       view.close();
+      context.memory.removeUser(view.plan());
     }
     countWatches();
   }

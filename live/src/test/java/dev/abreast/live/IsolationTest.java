@@ -160,6 +160,27 @@ final class IsolationTest {
   }
 
   @Test
+  void aPlanCountsOnceHoweverManyViewsShareIt() {
+    String chain = "MATCH (a:None {id: %d})-[:R*1..32]->() RETURN a.p%d";
+    try (var node = loaded(LiveOptions.forHeap(32 << 20))) {
+      Screen alike = node.connect();
+      Screen unlike = node.connect();
+
+      for (int id = 1; id <= 200; id++) {
+        alike.subscribe(id, Map.of("m", new Member(chain.formatted(id, 0))));
+        node.settle();
+      }
+      assertThat(refusals(alike)).isEmpty();
+
+      for (int id = 1; id <= 200; id++) {
+        unlike.subscribe(id, Map.of("m", new Member(chain.formatted(0, id))));
+        node.settle();
+      }
+      assertThat(refusals(unlike)).isNotEmpty().allMatch(IsolationTest::saysWhenToRetry);
+    }
+  }
+
+  @Test
   void aFullNodeRefusesNewGroupsAndTakesThemAgainWhenItHasRoom() {
     try (var node = loaded(TestNode.OPTIONS.withMaxGroups(1))) {
       Screen screen = watch(node, Map.of("fuel", fuelOf(1)));

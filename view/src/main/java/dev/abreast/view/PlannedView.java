@@ -6,6 +6,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Pipeline;
+import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Touches;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +17,15 @@ final class PlannedView implements View {
 
   private final ShapeKey key;
   private final Pipeline pipeline;
-  private final List<WantedIndex> indexes;
+  private final Plan plan;
   private final int rowLimit;
   private @Nullable Touches touches;
   private @Nullable SortedResult result;
 
-  PlannedView(ShapeKey key, Pipeline pipeline, List<WantedIndex> indexes, int rowLimit) {
+  PlannedView(ShapeKey key, Pipeline pipeline, Plan plan, int rowLimit) {
     this.key = key;
     this.pipeline = pipeline;
-    this.indexes = indexes;
+    this.plan = plan;
     this.rowLimit = rowLimit;
   }
 
@@ -35,7 +36,12 @@ final class PlannedView implements View {
 
   @Override
   public List<WantedIndex> indexes() {
-    return indexes;
+    return plan.indexes();
+  }
+
+  @Override
+  public Plan plan() {
+    return plan;
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class Planner {
 
   private final ViewLimits limits;
   private final Tuning tuning;
+  private final PlannedShapes planned;
   private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
 
   /** The parser gives the same tree again for a recent text, which spares hashing all of it. */
@@ -51,6 +52,7 @@ public final class Planner {
   Planner(ViewLimits limits, Tuning tuning) {
     this.limits = limits;
     this.tuning = tuning;
+    planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 
   /**
@@ -109,12 +111,11 @@ public final class Planner {
   }
 
   private Shape.Planning plans(ViewKey key, Snapshot statistics) {
-    return ((ShapeKey) key).shape.plans(statistics, limits.rows());
+    return ((ShapeKey) key).shape.plans(statistics, limits.rows(), planned);
   }
 
   private View view(ShapeKey key, Plan plan, @Nullable Watches watches) {
     Pipeline pipeline = new Pipeline(plan, key.arguments, limits, tuning, watches);
-    return new PlannedView(
-        key, pipeline, plan.indexes(), key.isPart() ? Integer.MAX_VALUE : limits.rows());
+    return new PlannedView(key, pipeline, plan, key.isPart() ? Integer.MAX_VALUE : limits.rows());
   }
 }

@@ -34,7 +34,11 @@ final class Shape {
    * @param alone computes everything itself
    * @param sharing starts from the shared part, if there is one
    */
-  record Planning(long graphSize, Planned alone, Planned sharing) {}
+  record Planning(long graphSize, Planned alone, Planned sharing) {
+    long bytes() {
+      return alone.plan().bytes() + (sharing.equals(alone) ? 0 : sharing.plan().bytes());
+    }
+  }
 
   Shape(Block tree, boolean isPart) {
     this.tree = tree;
@@ -51,7 +55,7 @@ final class Shape {
     return readsClock;
   }
 
-  Planning plans(Snapshot statistics, int rowLimit) {
+  Planning plans(Snapshot statistics, int rowLimit, PlannedShapes kept) {
     long size = 1 + statistics.estimateVertices(null) + statistics.estimateEdges(null);
     Planning known = planning;
     if (known == null
@@ -63,8 +67,16 @@ final class Shape {
           new Planning(
               size, alone, split == null ? alone : Plans.ofRest(split, rowLimit, statistics));
       planning = known;
+      kept.add(this, known);
     }
     return known;
+  }
+
+  /** Drops these plans, unless they have been replaced. A race costs only planning again. */
+  void forget(Planning old) {
+    if (old.equals(planning)) {
+      planning = null;
+    }
   }
 
   @Override

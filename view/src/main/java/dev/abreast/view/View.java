@@ -1,6 +1,7 @@
 package dev.abreast.view;
 
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface View {
   ViewKey key();
+
+  /** What it runs. Other views may share that, so {@link #memoryBytes} leaves it out. */
+  Plan plan();
 
   /** Indexes to build before the first advance. Without them the view scans, and is still exact. */
   List<WantedIndex> indexes();

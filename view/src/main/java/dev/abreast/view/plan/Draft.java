@@ -60,7 +60,10 @@ final class Draft {
   }
 
   Plan finish() {
-    return new Plan(lines.stream().map(Line::step).toList(), slots);
+    return new Plan(
+        lines.stream().map(Line::step).toList(),
+        slots,
+        lines.stream().mapToInt(line -> line.text.length()).sum());
   }
 
   /** Once finished: the steps, and what each watches. */
