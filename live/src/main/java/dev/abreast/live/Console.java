@@ -53,6 +53,18 @@ public final class Console {
     }
   }
 
+  /**
+   * Tells each group that lags so, now. Call it every second and before each {@code alive}: the
+   * lane's own sweep waits behind its pushes, and other messages would make old data look live.
+   */
+  public void checkLag() {
+    if (!closed && !groups.isEmpty()) {
+      long nodeLagMillis = lane.engine.lagMillis();
+      // A copy, since a send that fails may close the console.
+      lane.run(() -> List.copyOf(groups.values()).forEach(group -> group.checkLag(nodeLagMillis)));
+    }
+  }
+
   /** Ends every group and read with no message, since the connection is gone. */
   public void close() {
     closed = true;

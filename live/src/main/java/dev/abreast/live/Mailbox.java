@@ -54,6 +54,11 @@ final class Mailbox {
     return dueSinceMillis;
   }
 
+  /** For how long the node has known of a cut that has not been taken, or 0. */
+  synchronized long waitingMillis(long nowMillis) {
+    return cut == null ? 0 : nowMillis - dueSinceMillis;
+  }
+
   void fail(Failure reason) {
     failure = reason;
   }

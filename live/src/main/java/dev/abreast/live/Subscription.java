@@ -264,8 +264,16 @@ final class Subscription {
         && nowMillis - pushedMillis >= HEARTBEAT_MILLIS) {
       coordinator.want(mailbox, cursor.revision() + 1);
     }
-    long blockedMillis = blocked ? nowMillis - mailbox.dueSinceMillis() : 0;
-    tellOfLag(Math.max(nodeLagMillis, Math.max(ownLagMillis, blockedMillis)));
+    checkLag(nodeLagMillis);
+  }
+
+  /** Sends a notice if the node, the group's views or its next push are late, and one is due. */
+  void checkLag(long nodeLagMillis) {
+    if (cursor != null && mailbox != null && cursor.revision() != Protocol.NONE) {
+      long nowMillis = lane.nowMillis();
+      long ownMillis = Math.max(mailbox.behindMillis(nowMillis), mailbox.waitingMillis(nowMillis));
+      tellOfLag(Math.max(nodeLagMillis, ownMillis));
+    }
   }
 
   private void tellOfLag(long lagMillis) {

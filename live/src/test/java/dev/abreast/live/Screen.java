@@ -86,6 +86,11 @@ final class Screen implements Outlet {
     laneThread.execute(console::onWritable);
   }
 
+  /** What the connection's own timer does, whatever the lane has queued. */
+  void onTimer() {
+    laneThread.execute(console::checkLag);
+  }
+
   void close() {
     laneThread.execute(console::close);
   }

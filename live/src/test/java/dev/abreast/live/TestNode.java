@@ -23,6 +23,7 @@ final class TestNode implements AutoCloseable {
   final Threads.Pool coordinator;
   final Threads.Pool workers;
   final Threads.Pool slowLane;
+  final List<Threads.Pool> laneThreads;
   final FakeCluster cluster = new FakeCluster(this::revision);
   final LiveEngine engine;
   final History history = new History();
@@ -52,8 +53,8 @@ final class TestNode implements AutoCloseable {
         new Host(
             coordinator, workers, slowLane, 2, () -> wallMillis - START_MILLIS, () -> wallMillis);
     engine = new LiveEngine(graph, options, host, cluster);
-    lanes.add(engine.lane(threads.pool(1)));
-    lanes.add(engine.lane(threads.pool(1)));
+    laneThreads = List.of(threads.pool(1), threads.pool(1));
+    laneThreads.forEach(thread -> lanes.add(engine.lane(thread)));
   }
 
   long revision() {

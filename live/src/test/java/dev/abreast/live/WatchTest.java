@@ -189,6 +189,18 @@ final class WatchTest {
   }
 
   @Test
+  void aGroupHearsOfItsLagWhileItsPushAndTheSweepWaitInALongQueue() {
+    node.laneThreads.forEach(thread -> thread.paused = true);
+    node.commit(truck(1, 51));
+    node.pass(1500);
+
+    screen.onTimer();
+
+    assertThat(screen.read()).containsExactly(new Response.Lagging(7, 1500));
+    node.laneThreads.forEach(thread -> thread.paused = false);
+  }
+
+  @Test
   void aGroupThatStartsOnALaggingNodeHearsOfItWithItsSnapshot() {
     node.cluster.lagMillis = 1500;
     screen.subscribe(8, Map.of("trucks", TRUCKS));

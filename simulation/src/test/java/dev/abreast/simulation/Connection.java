@@ -131,6 +131,7 @@ final class Connection implements Link.Listener, Outlet {
 
   private void keepAlive() {
     if (!closed) {
+      console.checkLag();
       if (!spoke && !full) {
         answer(new Response.Alive());
       }

@@ -202,9 +202,12 @@ final class Session {
             new Failure(ErrorCode.UNAUTHORIZED, "no token came within 10 s"),
             WebSocketCloseStatus.POLICY_VIOLATION);
       }
-    } else if (!endIfExpired(Protocol.NO_ID) && silent) {
-      outlet.send(ALIVE, 0, ALIVE.length);
-      outlet.flush();
+    } else if (!endIfExpired(Protocol.NO_ID)) {
+      console.checkLag();
+      if (silent) {
+        outlet.send(ALIVE, 0, ALIVE.length);
+        outlet.flush();
+      }
     }
   }
 
