@@ -11,6 +11,11 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
  */
 final class Allocator {
   private static final int STEP_BYTES = 8;
+  private static final int MAX_FINE_BYTES = 96;
+
+  /** A longer record is mostly edges, and would move with every second one that comes or goes. */
+  private static final int COARSE_STEP_BYTES = 32;
+
   private static final int MAX_STEPPED_BYTES = 512;
   private static final int MAX_SHARED_BYTES = PAGE_BYTES / 2;
 
@@ -36,7 +41,7 @@ final class Allocator {
   static int sizeFor(int length) {
     int step =
         length <= MAX_STEPPED_BYTES
-            ? STEP_BYTES
+            ? (length <= MAX_FINE_BYTES ? STEP_BYTES : COARSE_STEP_BYTES)
             : length <= MAX_SHARED_BYTES ? Integer.highestOneBit(length) / 4 : PAGE_BYTES;
     return (length + step - 1) & -step;
   }
