@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Builds a store from what {@link Checkpoint} wrote. */
 final class CheckpointLoader {
@@ -48,13 +49,13 @@ final class CheckpointLoader {
   }
 
   /** Reads the rest, and returns the writer of the finished store. */
-  Writer load() throws IOException {
-    loadFrames(true);
+  Writer load(Executor helpers) throws IOException {
+    loadFrames(true, helpers);
     store.parent = new Checkpoint.Parent(store.undo.head(), frames.checksum());
     while (isIncrement) {
       int expected = parentChecksum;
       readHeader();
-      loadFrames(false);
+      loadFrames(false, helpers);
       if (frames.checksum() != expected) {
         throw new IOException("the checkpoint is damaged: an increment follows another's parent");
       }
@@ -80,8 +81,11 @@ final class CheckpointLoader {
   }
 
   /** Every increment has all the names and outcomes, so only the newest one's count. */
-  private void loadFrames(boolean isNewest) throws IOException {
+  private void loadFrames(boolean isNewest, Executor helpers) throws IOException {
     while (true) {
+      if (store.memory.needsPreparingToLoad()) {
+        helpers.execute(store.memory.prepare());
+      }
       Bytes frame = frames.read(channel);
       int kind = frame.readByte();
       int end = isNewest ? frame.length : frame.at;

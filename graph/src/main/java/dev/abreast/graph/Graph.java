@@ -39,9 +39,15 @@ public final class Graph implements AutoCloseable {
    * @throws IOException also if the checkpoint is damaged, cut short or of another version
    */
   public static Graph read(ReadableByteChannel channel, GraphOptions options) throws IOException {
+    return read(channel, options, _ -> {});
+  }
+
+  /** The same, and quicker: {@code helpers} get the memory from the system meanwhile. */
+  public static Graph read(ReadableByteChannel channel, GraphOptions options, Executor helpers)
+      throws IOException {
     CheckpointLoader loader = new CheckpointLoader(channel, options);
     try {
-      return new Graph(loader.store, loader.load());
+      return new Graph(loader.store, loader.load(helpers));
     } catch (IOException failure) {
       loader.store.close();
       throw failure;

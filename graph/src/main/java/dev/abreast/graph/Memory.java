@@ -34,6 +34,7 @@ final class Memory {
   /** Enough for a busy writer while the system takes its time over the next stretch. */
   private static final int PREPARED_PAGES = (16 << 20) / PAGE_BYTES;
 
+  private static final int PREPARED_FOR_LOADING_PAGES = 8 * PREPARED_PAGES;
   private static final int KERNEL_PAGE_BYTES = 4 << 10;
 
   private static final VarHandle LONGS = JAVA_LONG.varHandle();
@@ -117,12 +118,18 @@ final class Memory {
     return firstUnpreparedPage - firstUntouchedPage < PREPARED_PAGES / 2;
   }
 
+  /** Loading takes pages faster than one helper can prepare them, so it looks further ahead. */
+  boolean needsPreparingToLoad() {
+    return firstUnpreparedPage - firstUntouchedPage
+        < Math.min(firstUntouchedPage / 8, PREPARED_FOR_LOADING_PAGES);
+  }
+
   /**
    * A task for another thread, which touches the next stretch of pages before the writer gets
    * there. The first touch of a huge page can take milliseconds.
    */
   Runnable prepare() {
-    int first = Math.max(firstUnpreparedPage, firstUntouchedPage);
+    int first = firstUnpreparedPage;
     firstUnpreparedPage = first + PREPARED_PAGES;
     if (firstUnpreparedPage > chunks.size() * PAGES_IN_CHUNK) {
       addChunk();

@@ -4,6 +4,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
+import java.util.concurrent.ForkJoinPool;
 
 /** A graph, and which of the node's checkpoints it can add an increment to. */
 public final class StoredGraph {
@@ -16,7 +17,8 @@ public final class StoredGraph {
   }
 
   public static StoredGraph load(Checkpoint checkpoint, GraphOptions options) throws IOException {
-    StoredGraph loaded = new StoredGraph(Graph.read(checkpoint, options));
+    StoredGraph loaded =
+        new StoredGraph(Graph.read(checkpoint, options, ForkJoinPool.commonPool()));
     loaded.parent = checkpoint.number();
     return loaded;
   }
