@@ -22,6 +22,7 @@ public final class Cursor {
   private final Entity record = new Entity();
   private final EdgeLists lists = new EdgeLists(record);
 
+  private final Properties properties = new Properties();
   private Source source = Source.ONE_TREE;
   private @Nullable StoreSnapshot snapshot;
   private int vertex;
@@ -30,7 +31,7 @@ public final class Cursor {
   private int prefetched = -1;
 
   private int nearEnd;
-  private Direction direction = Direction.OUT;
+  private boolean isOutgoing = true;
   private long firstKey;
   private long lastKey;
 
@@ -64,7 +65,7 @@ public final class Cursor {
     if (cell != 0) {
       return Edges.ofCell(cell);
     }
-    return direction == Direction.OUT
+    return isOutgoing
         ? Edges.pack(nearEnd, lists.type(), vertex)
         : Edges.pack(vertex, lists.type(), nearEnd);
   }
@@ -72,7 +73,7 @@ public final class Cursor {
   /** A property of the current edge, or null. For an outgoing edge this needs no search. */
   public @Nullable Object edgeProperty(Name name) {
     StoreSnapshot at = requireNonNull(snapshot);
-    return direction == Direction.OUT ? at.edgeProperty(walk, name) : at.edgeProperty(edge(), name);
+    return isOutgoing ? at.edgeProperty(walk, name, properties) : at.edgeProperty(edge(), name);
   }
 
   /**
@@ -99,8 +100,10 @@ public final class Cursor {
 
   Cursor openNothing() {
     prefetched = -1;
-    source = Source.ONE_TREE;
-    walk.close();
+    if (source != Source.ONE_TREE) {
+ source = Source.ONE_TREE;
+ }
+ walk.close();
     return this;
   }
 
@@ -112,9 +115,9 @@ public final class Cursor {
       Direction direction,
       long first,
       long last) {
-    this.snapshot = snapshot;
+    pointAt(snapshot);
     this.nearEnd = nearEnd;
-    this.direction = direction;
+    isOutgoing = direction == Direction.OUT;
     firstKey = first;
     lastKey = last;
     openNothing();
@@ -129,7 +132,7 @@ public final class Cursor {
 
   /** Walks the vertices of one label, or of all. */
   Cursor openVertices(StoreSnapshot snapshot, Names.@Nullable Entry label) {
-    this.snapshot = snapshot;
+    pointAt(snapshot);
     openNothing();
     if (label == null) {
       source = Source.ALL_LABELS;
@@ -141,12 +144,20 @@ public final class Cursor {
   }
 
   Cursor openIndex(StoreSnapshot snapshot, PropertyIndex index, Object value) {
-    this.snapshot = snapshot;
+    pointAt(snapshot);
     this.property = index.property;
     this.value = value;
     source = Source.INDEX;
     index.open(walk, value, snapshot.position);
     return prefetchVertices();
+  }
+
+  /** Under G1, storing a reference in an old object costs a memory fence, even if it was there. */
+  @SuppressWarnings("ReferenceEquality")
+  private void pointAt(StoreSnapshot at) {
+    if (snapshot != at) {
+      snapshot = at;
+    }
   }
 
   private void openMembers(StoreSnapshot at, Names.Entry label) {
@@ -160,7 +171,7 @@ public final class Cursor {
       return true;
     }
     while (source == Source.ALL_LISTS && lists.next()) {
-      if (lists.code == EdgeLists.code(lists.type(), direction)) {
+      if (lists.code == EdgeLists.code(lists.type(), isOutgoing ? Direction.OUT : Direction.IN)) {
         lists.open(walk, at.store.parts, at.position, firstKey, lastKey);
         return true;
       }

@@ -28,6 +28,8 @@ final class StoreSnapshot implements Snapshot {
 
     /** The cell that {@link #vertex} is a copy of, or {@link #NONE}. */
     int cell = NONE;
+
+    
   }
 
   private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -281,11 +283,11 @@ final class StoreSnapshot implements Snapshot {
   }
 
   /** A property of the edge that {@code walk} is at, in an outgoing list. */
-  @Nullable Object edgeProperty(TreeWalk walk, Name property) {
+  @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
     Names.Entry known = store.propertyNames.find(property);
     return known == null
         ? null
-        : walk.properties(store.parts, position, SCRATCH.get().properties).get(known.number);
+        : walk.properties(store.parts, position, scratch).get(known.number);
   }
 
   Entity read(int cell, Entity out) {
@@ -332,9 +334,14 @@ final class StoreSnapshot implements Snapshot {
     return scratch.vertex;
   }
 
+  @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
   private void remember(int vertex, Scratch scratch) {
+ 
     if (position != Cells.NEWEST) {
-      scratch.token = store.token;
+      // Under G1, storing a reference in an old object costs a memory fence, even if it was there.
+      if (scratch.token != store.token) {
+        scratch.token = store.token;
+      }
       scratch.position = position;
       scratch.cell = vertex;
     }
@@ -343,9 +350,7 @@ final class StoreSnapshot implements Snapshot {
   private Properties propertiesOfVertex(int vertex) {
     Scratch scratch = SCRATCH.get();
     Entity record = load(vertex, scratch);
-    return record.isAlive()
-        ? scratch.properties.open(record.body(), store.parts, position)
-        : scratch.properties.clear();
+    return record.isAlive() ? scratch.properties.open(record.body(), store.parts, position) : scratch.properties.clear();
   }
 
   private Properties propertiesOfEdge(long edge) {

@@ -32,7 +32,9 @@ final class TreeWalk {
 
   /** Walks the keys from {@code first} up to and with {@code last}. */
   void open(Cells cells, int root, long position, long first, long last) {
-    this.cells = cells;
+    if (this.cells != cells) {
+ this.cells = cells; // This costs a fence: see Cursor.
+ }
     this.root = root;
     this.position = position;
     this.last = last;

@@ -7,14 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What one phase of a replay cost, for each name of a member. Collections are counted apart. */
+/** What one phase of a replay cost its thread, for each name of a member. */
 final class Costs {
   private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final List<GarbageCollectorMXBean> COLLECTORS =
       ManagementFactory.getGarbageCollectorMXBeans();
-
-  /** Work that takes less than this can't have held a collection worth subtracting. */
-  private static final long SHORT_NANOS = 500_000;
 
   private static final class Sum {
     long count;
@@ -32,7 +29,7 @@ final class Costs {
 
   private final Map<String, Sum> byName = new TreeMap<>();
   private final Sum all = new Sum();
-  private long pausedMillis;
+  
 
   static long collections() {
     return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
@@ -42,22 +39,12 @@ final class Costs {
     return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
   }
 
-  /** Must be called before a run of calls to {@link #time}. */
-  Costs resume() {
-    pausedMillis = collectorMillis();
-    return this;
-  }
-
   void time(String name, Runnable work) {
     long bytes = THREAD.getCurrentThreadAllocatedBytes();
-    long nanos = System.nanoTime();
+    long nanos = THREAD.getCurrentThreadCpuTime();
     work.run();
-    nanos = System.nanoTime() - nanos;
+    nanos = THREAD.getCurrentThreadCpuTime() - nanos;
     bytes = THREAD.getCurrentThreadAllocatedBytes() - bytes;
-    if (nanos > SHORT_NANOS) {
-      long before = pausedMillis;
-      nanos = Math.max(0, nanos - (resume().pausedMillis - before) * 1_000_000);
-    }
     byName.computeIfAbsent(name, _ -> new Sum()).add(nanos, bytes);
     all.add(nanos, bytes);
   }

@@ -121,7 +121,7 @@ public final class ReplayBenchmark {
       }
     }
     Snapshot snapshot = graph.pinNewest();
-    Costs costs = new Costs().resume();
+    Costs costs = new Costs();
     for (Replayed each : views) {
       costs.time(each.name, () -> each.advance(null, snapshot));
       watchers.settle();
@@ -164,7 +164,7 @@ public final class ReplayBenchmark {
       graph.apply(++timeMillis, commits.subList(i, Math.min(commits.size(), i + batch)));
       Snapshot to = graph.pinNewest();
       graph.changes(from.revision(), to.revision(), this::route);
-      advanceDue(costs.resume(), from, to);
+      advanceDue(costs, from, to);
     }
     if (isShown) {
       costs.print(title);
@@ -217,7 +217,7 @@ public final class ReplayBenchmark {
 
   private void check() {
     Snapshot snapshot = graph.pinNewest();
-    Costs costs = new Costs().resume();
+    Costs costs = new Costs();
     for (int i = 0; i < views.size(); i += CHECK_EVERY) {
       Replayed live = views.get(i);
       if (live.dependents == null

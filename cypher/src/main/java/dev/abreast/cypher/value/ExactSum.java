@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class ExactSum {
   private static final int FRACTION_BITS = 52;
 
-  /** The sum is {@code small + large * 2^exponent}. Integers use {@code large} only to overflow. */
+  /**
+   * The sum is {@code small + high + low + large * 2^exponent}. Integers use {@code large} only to
+   * overflow, and floats only where two doubles can't hold their sum exactly.
+   */
   private long small;
 
+  private double high;
+  private double low;
   private BigInteger large = BigInteger.ZERO;
   private int exponent;
 
@@ -51,9 +56,10 @@ public final class ExactSum {
     if (floats != 0) {
       return rounded();
     }
-    if (large.signum() == 0) {
-      return small;
-    }
+    if (large.signum() == 0 && high == 0) {
+ return small;
+ }
+ spill();
     BigInteger total = scaledTotal().shiftLeft(exponent);
     if (total.bitLength() >= Long.SIZE) {
       throw new QueryError("integer overflow");
@@ -84,7 +90,43 @@ public final class ExactSum {
       positiveInfinities += weight;
     } else if (real == Double.NEGATIVE_INFINITY) {
       negativeInfinities += weight;
-    } else if (real != 0) {
+    } else if (!addsToPair(real, weight)) {
+      addExactly(real, weight);
+    }
+  }
+
+  /** Adds to {@link #high} and {@link #low}, unless anything would be lost. */
+  private boolean addsToPair(double real, long weight) {
+    double term = real * (double) weight;
+    double sum = high + term;
+    double error = lost(high, term, sum);
+    double rest = low + error;
+    double total = sum + rest;
+    double remainder = lost(sum, rest, total);
+    if (Math.abs(weight) != 1 || lost(low, error, rest) != 0 || !Double.isFinite(remainder)) {
+      return false;
+    }
+    high = total;
+    low = remainder;
+    return true;
+  }
+
+  /** Exactly what rounding took from {@code a + b}: Knuth's two-sum. It is NaN on overflow. */
+  private static double lost(double a, double b, double sum) {
+    double fromB = sum - a;
+    return (a - (sum - fromB)) + (b - fromB);
+  }
+
+  /** Moves the pair into {@link #large}. */
+  private void spill() {
+    addExactly(high, 1);
+    addExactly(low, 1);
+    high = 0;
+    low = 0;
+  }
+
+  private void addExactly(double real, long weight) {
+    if (real != 0) {
       int scale = Math.max(Math.getExponent(real), Double.MIN_EXPONENT) - FRACTION_BITS;
       addScaled((long) Math.scalb(real, -scale), scale, weight);
     }
@@ -110,9 +152,10 @@ public final class ExactSum {
     if (positiveInfinities != 0 || negativeInfinities != 0) {
       return positiveInfinities != 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
     }
-    if (large.signum() == 0) {
-      return (double) small;
+    if (large.signum() == 0 && (small == 0 || high == 0)) {
+      return (double) small + high;
     }
+    spill();
     // Keep 62 bits, and set the last if any were dropped: the cast then rounds as the whole would.
     // Scaling is exact, because a sum of doubles has no bit below the least subnormal.
     BigInteger total = scaledTotal();

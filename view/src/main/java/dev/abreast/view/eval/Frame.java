@@ -24,12 +24,15 @@ public class Frame implements GraphReader {
   public static final int BYTES_PER_UNIT = 64;
 
   private static final int LEAST_SLICES = 16;
+ private static final int RENEWAL_WORK = 4096;
 
-  private final @Nullable Object[] slots;
+  
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
   private final ViewLimits limits;
-  private long workLimit;
+  private @Nullable Object[] slots;
+ private long renewedAtWork;
+ private long workLimit;
   private long clockMillis;
   private long work;
   private @Nullable Reads reads;
@@ -127,6 +130,11 @@ public class Frame implements GraphReader {
 
   /** The advance could have stopped here. */
   public final void beginSlice() {
+    // Once a collection has made the array old, each store into it would cost a memory fence.
+    if (work - renewedAtWork > RENEWAL_WORK) {
+      slots = slots.clone();
+      renewedAtWork = work;
+    }
     workLimit = Math.min(limits.work(), work + mostWorkAtOnce(limits));
   }
 
