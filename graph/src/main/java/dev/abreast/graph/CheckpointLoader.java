@@ -14,6 +14,7 @@ final class CheckpointLoader {
   private final Frames frames = new Frames();
   private final ReadableByteChannel channel;
   private final Entity entity = new Entity();
+  private final EdgeLists lists = new EdgeLists(entity);
   private final Bytes names = new Bytes();
 
   final Store store;
@@ -139,6 +140,9 @@ final class CheckpointLoader {
       int count = 0;
       for (; count < BATCH && cell < entities.cells.limit(); cell++) {
         if (entities.read(cell, Cells.NEWEST, entity).isAlive()) {
+          if (entities == store.entities) {
+            store.owners.noteAll(entity, lists);
+          }
           cells[count] = cell;
           hashes[count] = entity.identityHash();
           entities.index.warm(hashes[count++], warmer);

@@ -85,6 +85,15 @@ public final class Cursor {
     return this;
   }
 
+  /**
+   * In a walk of edges: passes over some that are at hand, and returns how many. That is the cheap
+   * way to count them.
+   */
+  public int skipSome() {
+    prefetched = Math.min(prefetched, 0);
+    return walk.skipLeaf();
+  }
+
   private boolean step() {
     if (!walk.next()) {
       return false;
@@ -101,9 +110,9 @@ public final class Cursor {
   Cursor openNothing() {
     prefetched = -1;
     if (source != Source.ONE_TREE) {
- source = Source.ONE_TREE;
- }
- walk.close();
+      source = Source.ONE_TREE;
+    }
+    walk.close();
     return this;
   }
 
@@ -143,12 +152,16 @@ public final class Cursor {
     return this;
   }
 
-  Cursor openIndex(StoreSnapshot snapshot, PropertyIndex index, Object value) {
+  /**
+   * Walks some places of an index, and passes over the vertices that lack a value, if one is given.
+   */
+  Cursor openIndex(
+      StoreSnapshot snapshot, PropertyIndex index, int first, int last, @Nullable Object value) {
     pointAt(snapshot);
     this.property = index.property;
     this.value = value;
     source = Source.INDEX;
-    index.open(walk, value, snapshot.position);
+    index.open(walk, first, last, snapshot.position);
     return prefetchVertices();
   }
 
@@ -183,6 +196,9 @@ public final class Cursor {
   private boolean nextWithValue() {
     while (step()) {
       vertex = (int) walk.key();
+      if (value == null) {
+        return true;
+      }
       Object stored = requireNonNull(snapshot).vertexProperty(vertex, requireNonNull(property));
       if (stored != null && Values.equal(stored, value)) {
         return true;

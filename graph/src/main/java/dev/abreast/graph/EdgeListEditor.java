@@ -49,6 +49,7 @@ final class EdgeListEditor {
   }
 
   void insert() {
+    store.owners.note(code, record);
     leaf.insert(index, key);
   }
 

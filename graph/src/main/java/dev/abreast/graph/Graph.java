@@ -150,9 +150,18 @@ public final class Graph implements AutoCloseable {
    *     indexes that it may, or {@code compacted} if it is closed
    */
   public boolean buildIndex(Name label, Name property) {
+    return buildIndex(label, property, false);
+  }
+
+  /** As {@link #buildIndex}, for {@link Snapshot#verticesWithin}. */
+  public boolean buildRangeIndex(Name label, Name property) {
+    return buildIndex(label, property, true);
+  }
+
+  private boolean buildIndex(Name label, Name property, boolean isForRanges) {
     return lock.get(() -> {
       store.horizon.checkRevision(revision());
-      return store.indexes.findOrStart(label, property).buildSlice();
+      return store.indexes.findOrStart(label, property, isForRanges).buildSlice();
     });
   }
 

@@ -31,24 +31,24 @@ final class Indexes {
     return count;
   }
 
-  @Nullable PropertyIndex find(Name label, Name property) {
+  @Nullable PropertyIndex find(Name label, Name property, boolean isForRanges) {
     List<PropertyIndex> indexes = of(label);
     for (int i = 0; i < indexes.size(); i++) {
-      if (indexes.get(i).property.equals(property)) {
+      if (indexes.get(i).property.equals(property) && indexes.get(i).isForRanges == isForRanges) {
         return indexes.get(i);
       }
     }
     return null;
   }
 
-  PropertyIndex findOrStart(Name label, Name property) {
-    PropertyIndex index = find(label, property);
+  PropertyIndex findOrStart(Name label, Name property, boolean isForRanges) {
+    PropertyIndex index = find(label, property, isForRanges);
     if (index == null) {
       if (count == MAX_COUNT) {
         throw new AbreastException(
             ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
       }
-      index = new PropertyIndex(store, label, property);
+      index = new PropertyIndex(store, label, property, isForRanges);
       byLabel.put(label, Stream.concat(of(label).stream(), Stream.of(index)).toList());
       count++;
     }
@@ -75,16 +75,10 @@ final class Indexes {
     for (int i = 0; kept && i < movesInStep.size(); i++) {
       Move move = movesInStep.get(i);
       move.index().move(move.vertex(), move.from(), move.to());
-      touch(move, move.from());
-      touch(move, move.to());
+      move.index().touch(move.vertex(), move.from(), move.to());
+      move.index().touch(move.vertex(), move.to(), move.from());
     }
     movesInStep.clear();
-  }
-
-  private void touch(Move move, @Nullable Object value) {
-    if (value != null) {
-      store.touches.key(move.index().key(value), move.vertex());
-    }
   }
 
   private List<PropertyIndex> of(Name label) {

@@ -31,7 +31,8 @@ public final class Keys {
     VERTEX_ID,
     LABEL,
     INDEX_VALUE,
-    PROPERTY_NAME
+    PROPERTY_NAME,
+    RUN
   }
 
   private Keys() {}
@@ -82,6 +83,11 @@ public final class Keys {
   /** Whether the key is one of {@link #edges}, so that its detail is an edge. This is exact. */
   public static boolean concernsEdges(long key) {
     return (key & OF_EDGES) != 0;
+  }
+
+  /** One of the {@link Ranges#keys}. */
+  static long run(Name label, Name property, long run) {
+    return key(Kind.RUN, combine(property.hash(), run), label);
   }
 
   /** The bit of the property with this number in the graph's dictionary. */

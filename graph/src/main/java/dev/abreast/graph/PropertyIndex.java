@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the vertices of one label by the value of one property: a B-tree whose keys are a hash of
- * the value, and the vertex. It belongs to this node alone, and no checkpoint holds it.
+ * the value, or for ranges its {@linkplain Ranges place}, and the vertex. It belongs to this node
+ * alone, and no checkpoint holds it.
  *
  * <p>Commits keep it up to date from the start, while slices of a scan add the vertices that were
  * there before. Nobody reads it until the scan ends, so until then it keeps no history.
@@ -14,6 +15,7 @@ final class PropertyIndex {
 
   final Name label;
   final Name property;
+  final boolean isForRanges;
 
   private final Store store;
   private final Cells cells;
@@ -22,10 +24,11 @@ final class PropertyIndex {
   private long nextToScan;
   private volatile long builtAtRevision = Long.MAX_VALUE;
 
-  PropertyIndex(Store store, Name label, Name property) {
+  PropertyIndex(Store store, Name label, Name property, boolean isForRanges) {
     this.store = store;
     this.label = label;
     this.property = property;
+    this.isForRanges = isForRanges;
     cells = store.newCells(Cells.INDEX);
     cells.keepHistory(false);
     tree = new TreeEditor(cells);
@@ -62,26 +65,37 @@ final class PropertyIndex {
 
   /** Follows a change of a vertex's value, where null is none. */
   void move(int vertex, @Nullable Object from, @Nullable Object to) {
-    if (from != null) {
-      tree.remove(root, Node.key(hash(from), vertex));
+    int left = place(from);
+    int entered = place(to);
+    if (left != entered && left != Ranges.NOWHERE) {
+      tree.remove(root, Node.key(left, vertex));
     }
-    if (to != null) {
-      tree.add(root, Node.key(hash(to), vertex));
+    if (left != entered && entered != Ranges.NOWHERE) {
+      tree.add(root, Node.key(entered, vertex));
     }
     cells.endStep(true);
   }
 
-  /** Points {@code walk} at keys whose low halves are the vertices that may have the value. */
-  void open(TreeWalk walk, Object value, long position) {
-    int hash = hash(value);
-    walk.open(cells, root, position, Node.key(hash, 0), Node.key(hash, Integer.MAX_VALUE));
+  /** Touches the keys of one end of a move. */
+  void touch(int vertex, @Nullable Object value, @Nullable Object otherValue) {
+    if (isForRanges) {
+      Ranges.keysApart(
+          label, property, place(value), place(otherValue), key -> store.touches.key(key, vertex));
+    } else if (value != null) {
+      store.touches.key(Keys.indexValue(label, property, value), vertex);
+    }
   }
 
-  long key(Object value) {
-    return Keys.indexValue(label, property, value);
+  /** Points {@code walk} at keys whose low halves are the vertices filed in these places. */
+  void open(TreeWalk walk, int first, int last, long position) {
+    walk.open(cells, root, position, Node.key(first, 0), Node.key(last, Integer.MAX_VALUE));
   }
 
-  private int hash(Object value) {
-    return (int) key(value) & Integer.MAX_VALUE;
+  /** The high half of the key under which a value is filed, or {@link Ranges#NOWHERE}. */
+  int place(@Nullable Object value) {
+    if (isForRanges || value == null) {
+      return Ranges.place(value);
+    }
+    return (int) Keys.indexValue(label, property, value) & Integer.MAX_VALUE;
   }
 }

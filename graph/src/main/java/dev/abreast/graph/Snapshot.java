@@ -95,6 +95,18 @@ public interface Snapshot {
    */
   Cursor verticesWith(Name label, Name property, Object value, Cursor cursor);
 
+  /** Whether {@link #verticesWithin} works here. If so, it does at all later revisions too. */
+  boolean hasRangeIndex(Name label, Name property);
+
+  /**
+   * Points {@code cursor} at the vertices of a label whose property has a {@linkplain Ranges place}
+   * from {@code first} up to and with {@code last}. It needs {@link #hasRangeIndex}.
+   */
+  Cursor verticesWithin(Name label, Name property, int first, int last, Cursor cursor);
+
+  /** Whether {@link #edges} is known to lead only to vertices with a label, from any vertex. */
+  boolean leadsOnlyTo(Name type, Direction direction, Name label);
+
   /**
    * About how many edges {@link #edges} would give, in O(log degree). Zero is exact, as are small
    * counts.

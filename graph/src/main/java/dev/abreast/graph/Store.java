@@ -28,6 +28,7 @@ final class Store {
 
   final Touches touches = new Touches(this);
   final Indexes indexes = new Indexes(this);
+  final ListOwners owners = new ListOwners();
   final History history;
 
   /** The checkpoint that an increment would add to, or null. */

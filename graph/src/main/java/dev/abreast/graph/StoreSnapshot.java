@@ -28,8 +28,6 @@ final class StoreSnapshot implements Snapshot {
 
     /** The cell that {@link #vertex} is a copy of, or {@link #NONE}. */
     int cell = NONE;
-
-    
   }
 
   private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -218,18 +216,46 @@ final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean hasIndex(Name label, Name property) {
-    PropertyIndex index = store.indexes.find(label, property);
-    return index != null && index.answersAt(revision);
+    return index(label, property, false) != null;
   }
 
   @Override
   public Cursor verticesWith(Name label, Name property, Object value, Cursor cursor) {
-    PropertyIndex index = store.indexes.find(label, property);
-    if (index == null || !index.answersAt(revision)) {
+    PropertyIndex index = requiredIndex(label, property, false);
+    return cursor.openIndex(this, index, index.place(value), index.place(value), value);
+  }
+
+  @Override
+  public boolean hasRangeIndex(Name label, Name property) {
+    return index(label, property, true) != null;
+  }
+
+  @Override
+  public Cursor verticesWithin(Name label, Name property, int first, int last, Cursor cursor) {
+    return cursor.openIndex(this, requiredIndex(label, property, true), first, last, null);
+  }
+
+  private @Nullable PropertyIndex index(Name label, Name property, boolean isForRanges) {
+    PropertyIndex index = store.indexes.find(label, property, isForRanges);
+    return index != null && index.answersAt(revision) ? index : null;
+  }
+
+  private PropertyIndex requiredIndex(Name label, Name property, boolean isForRanges) {
+    PropertyIndex index = index(label, property, isForRanges);
+    if (index == null) {
       throw new IllegalStateException(
           "revision " + revision + " has no index on " + label + "." + property);
     }
-    return cursor.openIndex(this, index, value);
+    return index;
+  }
+
+  @Override
+  public boolean leadsOnlyTo(Name type, Direction direction, Name label) {
+    Names.Entry knownType = store.types.find(type);
+    Names.Entry knownLabel = store.labels.find(label);
+    return knownType != null
+        && knownLabel != null
+        && store.owners.areAll(EdgeLists.code(knownType.number, direction.reverse()), knownLabel);
   }
 
   @Override
@@ -285,9 +311,7 @@ final class StoreSnapshot implements Snapshot {
   /** A property of the edge that {@code walk} is at, in an outgoing list. */
   @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
     Names.Entry known = store.propertyNames.find(property);
-    return known == null
-        ? null
-        : walk.properties(store.parts, position, scratch).get(known.number);
+    return known == null ? null : walk.properties(store.parts, position, scratch).get(known.number);
   }
 
   Entity read(int cell, Entity out) {
@@ -336,7 +360,7 @@ final class StoreSnapshot implements Snapshot {
 
   @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
   private void remember(int vertex, Scratch scratch) {
- 
+
     if (position != Cells.NEWEST) {
       // Under G1, storing a reference in an old object costs a memory fence, even if it was there.
       if (scratch.token != store.token) {
@@ -350,7 +374,9 @@ final class StoreSnapshot implements Snapshot {
   private Properties propertiesOfVertex(int vertex) {
     Scratch scratch = SCRATCH.get();
     Entity record = load(vertex, scratch);
-    return record.isAlive() ? scratch.properties.open(record.body(), store.parts, position) : scratch.properties.clear();
+    return record.isAlive()
+        ? scratch.properties.open(record.body(), store.parts, position)
+        : scratch.properties.clear();
   }
 
   private Properties propertiesOfEdge(long edge) {

@@ -33,8 +33,8 @@ final class TreeWalk {
   /** Walks the keys from {@code first} up to and with {@code last}. */
   void open(Cells cells, int root, long position, long first, long last) {
     if (this.cells != cells) {
- this.cells = cells; // This costs a fence: see Cursor.
- }
+      this.cells = cells; // This costs a fence: see Cursor.
+    }
     this.root = root;
     this.position = position;
     this.last = last;
@@ -73,6 +73,13 @@ final class TreeWalk {
   /** How many keys the walk can give before it needs another leaf. */
   int keysAhead() {
     return count - index;
+  }
+
+  /** Passes over the {@link #keysAhead}, and returns how many they were. */
+  int skipLeaf() {
+    int skipped = keysAhead();
+    index = count;
+    return skipped;
   }
 
   /** The key that comes after {@code skipped} others, where -1 is the current one. */

@@ -33,7 +33,7 @@ final class IndexBuilder {
     WantedIndex index = indexes.getFirst();
     Runnable rest = () -> call.step(() -> ensure(indexes.subList(1, indexes.size()), call, next));
     Snapshot newest = context.graph.pinNewest();
-    if (newest.hasIndex(Name.of(index.label()), Name.of(index.property()))) {
+    if (index.isIn(newest)) {
       rest.run();
     } else {
       add(index, rest);
@@ -68,7 +68,7 @@ final class IndexBuilder {
   /** An index that the graph refuses counts as built: its views scan instead, and stay exact. */
   private boolean build(WantedIndex index) {
     try {
-      return context.graph.buildIndex(Name.of(index.label()), Name.of(index.property()));
+      return index.buildSlice(context.graph);
     } catch (AbreastException refused) {
       return true;
     }

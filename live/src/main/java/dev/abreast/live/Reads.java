@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,8 @@ final class Reads {
    */
   Call query(Request.Query query, Executor gate, Consumer<Response> answer) {
     Call call = start(query.id(), query.members(), query.freshness(), answer);
-    plan(
-        query.members(),
-        call,
+    // A range index costs every later write, which one read doesn't repay.
+    plan(query.members(), index -> !index.isForRanges(), call,
         roster -> {
           Runnable evaluate = () -> call.step(() -> evaluate(query, roster, call, answer));
           awaitFresh(
@@ -76,6 +76,10 @@ final class Reads {
 
   /** Checks members, and builds the indexes that they want, on the slow lane. */
   void plan(Map<String, Member> members, Call call, Consumer<Roster> next) {
+ plan(members, _ -> true, call, next);
+ }
+
+ private void plan(Map<String, Member> members, Predicate<WantedIndex> isWorthIt, Call call, Consumer<Roster> next) {
     Runnable plan =
         () -> {
           Roster roster = Roster.of(context.planner, members);
@@ -83,7 +87,8 @@ final class Reads {
           List<WantedIndex> wanted =
               roster.panels().stream()
                   .flatMap(panel -> context.planner.read(panel.key(), newest).indexes().stream())
-                  .distinct()
+                  .filter(isWorthIt)
+.distinct()
                   .toList();
           indexes.ensure(wanted, call, () -> next.accept(roster));
         };

@@ -5,6 +5,7 @@ import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Failure;
+import dev.abreast.view.eval.PlainList;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowTree;
@@ -147,7 +148,7 @@ final class SortedResult extends Output implements Result {
     for (int i = 0; i < values.length; i++) {
       Object value = row.values()[position(i)];
       values[i] =
-          value instanceof Number || value instanceof String
+          value instanceof Number || value instanceof String || value instanceof PlainList
               ? value
               : Entities.export(value, NO_GRAPH);
     }

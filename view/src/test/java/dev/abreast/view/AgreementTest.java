@@ -45,6 +45,14 @@ class AgreementTest {
               + " WITH a MATCH (a)-->(b) RETURN sum(DISTINCT b.n) AS n } RETURN a.id, n",
           "MATCH (a)-[r]->() WITH a, sum(r.n) AS total WHERE total > 2 RETURN a, a.n / total",
           "MATCH (a)-[r]->(b) WITH b, count(r) AS n WHERE n >= 2 MATCH (b)-->(c) RETURN count(DISTINCT c)",
+          "MATCH (a:A) WHERE a.n >= 1 AND a.n < 3.5 RETURN a.id, a.m",
+          "MATCH (a:B)-[:R]->(b) WHERE 2 > a.n AND 6 / a.m > 1 RETURN b.id",
+          "MATCH (a:A), (b:B) WHERE a.n <= 2 AND b.n > 'a' AND b.m > -1 RETURN a.id, b.id",
+          "MATCH (a:A) WHERE a.n > 2 AND a.n < 1 / 0 RETURN count(*)",
+          "MATCH (a) UNWIND range(1, 5) AS i WITH a, i ORDER BY a.m, i RETURN collect(a.n), collect(i)",
+          "MATCH (a) OPTIONAL MATCH (a)-[:R]->(b:B) RETURN a.id, count(b), COUNT { (a)<-[:S]-(:A) }",
+          "MATCH (a)-[r]->(b:B) WHERE b.id <> 1 RETURN a.id, b.id ORDER BY 6 / r.n, a.id LIMIT 1",
+          "MATCH (a), (c) MATCH (a)-[r]-(b) RETURN c.id, b.id ORDER BY r.n + c.n DESC LIMIT 2",
           "MATCH (a)-[:R]->(b)-[:S|T]-(c)-->(a) RETURN a.id, c.n ORDER BY b.n DESC SKIP 1 LIMIT 2");
 
   static LongStream seeds() {

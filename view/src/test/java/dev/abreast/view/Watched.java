@@ -3,7 +3,6 @@ package dev.abreast.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +37,7 @@ final class Watched implements Watches {
 
   static void buildIndexes(View view, Graph graph) {
     for (WantedIndex index : view.indexes()) {
-      while (!graph.buildIndex(Name.of(index.label()), Name.of(index.property()))) {}
+      while (!index.buildSlice(graph)) {}
     }
   }
 

@@ -29,7 +29,6 @@ final class Costs {
 
   private final Map<String, Sum> byName = new TreeMap<>();
   private final Sum all = new Sum();
-  
 
   static long collections() {
     return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();

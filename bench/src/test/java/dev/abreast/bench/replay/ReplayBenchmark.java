@@ -10,7 +10,6 @@ import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
-import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.view.Dependents;
@@ -137,7 +136,7 @@ public final class ReplayBenchmark {
     List<Replayed> parts = key.parts().stream().map(part -> viewOf(name + " part", part)).toList();
     View view = planner.watch(key, graph.pinNewest(), watchers.of(views.size()));
     for (WantedIndex index : view.indexes()) {
-      while (!graph.buildIndex(Name.of(index.label()), Name.of(index.property()))) {}
+      while (!index.buildSlice(graph)) {}
     }
     Replayed made = new Replayed(name, view, parts);
     for (Replayed part : parts) {

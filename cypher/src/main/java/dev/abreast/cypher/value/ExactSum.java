@@ -57,9 +57,9 @@ public final class ExactSum {
       return rounded();
     }
     if (large.signum() == 0 && high == 0) {
- return small;
- }
- spill();
+      return small;
+    }
+    spill();
     BigInteger total = scaledTotal().shiftLeft(exponent);
     if (total.bitLength() >= Long.SIZE) {
       throw new QueryError("integer overflow");

@@ -34,6 +34,27 @@ final class ExactSumTest {
   }
 
   @Test
+  void floatsOfAnySpreadThatComeAndGoOneByOneSumExactly() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 2000; round++) {
+      ExactSum sum = new ExactSum();
+      sum.add(0.0, 1);
+      BigDecimal exact = BigDecimal.ZERO;
+      int centre = round % 3 == 0 ? 1024 : random.nextInt(-1080, 1024);
+      int spread = random.nextInt(1, 80);
+      for (int i = 0; i < 20; i++) {
+        double real = Math.scalb(random.nextDouble(-1, 1), centre - random.nextInt(spread));
+        double passing = Math.scalb(random.nextDouble(-1, 1), centre - random.nextInt(spread));
+        sum.add(passing, 1);
+        sum.add(real, 1);
+        sum.add(passing, -1);
+        exact = exact.add(new BigDecimal(real));
+        assertThat((Double) sum.sum()).isEqualTo(exact.doubleValue());
+      }
+    }
+  }
+
+  @Test
   void anIntegerSumFailsOnlyWhileItIsOutOfRange() {
     ExactSum sum = new ExactSum();
     sum.add(Long.MAX_VALUE, 2);

@@ -24,15 +24,14 @@ public class Frame implements GraphReader {
   public static final int BYTES_PER_UNIT = 64;
 
   private static final int LEAST_SLICES = 16;
- private static final int RENEWAL_WORK = 4096;
+  private static final int RENEWAL_WORK = 4096;
 
-  
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
   private final ViewLimits limits;
   private @Nullable Object[] slots;
- private long renewedAtWork;
- private long workLimit;
+  private long renewedAtWork;
+  private long workLimit;
   private long clockMillis;
   private long work;
   private @Nullable Reads reads;

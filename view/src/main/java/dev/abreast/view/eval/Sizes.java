@@ -16,7 +16,14 @@ public final class Sizes {
   private static final int ID = 56;
   private static final int MAP_ENTRY = 48;
 
+  static final long OF_EMPTY_LIST = 3 * HEADER;
+
   private Sizes() {}
+
+  /** What a value adds to a list. */
+  static long ofElement(@Nullable Object value) {
+    return REFERENCE + of(value);
+  }
 
   public static long ofRow(@Nullable Object[] values) {
     long bytes = HEADER;
@@ -33,6 +40,7 @@ public final class Sizes {
       case String text -> 3 * HEADER + text.length();
       case VertexRef _ -> ID;
       case EdgeRef _ -> 3 * ID;
+      case PlainList list -> list.bytes();
       case List<?> list -> ofAll(list, REFERENCE);
       case Map<?, ?> map -> ofMap(map);
       case PathValue path -> of(path.vertices()) + of(path.edges());
@@ -52,7 +60,7 @@ public final class Sizes {
   }
 
   private static long ofAll(Collection<?> values, int overhead) {
-    long bytes = 3 * HEADER;
+    long bytes = OF_EMPTY_LIST;
     for (Object value : values) {
       bytes += overhead + of(value);
     }

@@ -1,11 +1,14 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.cypher.value.Order;
+import dev.abreast.view.eval.PlainList;
 import dev.abreast.view.row.RowBag;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
+import dev.abreast.view.row.TreeDiff;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,12 +107,18 @@ sealed interface Accumulator {
 
   /** collect(). */
   final class Collect extends SortedRows implements Accumulator {
-    /** A list this long is worth keeping, to spare building it again before the next change. */
+    /** A list this long is worth keeping, so that the next can be made from it. */
     private static final int LONG_LIST = 32;
+
+    private static final int COPIES_PER_UNIT = 64;
 
     private final Listing listing;
     private final boolean distinct;
-    private @Nullable List<?> kept;
+
+    /** The last list, if it is long, and the rows that it was made of. */
+    private List<?> kept = PlainList.EMPTY;
+
+    private RowTree keptRows = RowTree.empty();
 
     Collect(Listing listing, boolean distinct) {
       this.listing = listing;
@@ -118,16 +127,49 @@ sealed interface Accumulator {
 
     @Override
     public void add(Run run, Object value, long weight) {
-      kept = null;
       add(run, listing.order(), listing.capture(run), weight);
       keepUp(run, listing.order());
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // Trees have no equality but identity.
     public Object value(Run run) {
-      List<?> list = kept != null ? kept : listing.list(run, this, distinct);
-      kept = list.size() >= LONG_LIST ? list : null;
+      RowTree rows = merged(run, listing.order());
+      if (rows == keptRows) {
+        return kept;
+      }
+      boolean isLong = rows.size() >= LONG_LIST;
+      List<?> list = isLong && kept instanceof PlainList old ? edited(run, old, rows) : null;
+      if (list == null) {
+        run.charge(rows.entries());
+        list = Listing.of(rows, listing.position(), distinct);
+      }
+      kept = isLong ? list : PlainList.EMPTY;
+      keptRows = isLong ? rows : RowTree.empty();
       return list;
+    }
+
+    /** The list of these rows, by a copy of the last, or null if it has to be built whole. */
+    private @Nullable PlainList edited(Run run, PlainList old, RowTree rows) {
+      if (distinct || rows.size() > Bounds.ELEMENTS) {
+        return null;
+      }
+      run.charge(rows.size() / COPIES_PER_UNIT);
+      PlainList.Editor editor = old.new Editor((int) rows.size());
+      TreeDiff.between(
+          keptRows,
+          rows,
+          listing.order(),
+          (row, position, weight) -> {
+            if (weight < 0) {
+              editor.remove((int) position, (int) -weight);
+            } else {
+              editor.add((int) position, (int) weight, row.values()[listing.position()]);
+            }
+          });
+      PlainList list = editor.finish();
+      // No element counts against the bounds as more than twice its bytes.
+      return list != null && 2 * list.bytes() > Bounds.CHARS ? Bounds.checked(list) : list;
     }
   }
 }

@@ -40,6 +40,21 @@ public final class Edges {
     return types.isEmpty() || types.contains(graph.type(edge));
   }
 
+  boolean leadOnlyTo(Name label, Snapshot graph) {
+    for (int segment = 0; segment < segments(); segment++) {
+      Name type = type(segment);
+      if (type == null || !graph.leadsOnlyTo(type, direction(segment), label)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** If not, a cursor may give an edge that has to be left out. */
+  boolean goOneWay() {
+    return directions.size() == 1;
+  }
+
   /** A self-loop is in both directions' segments, and counts only in the first. */
   boolean repeats(int segment, int near, int far) {
     return near == far && segment % directions.size() == 1;

@@ -22,7 +22,6 @@ final class FoundVertices {
   /** From {@link #soleSource}: any number of sources may. */
   static final int UNKNOWN = -2;
 
-  private static final int VERY_MANY = 100_000;
   private static final int LABEL_SHARE = 4;
   private static final int VERTEX_BYTES = 24;
 
@@ -32,6 +31,7 @@ final class FoundVertices {
   private static final long WATCHED = 1L << 32;
 
   private final @Nullable Name label;
+  private final int veryMany;
   private long mask;
 
   /** How many vertices it may watch one by one, as of the last look at the label's size. */
@@ -43,8 +43,9 @@ final class FoundVertices {
   /** Null once the whole label is watched. */
   private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
 
-  FoundVertices(@Nullable Name label, long mask) {
+  FoundVertices(@Nullable Name label, long mask, int veryMany) {
     this.label = label;
+    this.veryMany = veryMany;
     this.mask = mask;
   }
 
@@ -128,7 +129,7 @@ final class FoundVertices {
 
   private long limit(Run run) {
     long share = run.graph().estimateVertices(label) / LABEL_SHARE;
-    return Math.clamp(share, run.pipeline.tuning.fewVertices(), VERY_MANY);
+    return Math.clamp(share, run.pipeline.tuning.fewVertices(), veryMany);
   }
 
   private void forEachKey(LongConsumer visitor) {

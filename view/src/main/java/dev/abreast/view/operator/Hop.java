@@ -82,6 +82,16 @@ final class Hop extends Lookup {
   }
 
   @Override
+  boolean admitsAll(Snapshot graph) {
+    return step.label == null || step.edges.leadOnlyTo(step.label, graph);
+  }
+
+  @Override
+  boolean canCount() {
+    return step.edges.goOneWay();
+  }
+
+  @Override
   boolean exists(Candidate candidate, Snapshot graph) {
     return graph.hasEdge(candidate.edge());
   }
@@ -154,10 +164,9 @@ final class Hop extends Lookup {
         if (!suspects.isNewHub(vertex)) {
           return;
         }
-        if (step.backwards.estimateDegree(vertex, graph) > (long) EDGES_PER_PROBE * sourceCount()) {
-
-          forEachSource(
-              source -> suspectEdgesBetween(run, walk, (Integer) source, vertex, suspects));
+        long degree = step.backwards.estimateDegree(vertex, graph);
+        if (degree > (long) EDGES_PER_PROBE * sourceCount()) {
+          searchFromSources(run, walk, vertex, degree, suspects);
           return;
         }
       }
@@ -165,6 +174,19 @@ final class Hop extends Lookup {
         suspects.add(new Candidate(walk.vertex, vertex, walk.edge, true));
       }
     }
+  }
+
+  private void searchFromSources(Run run, Walk walk, int hub, long degree, Suspects suspects) {
+    RecentNeighbours.Listed listed =
+        step.recentNeighbours.of(hub, degree, sourceCount(), step.backwards, run.graph());
+    if (listed == null) {
+      forEachSource(source -> suspectEdgesBetween(run, walk, (Integer) source, hub, suspects));
+      return;
+    }
+    run.charge(sourceCount());
+    forEachSource(source ->
+        listed.forEachEdge(
+            (Integer) source, edge -> suspects.add(new Candidate(source, hub, edge, true))));
   }
 
   private void suspectEdgesBetween(Run run, Walk walk, int source, int vertex, Suspects suspects) {

@@ -13,6 +13,7 @@ public final class HopStep extends LookupStep {
   final Edges edges;
   final Edges backwards;
   final RecentHub recentHub = new RecentHub();
+  final RecentNeighbours recentNeighbours = new RecentNeighbours();
 
   /** Whether both ends are in the row. A source is then their {@link Hop#ends}, else an Integer. */
   final boolean closes;
@@ -63,11 +64,6 @@ public final class HopStep extends LookupStep {
   @Override
   @Nullable Screen screen() {
     return screen;
-  }
-
-  @Override
-  boolean prefetches() {
-    return label != null || super.prefetches();
   }
 
   @Override

@@ -40,10 +40,4 @@ public record Listing(List<Integer> slots, RowOrder order, int position) {
     }
     return values;
   }
-
-  List<?> list(Run run, SortedRows rows, boolean distinct) {
-    RowTree tree = rows.merged(run, order);
-    run.charge(tree.entries());
-    return of(tree, position, distinct);
-  }
 }

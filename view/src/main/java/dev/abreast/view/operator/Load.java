@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record Load(Kind kind, @Nullable Name name) {
   /** What is read. Those of an edge come last. */
   public enum Kind {
+    /** True, for a query that only asks whether anything was found. */
+    PRESENCE,
+
     /** The graph's own number, as an {@code Integer}. */
     VERTEX_HANDLE,
     VERTEX,
@@ -30,6 +33,11 @@ public record Load(Kind kind, @Nullable Name name) {
     EDGE_PROPERTY
   }
 
+  /** Whether the record of the vertex has to be fetched. */
+  boolean readsRecord() {
+    return !isOfEdge() && kind != Kind.PRESENCE && kind != Kind.VERTEX_HANDLE;
+  }
+
   boolean isOfEdge() {
     return kind.compareTo(Kind.EDGE_HANDLE) >= 0;
   }
@@ -37,6 +45,7 @@ public record Load(Kind kind, @Nullable Name name) {
   /** With a cursor that stands on the edge, if there is one, the edge needn't be found again. */
   @Nullable Object read(Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
     return switch (kind) {
+      case PRESENCE -> true;
       case VERTEX_HANDLE -> Integer.valueOf(vertex);
       case VERTEX -> VertexRef.of(graph, vertex);
       case VERTEX_ID -> graph.id(vertex);

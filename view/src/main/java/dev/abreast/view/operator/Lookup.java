@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Lookup extends Operator {
   static final long NO_EDGE = -1;
 
+  private static final int EDGES_PER_UNIT = 8;
+
   /** Numbers the sources, each as a key of one value. */
   private final RowTable sources = new RowTable(0);
 
@@ -73,6 +75,14 @@ abstract class Lookup extends Operator {
 
   /** Whether a vertex that the walk has come to is one that the source leads to. */
   abstract boolean admits(Object source, int vertex, Snapshot graph);
+
+  /** Whether that is known of every vertex that a walk can come to. */
+  abstract boolean admitsAll(Snapshot graph);
+
+  /** Whether what a source leads to can be counted with {@link Cursor#skipSome}. */
+  boolean canCount() {
+    return false;
+  }
 
   /** Whether a touch could matter here, as far as can be told without reading the graph. */
   abstract boolean mayConcern(long key, long mask, long detail);
@@ -265,11 +275,15 @@ abstract class Lookup extends Operator {
 
     /** Returns whether it came to the end. */
     private boolean replay(Run run, Input input, Iterator<RecentHub.Found> shared) {
+      Screen screen = step.screen();
+      Sort ranking = screen == null ? null : screen.ranking(run);
       for (long end = run.sliceEnd(); run.work() < end && shared.hasNext(); ) {
         RecentHub.Found next = shared.next();
         run.charge(1);
         countFound(run, input.source, next.vertex, input.sourceChange);
-        if (step.bindValues(run, next.values)) {
+        step.restore(run, next.values);
+        boolean isDropped = screen != null && ranking != null && screen.drops(run, ranking);
+        if (!isDropped && step.conditions().apply(run)) {
           step.emit(run, input.weight);
         }
       }
@@ -281,7 +295,9 @@ abstract class Lookup extends Operator {
       Snapshot graph = run.graph();
       Screen screen = vertexMask == 0 ? step.screen() : null;
       Sort ranking = screen == null ? null : screen.ranking(run);
-      walk.prefetches = step.prefetches() && ranking == null;
+      boolean admitsAll = admitsAll(graph);
+      boolean counts = admitsAll && step.isBlind() && canCount();
+      walk.prefetches = (step.prefetches() || !admitsAll) && ranking == null;
       for (long end = run.sliceEnd(); run.work() < end; ) {
         if (step.isDecided(run) || !advance(walk, input.source, graph)) {
           walk.giveBack();
@@ -291,10 +307,12 @@ abstract class Lookup extends Operator {
         if (screen != null && ranking != null && screen.drops(run, ranking, walk)) {
           continue;
         }
-        if (admits(input.source, walk.vertex, graph)) {
+        if (admitsAll || admits(input.source, walk.vertex, graph)) {
           countFound(run, input.source, walk.vertex, input.sourceChange);
           if (step.bind(run, graph, walk.vertex, walk.edge, walk.cursor)) {
-            step.emit(run, input.weight);
+            long copies = counts ? 1 + walk.cursor.skipSome() : 1;
+            run.charge(copies / EDGES_PER_UNIT);
+            step.emit(run, Math.multiplyExact(input.weight, copies));
           }
         }
       }
@@ -321,7 +339,7 @@ abstract class Lookup extends Operator {
     private void countFound(Run run, Object source, int vertex, int change) {
       if (change != 0 && vertexMask != 0 && watchesFound(source)) {
         if (found == null) {
-          found = new FoundVertices(step.label, vertexMask);
+          found = new FoundVertices(step.label, vertexMask, step.mostWatchedVertices());
         }
         if (found.count(run, vertex, source instanceof Integer origin ? origin : 0, change)) {
           unsettled = unsettled == null ? new IntArrayList(4) : unsettled;

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * reads every property of it that later steps need, so that those don't read the graph at all.
  */
 public abstract class LookupStep extends StatefulStep {
+  private static final int MOST_WATCHED = 100_000;
+
   /** Gives a row's source, or null if the row matches nothing. */
   final Code source;
 
@@ -39,6 +41,7 @@ public abstract class LookupStep extends StatefulStep {
   private boolean readsEdge;
   private boolean readsVertexProperty;
   private boolean prefetches;
+  private boolean isBlind;
 
   /** The EXISTS that this step is part of, if one row settles that. */
   private @Nullable JoinStep decidedBy;
@@ -86,9 +89,8 @@ public abstract class LookupStep extends StatefulStep {
     readsEdge = needed.stream().anyMatch(Load::isOfEdge);
     readsVertexProperty =
         needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
-    prefetches |=
-        needed.stream()
-            .anyMatch(load -> !load.isOfEdge() && load.kind() != Load.Kind.VERTEX_HANDLE);
+    prefetches |= needed.stream().anyMatch(Load::readsRecord);
+    isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
     output = written.stream().filter(later::get).toArray();
     later.or(tested);
     later.andNot(written);
@@ -119,10 +121,9 @@ public abstract class LookupStep extends StatefulStep {
     return values;
   }
 
-  /** As {@link #bind}, with what {@link #readAll} gave. */
-  final boolean bindValues(Run run, @Nullable Object[] values) {
+  /** Extends the frame's row by what {@link #readAll} gave. */
+  final void restore(Run run, @Nullable Object[] values) {
     run.restore(slots, values);
-    return conditions.apply(run);
   }
 
   /** Whether it matters by which edge a vertex was found. */
@@ -135,8 +136,18 @@ public abstract class LookupStep extends StatefulStep {
   }
 
   /** Whether the record of each vertex found is read, here or later. */
-  boolean prefetches() {
+  final boolean prefetches() {
     return prefetches;
+  }
+
+  /** Whether everything that a source leads to gives the same row. */
+  final boolean isBlind() {
+    return isBlind;
+  }
+
+  /** Past this many vertices found, their whole label is watched instead. */
+  int mostWatchedVertices() {
+    return MOST_WATCHED;
   }
 
   @Nullable Screen screen() {

@@ -48,7 +48,7 @@ final class Screen {
       }
     }
     Map<Load, Integer> loads = hop.loadsOf(needed);
-    return loads.keySet().stream().allMatch(Load::isOfEdge)
+    return loads.keySet().stream().noneMatch(Load::readsRecord)
         ? new Screen(sort, loads, calculations)
         : null;
   }
@@ -64,6 +64,11 @@ final class Screen {
     for (int i = 0; i < loads.length; i++) {
       run.set(slots[i], loads[i].read(run.graph(), walk.vertex, walk.edge, walk.cursor));
     }
+    return drops(run, ranking);
+  }
+
+  /** The same, for a row that has its edge's values already. */
+  boolean drops(Run run, Sort ranking) {
     try {
       for (Calculation calculation : calculations) {
         calculation.apply(run);

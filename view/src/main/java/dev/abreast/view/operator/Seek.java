@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Ranges;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
 import dev.abreast.view.operator.SeekStep.Mode;
+import dev.abreast.view.operator.SeekStep.Places;
 import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +29,19 @@ final class Seek extends Lookup {
   Seek(SeekStep step, Run run) {
     super(step);
     this.step = step;
-    this.lacksIndex = step.mode == Mode.PROPERTY && !run.graph().hasIndex(label(), property());
+    this.lacksIndex = step.usesIndex() && !hasIndex(run);
     updateMasks(run);
   }
 
   @Override
   void begin(Run run) {
-    run.mustStartOver |= lacksIndex && run.graph().hasIndex(label(), property());
+    run.mustStartOver |= lacksIndex && hasIndex(run);
     super.begin(run);
   }
 
   @Override
   long sourceMask(Snapshot graph) {
-    return Keys.EXISTENCE | vertexMask | (step.mode == Mode.PROPERTY ? graph.mask(property()) : 0);
+    return Keys.EXISTENCE | vertexMask | (step.usesIndex() ? graph.mask(property()) : 0);
   }
 
   @Override
@@ -53,6 +55,9 @@ final class Seek extends Lookup {
       setWatch(Keys.vertexId(label(), source), Keys.EXISTENCE, on, watches);
     } else if (step.mode == Mode.PROPERTY) {
       setWatch(Keys.indexValue(label(), property(), source), Keys.EXISTENCE, on, watches);
+    } else if (source instanceof Places(int first, int last)) {
+      Ranges.keys(
+          label(), property(), first, last, key -> setWatch(key, Keys.EXISTENCE, on, watches));
     }
   }
 
@@ -79,9 +84,11 @@ final class Seek extends Lookup {
     }
     if (first && scans(source)) {
       graph.vertices(step.label, walk.cursor);
-      if (lacksIndex || walk.prefetches) {
+      if (walk.prefetches) {
         walk.cursor.prefetchVertices();
       }
+    } else if (first && source instanceof Places places) {
+      graph.verticesWithin(label(), property(), places.first(), places.last(), walk.cursor);
     } else if (first) {
       graph.verticesWith(label(), property(), source, walk.cursor);
     }
@@ -100,9 +107,14 @@ final class Seek extends Lookup {
   }
 
   @Override
+  boolean admitsAll(Snapshot graph) {
+    return step.mode == Mode.VISIT ? step.label == null : !lacksIndex;
+  }
+
+  @Override
   boolean exists(Candidate candidate, Snapshot graph) {
     return graph.hasVertex(candidate.vertex())
-        && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
+        && (!step.usesIndex() || leadsTo(candidate.source(), candidate.vertex(), graph));
   }
 
   @Override
@@ -121,6 +133,8 @@ final class Seek extends Lookup {
       case SCAN -> {}
       case VISIT -> suspect(vertex, vertex, suspects);
       case ID -> suspect(run.graph().id(vertex), vertex, suspects);
+      case RANGE ->
+          forEachSource(source -> suspects.add(new Candidate(source, vertex, NO_EDGE, false)));
       case PROPERTY -> {
         Object old = sourceOf(vertex, run.before);
         Object now = sourceOf(vertex, run.graph());
@@ -147,6 +161,9 @@ final class Seek extends Lookup {
   }
 
   private boolean leadsTo(Object source, int vertex, Snapshot graph) {
+    if (source instanceof Places places) {
+      return places.has(graph.vertexProperty(vertex, property()));
+    }
     return source.equals(SeekStep.EVERY) || source.equals(sourceOf(vertex, graph));
   }
 
@@ -158,6 +175,10 @@ final class Seek extends Lookup {
     return lacksIndex
         || (step.mode == Mode.ID && step.label == null)
         || source.equals(SeekStep.EVERY);
+  }
+
+  private boolean hasIndex(Run run) {
+    return requireNonNull(step.index()).isIn(run.graph());
   }
 
   private Name label() {

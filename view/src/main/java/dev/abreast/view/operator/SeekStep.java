@@ -6,8 +6,10 @@ import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Ranges;
 import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Scalar;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,24 +17,37 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Finds vertices without following an edge: by label, by id or by the value of a property. */
+/** Finds vertices without following an edge: by label, by id or by a property. */
 public final class SeekStep extends LookupStep {
   /** What a source is. In any mode but the last, it may also be {@link #EVERY}. */
   enum Mode {
     SCAN,
     ID,
     PROPERTY,
+    /** The {@link Places} that a number must be in. */
+    RANGE,
     /** The handle of a vertex that an earlier step has reached. */
     VISIT
   }
 
   private record Every() {}
 
+  /** From the first of the {@link Ranges} places, up to and with the last. */
+  record Places(int first, int last) {
+    boolean has(@Nullable Object value) {
+      int place = Ranges.place(value);
+      return first <= place && place <= last;
+    }
+  }
+
   /**
    * The source that leads to every vertex of the label. It also stands in for a value whose
    * expression fails, as that error counts for whichever vertices the other conditions accept.
    */
   static final Object EVERY = new Every();
+
+  /** Wide ranges overlap, so many views would each keep a watch on the same vertices. */
+  private static final int MOST_WATCHED_IN_RANGE = 2048;
 
   final Mode mode;
   final @Nullable Name property;
@@ -67,6 +82,40 @@ public final class SeekStep extends LookupStep {
         };
     return new SeekStep(
         Code.over(source, value), byId ? Mode.ID : Mode.PROPERTY, label, Name.of(property));
+  }
+
+  /**
+   * Finds the vertices whose property may be within some bounds, which are not tracked and read no
+   * slot. The conditions themselves must still be tested.
+   */
+  public static SeekStep within(Name label, String property, List<Code> lower, List<Code> upper) {
+    Scalar source =
+        frame -> {
+          int first =
+              lower.stream().mapToInt(bound -> place(bound, frame)).max().orElse(Ranges.NOWHERE);
+          int last =
+              upper.stream()
+                  .mapToInt(bound -> place(bound, frame))
+                  .filter(place -> place != Ranges.NOWHERE)
+                  .min()
+                  .orElse(Ranges.NOWHERE);
+          if (first == Ranges.NOWHERE && last == Ranges.NOWHERE) {
+            return EVERY;
+          }
+          Places places =
+              new Places(Math.max(0, first), last == Ranges.NOWHERE ? Ranges.LAST : last);
+          return places.first <= places.last ? places : null;
+        };
+    return new SeekStep(Code.pure(source), Mode.RANGE, label, Name.of(property));
+  }
+
+  /** A bound that fails, or is no number, rules nothing out here. */
+  private static int place(Code bound, Frame frame) {
+    try {
+      return Ranges.place(bound.scalar().eval(frame));
+    } catch (QueryError _) {
+      return Ranges.NOWHERE;
+    }
   }
 
   /** The list of distinct values to seek for {@code = value}, or for {@code IN value}. */
@@ -104,6 +153,10 @@ public final class SeekStep extends LookupStep {
     };
   }
 
+  boolean usesIndex() {
+    return mode == Mode.PROPERTY || mode == Mode.RANGE;
+  }
+
   @Override
   public List<String> watches() {
     List<String> watches = new ArrayList<>();
@@ -111,6 +164,7 @@ public final class SeekStep extends LookupStep {
       case SCAN -> watches.add(label == null ? "all vertices" : "all " + label + " vertices");
       case ID -> watches.add(label == null ? "all vertices" : "the " + label + " with that id");
       case PROPERTY -> watches.add("that value in the index of " + label + "." + property);
+      case RANGE -> watches.add("that range in the index of " + label + "." + property);
       case VISIT -> {}
     }
     watches.addAll(describeVertexLoads());
@@ -118,16 +172,21 @@ public final class SeekStep extends LookupStep {
   }
 
   @Override
+  int mostWatchedVertices() {
+    return mode == Mode.RANGE ? MOST_WATCHED_IN_RANGE : super.mostWatchedVertices();
+  }
+
+  @Override
   @Nullable WantedIndex index() {
-    return mode == Mode.PROPERTY && label != null && property != null
-        ? new WantedIndex(label.text(), property.text())
+    return usesIndex() && label != null && property != null
+        ? new WantedIndex(label, property, mode == Mode.RANGE)
         : null;
   }
 
   @Override
   boolean mayBeWoken(Run run) {
     Touches touches = run.touches;
-    boolean readsProperty = mode == Mode.PROPERTY || readsVertexProperty();
+    boolean readsProperty = usesIndex() || readsVertexProperty();
     for (int i = 0; i < touches.size(); i++) {
       if (!Keys.concernsEdges(touches.key(i))
           && (readsProperty || (touches.mask(i) & Keys.EXISTENCE) != 0)) {

@@ -29,6 +29,11 @@ sealed interface Binding {
       return offer(Load.Kind.VERTEX_HANDLE, Load.Kind.EDGE_HANDLE, null);
     }
 
+    /** A slot that is true, or null where an OPTIONAL MATCH found nothing. */
+    int presence() {
+      return offer(Load.Kind.PRESENCE, Load.Kind.PRESENCE, null);
+    }
+
     int hasLabel(String label) {
       return offer(Load.Kind.VERTEX_HAS_LABEL, Load.Kind.EDGE_HAS_TYPE, Name.of(label));
     }

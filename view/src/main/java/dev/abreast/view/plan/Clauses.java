@@ -150,7 +150,7 @@ final class Clauses {
     if (argument != null) {
       slot =
           kind == Aggregation.Kind.COUNT && flow.binding(argument) instanceof Binding.Found found
-              ? found.handle()
+              ? (aggregation.distinct() ? found.handle() : found.presence())
               : expressions.slot(argument);
       Kind argumentKind = flow.binding(argument).kind();
       switch (kind) {

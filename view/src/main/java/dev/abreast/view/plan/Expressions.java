@@ -143,7 +143,7 @@ final class Expressions {
     boolean testsNull = operator == UnaryOperator.IS_NULL || operator == UnaryOperator.IS_NOT_NULL;
     Code operand =
         testsNull && bindingOf(unary.operand()) instanceof Binding.Found found
-            ? Code.ofSlot(found.handle())
+            ? Code.ofSlot(found.presence())
             : compile(unary.operand()).code();
     Scalar scalar = operand.scalar();
     boolean isSafe =

@@ -3,6 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
+import java.util.List;
 
 /** One way to bind more of a pattern. */
 sealed interface Move {
@@ -12,6 +13,9 @@ sealed interface Move {
   /** The vertices that satisfy {@code node.property = value}, or {@code IN value}. */
   record Seek(Node node, Expr condition, String property, Expr value, boolean anyOf)
       implements Move {}
+
+  /** The vertices whose property is within bounds that depend on the parameters alone. */
+  record Range(Node node, String property, List<Expr> lower, List<Expr> upper) implements Move {}
 
   /** The ends of an edge that an earlier clause has bound. */
   record EndOf(Node node, Hop hop) implements Move {}

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,10 +31,19 @@ final class MoveOrder {
 
   private static final double CLOSING_SHARE = 0.5;
 
+  /** Guesses: the share of a label that is beyond one bound, and between two. */
+  private static final double OPEN_RANGE_SHARE = 0.3;
+
+  private static final double CLOSED_RANGE_SHARE = 0.05;
+
+  /** Breaks a tie: hubs more often have many edges in than out. */
+  private static final double WATCHING_INCOMING = 1e-9;
+
   private final Clause.Match match;
   private final Statistics statistics;
   private final Map<Variable, Node> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
+  private final Map<Expr, Move.Range> ranges = new LinkedHashMap<>();
 
   /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
   private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
@@ -52,6 +62,14 @@ final class MoveOrder {
         }
         if (operator == BinaryOperator.EQUAL) {
           addAnchor(condition, right, left, false);
+        }
+        boolean isLess =
+            operator == BinaryOperator.LESS || operator == BinaryOperator.LESS_OR_EQUAL;
+        if (isLess
+            || operator == BinaryOperator.GREATER
+            || operator == BinaryOperator.GREATER_OR_EQUAL) {
+          addBound(left, right, isLess);
+          addBound(right, left, !isLess);
         }
       }
     }
@@ -90,6 +108,30 @@ final class MoveOrder {
       Move.Seek seek = new Move.Seek(node(owner), condition, property, value, anyOf);
       anchors.add(new Anchor(seek, visits(seek), needs));
     }
+  }
+
+  private void addBound(Expr side, Expr bound, boolean isUpper) {
+    if (side instanceof Expr.Property(Variable owner, String property)
+        && nodes.containsKey(owner)
+        && node(owner).label() != null
+        && !property.equals(Entities.ID)
+        && Syntax.within(bound)
+            .noneMatch(part ->
+                part instanceof Variable
+                    || part instanceof Expr.Timestamp
+                    || part instanceof Expr.Subquery)) {
+      Move.Range range =
+          ranges.computeIfAbsent(
+              side,
+              _ -> new Move.Range(node(owner), property, new ArrayList<>(), new ArrayList<>()));
+      (isUpper ? range.upper() : range.lower()).add(bound);
+    }
+  }
+
+  private double visits(Move.Range range) {
+    boolean isOpen = range.lower().isEmpty() || range.upper().isEmpty();
+    return statistics.vertices(range.node().label())
+        * (isOpen ? OPEN_RANGE_SHARE : CLOSED_RANGE_SHARE);
   }
 
   private Node node(Variable variable) {
@@ -135,6 +177,11 @@ final class MoveOrder {
           options.add(new Option(anchor.seek, anchor.visits));
         }
       }
+      for (Move.Range range : ranges.values()) {
+        if (unbound.contains(range.node().variable())) {
+          options.add(new Option(range, visits(range)));
+        }
+      }
       for (Node node : match.nodes()) {
         if (unbound.contains(node.variable())) {
           options.add(new Option(new Move.Scan(node), statistics.vertices(node.label())));
@@ -159,6 +206,10 @@ final class MoveOrder {
           length != null
               ? Math.pow(degree, length.max())
               : closes ? 1 - CLOSING_SHARE / degree : degree;
+      visits +=
+          closes && (hop.direction() == Hop.Direction.LEFT_TO_RIGHT) != fromLeft
+              ? WATCHING_INCOMING
+              : 0;
       options.add(new Option(new Move.Follow(near, hop, fromLeft, far, closes), visits));
     }
 
@@ -169,6 +220,7 @@ final class MoveOrder {
       switch (option.move) {
         case Move.Scan(Node node) -> unbound.remove(node.variable());
         case Move.Seek seek -> unbound.remove(seek.node().variable());
+        case Move.Range range -> unbound.remove(range.node().variable());
         case Move.EndOf end -> unbound.remove(end.node().variable());
         case Move.Follow follow -> {
           hops.remove(follow.hop());

@@ -50,6 +50,7 @@ final class Patterns {
         case Move.Scan(Node node) ->
             find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
         case Move.Seek seek -> seek(seek);
+        case Move.Range range -> seek(range);
         case Move.EndOf(Node node, Hop hop) -> endOf(node, hop);
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
         case Move.Follow follow -> walk(follow, requireNonNull(follow.hop().length()));
@@ -92,6 +93,21 @@ final class Patterns {
         "seek " + Text.of(seek.node()) + " by " + seek.property() + (seek.anyOf() ? " IN " : " = ");
     SeekStep step = SeekStep.equalTo(label(seek.node()), seek.property(), value);
     find(seek.node(), step, text + Text.of(seek.value()));
+  }
+
+  private void seek(Move.Range range) {
+    Node node = range.node();
+    SeekStep step =
+        SeekStep.within(
+            requireNonNull(label(node)),
+            range.property(),
+            compile(range.lower()),
+            compile(range.upper()));
+    find(node, step, "seek " + Text.of(node) + " by a range of " + range.property());
+  }
+
+  private List<Code> compile(List<Expr> bounds) {
+    return bounds.stream().map(bound -> expressions.compile(bound).code()).toList();
   }
 
   private void endOf(Node node, Hop hop) {

@@ -29,7 +29,7 @@ public final class RowMap<V> {
   private static final class ByValues implements Hash.Strategy<@Nullable Object[]> {
     @Override
     public int hashCode(@Nullable Object[] values) {
-      return Arrays.hashCode(values);
+      return RowHashes.of(values);
     }
 
     @Override

@@ -55,9 +55,11 @@ public final class RowOrder implements Comparator<Row> {
     return left < right ? -direction : direction;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A long list is often compared with itself.
   private int compareValues(@Nullable Object[] left, @Nullable Object[] right) {
     for (int key = 0; key < positions.length; key++) {
-      int order = orders[key].compare(left[positions[key]], right[positions[key]]);
+      int at = positions[key];
+      int order = left[at] == right[at] ? 0 : orders[key].compare(left[at], right[at]);
       if (order != 0) {
         return order;
       }

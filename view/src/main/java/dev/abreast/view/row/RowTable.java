@@ -1,6 +1,5 @@
 package dev.abreast.view.row;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -139,7 +138,7 @@ public class RowTable extends RowColumn {
   }
 
   private static int hash(Packer packed, @Nullable Object[] key) {
-    return packed.isBoxed() ? HashCommon.mix(Arrays.hashCode(key)) : packed.hash();
+    return packed.isBoxed() ? RowHashes.of(key) : packed.hash();
   }
 
   private static long entry(int hash, int number) {

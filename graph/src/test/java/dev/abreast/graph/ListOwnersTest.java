@@ -1,0 +1,37 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.link;
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.graph.Graphs.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Commit;
+import dev.abreast.model.VertexId;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ListOwnersTest {
+  private static final VertexId LOAD = new VertexId("Load", 1);
+  private static final Name ON = Name.of("ON");
+
+  @Test
+  void aGraphAndItsCheckpointKnowWhichEndsOfATypeHaveOneLabel() throws IOException {
+    try (Graph graph = new Graph()) {
+      graph.apply(
+          0, Commit.of(put(LOAD), put(truck(1)), put(truck(2)), link(LOAD, "ON", truck(1))));
+      assertThat(graph.pinNewest().leadsOnlyTo(ON, Direction.IN, Name.of("Load"))).isTrue();
+      graph.apply(0, Commit.of(link(truck(2), "ON", truck(1))));
+
+      try (Graph loaded =
+          Graphs.load(Graphs.bytes(graph.checkpoint(false)), GraphOptions.DEFAULT)) {
+        for (Snapshot each : List.of(graph.pinNewest(), loaded.pinNewest())) {
+          assertThat(each.leadsOnlyTo(ON, Direction.OUT, Name.of("Truck"))).isTrue();
+          assertThat(each.leadsOnlyTo(ON, Direction.OUT, Name.of("Load"))).isFalse();
+          assertThat(each.leadsOnlyTo(ON, Direction.IN, Name.of("Load"))).isFalse();
+          assertThat(each.leadsOnlyTo(ON, Direction.IN, Name.of("Truck"))).isFalse();
+        }
+      }
+    }
+  }
+}
