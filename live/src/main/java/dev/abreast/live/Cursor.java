@@ -14,6 +14,10 @@ final class Cursor {
 
   private final long id;
   private Roster roster;
+
+  /** The members' names as JSON, since reaching them through the roster costs four cache misses. */
+  private byte[][] names;
+
   private String fingerprint;
 
   /** Of the last push, or of the one that a resume names, or {@link Protocol#NONE}. */
@@ -43,6 +47,7 @@ final class Cursor {
       @Nullable Version @Nullable [] recalled) {
     this.id = id;
     this.roster = roster;
+    names = roster.namesAsJson();
     this.fingerprint = fingerprint;
     revision = after;
     inStep = resumes;
@@ -55,6 +60,10 @@ final class Cursor {
 
   long revision() {
     return revision;
+  }
+
+  long readAhead() {
+    return (long) names.length + (versions == null ? 0 : versions.length);
   }
 
   /** Whether the console needs a push even if the data stays as it is. */
@@ -77,6 +86,7 @@ final class Cursor {
       versions = kept;
     }
     roster = next;
+    names = next.namesAsJson();
     fingerprint = nextFingerprint;
     modifies++;
     modified = true;
@@ -115,9 +125,9 @@ final class Cursor {
       String changed = modified ? fingerprint : null;
       writer.beginDelta(id, cut.revision(), revision, cut.timeMillis(), first, version, changed);
     }
-    for (int slot = 0; slot < roster.size(); slot++) {
+    for (int slot = 0; slot < names.length; slot++) {
       if (bodies[slot].length > 0) {
-        writer.member(roster.panel(slot).nameJson(), bodies[slot]);
+        writer.member(names[slot], bodies[slot]);
         bodies[slot] = Version.UNCHANGED;
       }
     }
@@ -130,12 +140,12 @@ final class Cursor {
 
   private boolean encodeMembers(Cut cut, byte[][] bodies) {
     long bytes = 0;
-    for (int slot = 0; slot < roster.size(); slot++) {
+    for (int slot = 0; slot < names.length; slot++) {
       Version now = cut.versions()[slot];
       Version held = versions == null ? null : versions[slot];
       bodies[slot] = now == held ? Version.UNCHANGED : encode(slot, now, held);
       if (bodies[slot].length > 0) {
-        bytes += bodies[slot].length + roster.panel(slot).nameJson().length + 2;
+        bytes += bodies[slot].length + names[slot].length + 2;
         if (bytes + HEADER_BYTES > Limits.PUSH_BYTES) {
           throw new AbreastException(
               ErrorCode.TOO_LARGE,

@@ -40,6 +40,9 @@ public final class Lane {
   private int deliveries;
   private long taskMillis;
 
+  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
+  private long readAhead;
+
   /** The coordinator's own: mailboxes that it has filled, and not yet told this lane about. */
   private List<Mailbox> post = new ArrayList<>();
 
@@ -90,8 +93,21 @@ public final class Lane {
     if (!post.isEmpty()) {
       List<Mailbox> filled = post;
       post = new ArrayList<>();
-      execute(() -> filled.forEach(mailbox -> mailbox.subscription.deliver()));
+      execute(() -> deliver(filled));
     }
+  }
+
+  /** Brings the consoles into the processor's cache first, as {@link Router} does its keys. */
+  private void deliver(List<Mailbox> filled) {
+    long read = 0;
+    for (Mailbox mailbox : filled) {
+      read += mailbox.subscription.readAhead();
+    }
+    for (Mailbox mailbox : filled) {
+      read += mailbox.subscription.console.isWritable() ? 1 : 0;
+    }
+    readAhead = read;
+    filled.forEach(mailbox -> mailbox.subscription.deliver());
   }
 
   void sampleFreshness(Mailbox mailbox) {

@@ -41,7 +41,7 @@ record Roster(List<Panel> panels) {
     var panels = new ArrayList<Panel>(members.size());
     members.forEach((name, member) -> {
       try {
-        panels.add(new Panel(name, ValueJson.encode(name), member, planner.key(member)));
+        panels.add(new Panel(name, member, planner.key(member)));
       } catch (RuntimeException e) {
         throw new AbreastException(Refusals.inMember(name, Refusals.of(e)));
       }
@@ -55,6 +55,10 @@ record Roster(List<Panel> panels) {
 
   Panel panel(int slot) {
     return panels.get(slot);
+  }
+
+  byte[][] namesAsJson() {
+    return panels.stream().map(panel -> ValueJson.encode(panel.name())).toArray(byte[][]::new);
   }
 
   long bytes() {

@@ -182,6 +182,11 @@ final class Subscription {
     nextModify();
   }
 
+  /** Reads from the objects that a push will use. The result means nothing. */
+  long readAhead() {
+    return (cursor == null ? 0 : cursor.readAhead()) + (syncs.isEmpty() ? 0 : 1);
+  }
+
   /** Sends what the mailbox holds, if the socket can take it. */
   void deliver() {
     if (ended || mailbox == null || cursor == null) {
