@@ -93,7 +93,7 @@ final class Advance {
   }
 
   void forgetNewWatches() {
-    runner.newWatches = null;
+    runner.forgetNewWatches();
   }
 
   /** Adds to {@link #missed}, unless that holds {@code limit} changes already. */
@@ -128,6 +128,8 @@ final class Advance {
     } catch (RuntimeException e) {
       failure = Refusals.of(e);
       return true;
+    } finally {
+      runner.indexNewWatches();
     }
   }
 

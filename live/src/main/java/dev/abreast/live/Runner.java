@@ -30,6 +30,9 @@ final class Runner implements Watches {
   /** While not null, gets the key and mask of each new watch. */
   @Nullable LongArrayList newWatches;
 
+  /** How much of that list is in the index. */
+  private int indexed;
+
   Runner(Context context, ViewKey key, Member member, int id) {
     this.member = member;
     this.context = context;
@@ -49,9 +52,10 @@ final class Runner implements Watches {
 
   @Override
   public void watch(long key, long mask) {
-    context.watches.add(key, mask, id);
     watches++;
-    if (newWatches != null) {
+    if (newWatches == null) {
+      context.watches.add(key, mask, id);
+    } else {
       newWatches.add(key);
       newWatches.add(mask);
     }
@@ -59,8 +63,22 @@ final class Runner implements Watches {
 
   @Override
   public void unwatch(long key, long mask) {
+    indexNewWatches();
     context.watches.remove(key, mask, id);
     watches--;
+  }
+
+  /** Must end each slice of work. New watches enter the index together, so their misses overlap. */
+  void indexNewWatches() {
+    if (newWatches != null && indexed < newWatches.size()) {
+      context.watches.addAll(newWatches, indexed, id);
+      indexed = newWatches.size();
+    }
+  }
+
+  void forgetNewWatches() {
+    newWatches = null;
+    indexed = 0;
   }
 
   /** Reports the view's size to the node, which throws if it has no room for it. */

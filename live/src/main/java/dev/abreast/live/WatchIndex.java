@@ -1,7 +1,9 @@
 package dev.abreast.live;
 
+import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -13,6 +15,7 @@ import java.util.Arrays;
  */
 final class WatchIndex {
   private static final int SHARD_BITS = 10;
+  private static final int RUN = 32;
 
   private final Shard[] shards = new Shard[1 << SHARD_BITS];
 
@@ -23,6 +26,22 @@ final class WatchIndex {
   /** Adds a watch. The view's id is positive, and the mask is not 0. */
   void add(long key, long mask, int view) {
     shardOf(key).add(key, mask, view);
+  }
+
+  /** Adds the watches of a list of keys and masks in turn, from a position on. */
+  void addAll(LongArrayList watches, int from, int view) {
+    for (int start = from; start < watches.size(); start += 2 * RUN) {
+      int end = Math.min(start + 2 * RUN, watches.size());
+      long read = 0;
+      for (int i = start; i < end; i += 2) {
+        read += readAhead(watches.getLong(i));
+      }
+      // Using what was read keeps the compiler from skipping it. No sum of ids is this.
+      BrokenInvariant.check(read != Long.MIN_VALUE, "the watch index holds an impossible id");
+      for (int i = start; i < end; i += 2) {
+        add(watches.getLong(i), watches.getLong(i + 1), view);
+      }
+    }
   }
 
   void remove(long key, long mask, int view) {
