@@ -5,6 +5,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.PushWriter;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a console holds of one group, and the push that takes it from there to a cut. */
@@ -105,6 +106,30 @@ final class Cursor {
     return versions == null;
   }
 
+  /** How many rows of members that go whole the push for a cut would have to encode. */
+  long rowsToEncode(Cut cut) {
+    long rows = 0;
+    for (int slot = 0; slot < names.length && cut.revision() > revision; slot++) {
+      rows += versions == null || versions[slot] == null ? cut.versions()[slot].rowsToEncode() : 0;
+    }
+    return rows;
+  }
+
+  /** Work that any thread may do, after which the push for a cut has no whole member to encode. */
+  Runnable encoder(Cut cut) {
+    Roster members = roster;
+    int[] slots =
+        IntStream.range(0, names.length)
+            .filter(slot -> versions == null || versions[slot] == null)
+            .toArray();
+    return () -> {
+      long bytes = 0;
+      for (int i = 0; i < slots.length && bytes <= Limits.PUSH_BYTES; i++) {
+        bytes += encode(members, slots[i], cut.versions()[slots[i]], null).length;
+      }
+    };
+  }
+
   /**
    * Writes the push for a newer cut, and moves there.
    *
@@ -143,7 +168,7 @@ final class Cursor {
     for (int slot = 0; slot < names.length; slot++) {
       Version now = cut.versions()[slot];
       Version held = versions == null ? null : versions[slot];
-      bodies[slot] = now == held ? Version.UNCHANGED : encode(slot, now, held);
+      bodies[slot] = now == held ? Version.UNCHANGED : encode(roster, slot, now, held);
       if (bodies[slot].length > 0) {
         bytes += bodies[slot].length + names[slot].length + 2;
         if (bytes + HEADER_BYTES > Limits.PUSH_BYTES) {
@@ -157,7 +182,7 @@ final class Cursor {
     return bytes > 0;
   }
 
-  private byte[] encode(int slot, Version now, @Nullable Version held) {
+  private static byte[] encode(Roster roster, int slot, Version now, @Nullable Version held) {
     try {
       return now.jsonFrom(held);
     } catch (RuntimeException e) {

@@ -1,6 +1,5 @@
 package dev.abreast.live;
 
-import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.view.WantedIndex;

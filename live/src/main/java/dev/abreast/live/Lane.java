@@ -112,7 +112,7 @@ public final class Lane {
 
   void sampleFreshness(Mailbox mailbox) {
     if (++deliveries % SAMPLE_EVERY == 0) {
-      engine.observeDelay(Math.max(0, taskMillis - mailbox.dueSinceMillis()));
+      engine.observeDelay(Math.max(0, taskMillis - mailbox.takenSinceMillis()));
     }
   }
 

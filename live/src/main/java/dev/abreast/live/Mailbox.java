@@ -18,6 +18,7 @@ final class Mailbox {
 
   private @Nullable Cut cut;
   private long dueSinceMillis;
+  private long takenSinceMillis;
   private volatile @Nullable Failure failure;
   private volatile long behindSinceMillis;
 
@@ -46,12 +47,13 @@ final class Mailbox {
   synchronized @Nullable Cut take() {
     Cut taken = cut;
     cut = null;
+    takenSinceMillis = dueSinceMillis;
     return taken;
   }
 
-  /** When the node learnt of the oldest revision in the cut that waits here. */
-  synchronized long dueSinceMillis() {
-    return dueSinceMillis;
+  /** When the node learnt of the oldest revision in the cut that this thread took last. */
+  long takenSinceMillis() {
+    return takenSinceMillis;
   }
 
   /** For how long the node has known of a cut that has not been taken, or 0. */

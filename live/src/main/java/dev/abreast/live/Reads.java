@@ -47,7 +47,10 @@ final class Reads {
   Call query(Request.Query query, Executor gate, Consumer<Response> answer) {
     Call call = start(query.id(), query.members(), query.freshness(), answer);
     // A range index costs every later write, which one read doesn't repay.
-    plan(query.members(), index -> !index.isForRanges(), call,
+    plan(
+        query.members(),
+        index -> !index.isForRanges(),
+        call,
         roster -> {
           Runnable evaluate = () -> call.step(() -> evaluate(query, roster, call, answer));
           awaitFresh(
@@ -76,10 +79,14 @@ final class Reads {
 
   /** Checks members, and builds the indexes that they want, on the slow lane. */
   void plan(Map<String, Member> members, Call call, Consumer<Roster> next) {
- plan(members, _ -> true, call, next);
- }
+    plan(members, _ -> true, call, next);
+  }
 
- private void plan(Map<String, Member> members, Predicate<WantedIndex> isWorthIt, Call call, Consumer<Roster> next) {
+  private void plan(
+      Map<String, Member> members,
+      Predicate<WantedIndex> isWorthIt,
+      Call call,
+      Consumer<Roster> next) {
     Runnable plan =
         () -> {
           Roster roster = Roster.of(context.planner, members);
@@ -88,7 +95,7 @@ final class Reads {
               roster.panels().stream()
                   .flatMap(panel -> context.planner.read(panel.key(), newest).indexes().stream())
                   .filter(isWorthIt)
-.distinct()
+                  .distinct()
                   .toList();
           indexes.ensure(wanted, call, () -> next.accept(roster));
         };

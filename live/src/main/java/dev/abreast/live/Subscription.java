@@ -41,6 +41,7 @@ final class Subscription {
   private @Nullable Cursor cursor;
 
   private @Nullable Mailbox mailbox;
+  private @Nullable LongPush longPush;
 
   /** The opening or the modify that is on another thread. */
   private @Nullable Call call;
@@ -116,6 +117,7 @@ final class Subscription {
     long nowMillis = context.nowMillis();
     long behindMillis = old == null ? nowMillis - pushedMillis : old.behindMillis(nowMillis);
     mailbox = new Mailbox(lane, this, nowMillis - behindMillis);
+    longPush = null;
     coordinator.open(at.roster(), mailbox);
     if (old != null) {
       coordinator.close(old);
@@ -197,20 +199,46 @@ final class Subscription {
       fail(failure);
     } else if (!console.isWritable()) {
       console.block(this);
-    } else {
-      lane.sampleFreshness(mailbox);
-      Cut cut = mailbox.take();
-      if (cut != null) {
-        if (cursor.revision() != Protocol.NONE) {
-          // On a busy lane the sweep is late, and an old push must not arrive before its notice.
-          tellOfLag(Math.max(lane.engine.lagMillis(), mailbox.behindMillis(lane.nowMillis())));
-        }
-        deliver(cut, cursor, mailbox);
-      }
+    } else if (longPush == null) {
+      takeCut(cursor, mailbox);
+    } else if (longPush.encoded) {
+      Cut cut = longPush.cut;
+      longPush = null;
+      deliver(cut, cursor, mailbox);
+      deliver();
     }
   }
 
+  private void takeCut(Cursor at, Mailbox from) {
+    Cut cut = from.take();
+    if (cut != null && at.rowsToEncode(cut) > context.options.pacing().sliceWork()) {
+      encodeAside(new LongPush(cut, from.takenSinceMillis()), at.encoder(cut), from);
+    } else if (cut != null) {
+      lane.sampleFreshness(from);
+      deliver(cut, at, from);
+    }
+  }
+
+  private void encodeAside(LongPush push, Runnable encoder, Mailbox from) {
+    longPush = push;
+    context.slowLane.execute(() -> {
+      try {
+        encoder.run();
+      } catch (AbreastException tooLarge) {
+        from.fail(tooLarge.failure());
+      }
+      onLane(() -> {
+        push.encoded = true;
+        deliver();
+      });
+    });
+  }
+
   private void deliver(Cut cut, Cursor at, Mailbox from) {
+    if (at.revision() != Protocol.NONE) {
+      // On a busy lane the sweep is late, and an old push must not arrive before its notice.
+      tellOfLag(Math.max(lane.engine.lagMillis(), from.behindMillis(lane.nowMillis())));
+    }
     if (starting) {
       starting = false;
       context.counters.groupsStarting.decrementAndGet();
@@ -277,7 +305,8 @@ final class Subscription {
     if (cursor != null && mailbox != null && cursor.revision() != Protocol.NONE) {
       long nowMillis = lane.nowMillis();
       long ownMillis = Math.max(mailbox.behindMillis(nowMillis), mailbox.waitingMillis(nowMillis));
-      tellOfLag(Math.max(nodeLagMillis, ownMillis));
+      long encodingMillis = longPush == null ? 0 : nowMillis - longPush.dueSinceMillis;
+      tellOfLag(Math.max(nodeLagMillis, Math.max(ownMillis, encodingMillis)));
     }
   }
 
@@ -325,6 +354,7 @@ final class Subscription {
     }
     cursor = null;
     mailbox = null;
+    longPush = null;
   }
 
   private Call newCall(Consumer<Failure> refuse) {

@@ -84,6 +84,11 @@ final class Version {
     return leap.json;
   }
 
+  /** How many rows {@code jsonFrom(null)} has yet to encode. */
+  int rowsToEncode() {
+    return whole == null ? result.rowCount() : 0;
+  }
+
   private byte[] whole() {
     byte[] json = whole;
     if (json == null) {

@@ -80,6 +80,30 @@ final class IsolationTest {
   }
 
   @Test
+  void aLongSnapshotIsEncodedOffItsLaneAndLaterCutsFollowIt() {
+    try (var node = loaded(TIGHT)) {
+      var many = new Member("MATCH (t:Truck {id: 1}) UNWIND range(1, 60) AS i RETURN i, t.fuel");
+      Screen early = watch(node, Map.of("many", many));
+      node.commit(truck(1, 7));
+      Screen late = node.connect();
+      late.subscribe(1, Map.of("many", many));
+      while (late.read().isEmpty()) {
+        node.threads.step();
+      }
+
+      node.slowLane.paused = true;
+      node.settle();
+      node.commit(truck(2, 8));
+      assertThat(late.read()).isEmpty();
+      node.slowLane.paused = false;
+      node.commit(truck(1, 9));
+
+      assertThat(late.read()).hasExactlyElementsOfTypes(Response.Snapshot.class, Delta.class);
+      assertThat(late.rows(1, "many")).hasSize(60).isEqualTo(early.rows(1, "many"));
+    }
+  }
+
+  @Test
   void aStalledConsoleGetsOneDeltaForAllThatItMissedEvenPastHistory() {
     try (var node = loaded(TestNode.OPTIONS)) {
       Screen screen = watch(node, Map.of("trucks", TRUCKS));
