@@ -43,7 +43,7 @@ final class Trial {
 
   static Verdict check(Path record, BooleanSupplier growing)
       throws IOException, InterruptedException {
-    var checker = new Checker(System.out);
+    var checker = new Checker(System.out, () -> !growing.getAsBoolean());
     Segments.read(record, growing, checker);
     return checker.finish();
   }

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +50,13 @@ public final class Checker implements Consumer<Event> {
   private long acknowledgedRevision;
   private boolean settled;
 
-  /** Breaches and the summary go to {@code out}. */
-  public Checker(PrintStream out) {
+  /**
+   * Breaches and the summary go to {@code out}. While a load runs, its cores must be left to it.
+   */
+  public Checker(PrintStream out, BooleanSupplier mayUseAllCores) {
     this.out = out;
     verdict = new Verdict(out);
-    replay = new Replay(verdict);
+    replay = new Replay(verdict, mayUseAllCores);
     commits = new CommitChecker(verdict, replay);
   }
 
@@ -98,6 +101,7 @@ public final class Checker implements Consumer<Event> {
       var seen = new Seen(end, position, "", newestRevision, acknowledgedRevision);
       verdict.check(Promise.EVERYTHING_SETTLES, false, seen, () -> "the run was cut short");
     }
+    replay.comparisons.judge();
     pauses.print(out);
     staleness.print(out);
     verdict.print();

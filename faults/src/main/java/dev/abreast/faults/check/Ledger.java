@@ -41,6 +41,8 @@ final class Ledger {
     }
   }
 
+  private static final Item NEVER_WRITTEN = new Item(0, -1);
+
   private final Map<VertexId, Item> byName = new HashMap<>();
   private final List<Item> byNumber = new ArrayList<>();
   private final List<List<Item>> rosters = new ArrayList<>();
@@ -94,7 +96,9 @@ final class Ledger {
     return versions.at(revision) == value && versions.at(revision - 1) != value;
   }
 
-  /** The rows that a member must have at a revision. */
+  /**
+   * The rows that a member must have at a revision. It changes nothing, so threads may share it.
+   */
   List<List<Long>> rows(Member member, long revision) {
     long id = (Long) requireNonNull(member.params().get("id"));
     return switch (Panel.of(member)) {
@@ -113,7 +117,7 @@ final class Ledger {
               .limit(2)
               .toList();
       case TEAMMATES -> {
-        int number = item(new VertexId(Bank.ACCOUNT, id)).team.at(revision);
+        int number = find(new VertexId(Bank.ACCOUNT, id)).team.at(revision);
         if (number == Versions.ABSENT) {
           yield List.of();
         }
@@ -124,7 +128,7 @@ final class Ledger {
             .toList();
       }
       case COUNTER -> {
-        long count = amount(item(new VertexId(Bank.COUNTER, id)), revision);
+        long count = amount(find(new VertexId(Bank.COUNTER, id)), revision);
         yield count == Versions.ABSENT ? List.of() : List.of(List.of(count));
       }
     };
@@ -155,7 +159,7 @@ final class Ledger {
   }
 
   private List<Item> accounts(long teamId, long revision) {
-    return roster(item(new VertexId(Bank.TEAM, teamId)), revision);
+    return roster(find(new VertexId(Bank.TEAM, teamId)), revision);
   }
 
   private List<Item> roster(Item team, long revision) {
@@ -165,6 +169,10 @@ final class Ledger {
 
   private static long amount(Item item, long revision) {
     return item.amount.at(revision);
+  }
+
+  private Item find(VertexId name) {
+    return byName.getOrDefault(name, NEVER_WRITTEN);
   }
 
   private Item item(VertexId name) {

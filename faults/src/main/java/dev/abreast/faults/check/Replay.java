@@ -3,7 +3,6 @@ package dev.abreast.faults.check;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
-import dev.abreast.model.Rows;
 import dev.abreast.protocol.Response;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Applies acknowledged commits to the ledger in order, and runs the checks that wait for them. */
@@ -21,6 +21,7 @@ final class Replay {
   private record Acknowledged(Commit commit, long timeMillis, Seen seen) {}
 
   final Ledger ledger = new Ledger();
+  final Comparisons comparisons;
 
   private final Verdict verdict;
   private final TreeMap<Long, Acknowledged> unapplied = new TreeMap<>();
@@ -34,8 +35,9 @@ final class Replay {
   private long lastTimeMillis;
   private long emptyCommitsAllowed;
 
-  Replay(Verdict verdict) {
+  Replay(Verdict verdict, BooleanSupplier mayUseAllCores) {
     this.verdict = verdict;
+    comparisons = new Comparisons(ledger, verdict, mayUseAllCores);
   }
 
   /** A request has been sent for which the cluster may make a commit of its own. */
@@ -154,16 +156,9 @@ final class Replay {
     at(
         at,
         () ->
-            members.forEach((name, member) -> {
-              Object expected = ledger.rows(member, at);
-              MemberResult result = results.get(name);
-              verdict.check(
-                  promise.apply(member),
-                  result instanceof Rows rows && expected.equals(rows.rows()),
-                  seen,
-                  () ->
-                      "at revision %d, \"%s\" %s must be %s, but the client holds %s"
-                          .formatted(at, name, member.params(), expected, result));
-            }));
+            members.forEach((name, member) ->
+                comparisons.add(
+                    new Comparisons.Claim(
+                        promise.apply(member), name, member, results.get(name), at, seen))));
   }
 }

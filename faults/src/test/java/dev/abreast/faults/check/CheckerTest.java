@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class CheckerTest {
   private static Verdict check(Bug bug, PrintStream out) {
-    var checker = new Checker(out);
+    var checker = new Checker(out, () -> true);
     new PretendCluster(bug, checker).run();
     return checker.finish();
   }
