@@ -49,13 +49,20 @@ final class MoveOrder {
   private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
 
   /** A move, and how many vertices or edges it visits for each row. */
-  private record Option(Move move, double visits) {}
+  private record Option(Move move, double visits) {
+ boolean walksPaths() {
+ return move instanceof Move.Follow follow && follow.hop().length() != null;
+ }
+ }
 
   private MoveOrder(Clause.Match match, Statistics statistics) {
     this.match = match;
     this.statistics = statistics;
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     for (Expr condition : match.conditions()) {
+ if (condition instanceof Expr.Or(var operands)) {
+ addAlternatives(condition, operands);
+ }
       if (condition instanceof Expr.Binary(var operator, var left, var right)) {
         if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
           addAnchor(condition, left, right, operator == BinaryOperator.IN);
@@ -107,6 +114,21 @@ final class MoveOrder {
               .collect(Collectors.toSet());
       Move.Seek seek = new Move.Seek(node(owner), condition, property, value, anyOf);
       anchors.add(new Anchor(seek, visits(seek), needs));
+    }
+  }
+
+  /** {@code n.p = a OR n.p = b} is sought as {@code n.p IN [a, b]} is. */
+  private void addAlternatives(Expr condition, List<Expr> operands) {
+    Set<Expr> sides = new HashSet<>();
+    List<Expr> values = new ArrayList<>();
+    for (Expr operand : operands) {
+      if (operand instanceof Expr.Binary(var operator, var left, var right) && operator == BinaryOperator.EQUAL) {
+        sides.add(left);
+        values.add(right);
+      }
+    }
+    if (sides.size() == 1 && values.size() == operands.size()) {
+      addAnchor(condition, sides.iterator().next(), new Expr.ListOf(values), true);
     }
   }
 
@@ -186,6 +208,10 @@ final class MoveOrder {
         if (unbound.contains(node.variable())) {
           options.add(new Option(new Move.Scan(node), statistics.vertices(node.label())));
         }
+      }
+      // A path of variable length is walked whole for each row, even if both its ends are known.
+      if (options.stream().anyMatch(Option::walksPaths)) {
+        options.removeIf(option -> !(option.move instanceof Move.Follow) && option.visits > 1);
       }
       options.sort(Comparator.comparingDouble(Option::visits));
       return options;
