@@ -46,7 +46,7 @@ class AgreementTest {
           "MATCH (a)-[r]->() WITH a, sum(r.n) AS total WHERE total > 2 RETURN a, a.n / total",
           "MATCH (a)-[r]->(b) WITH b, count(r) AS n WHERE n >= 2 MATCH (b)-->(c) RETURN count(DISTINCT c)",
           "MATCH (a:A), (b:B) WHERE (b.n = a.m OR b.n = 6 / a.n OR b.n = 1.0) RETURN a.id, b.id",
- "MATCH (a:A) WHERE a.n >= 1 AND a.n < 3.5 RETURN a.id, a.m",
+          "MATCH (a:A) WHERE a.n >= 1 AND a.n < 3.5 RETURN a.id, a.m",
           "MATCH (a:B)-[:R]->(b) WHERE 2 > a.n AND 6 / a.m > 1 RETURN b.id",
           "MATCH (a:A), (b:B) WHERE a.n <= 2 AND b.n > 'a' AND b.m > -1 RETURN a.id, b.id",
           "MATCH (a:A) WHERE a.n > 2 AND a.n < 1 / 0 RETURN count(*)",

@@ -50,14 +50,16 @@ class ShortcutTest {
 
   @Test
   void alternativeValuesAreSought() {
-    Watched watched = warehouse.watch("MATCH (i:Item) WHERE i.id = 3 OR i.id = 5 OR i.id = 3.0 RETURN i.price");
+    Watched watched =
+        warehouse.watch("MATCH (i:Item) WHERE i.id = 3 OR i.id = 5 OR i.id = 3.0 RETURN i.price");
     assertThat(watched.view.result().rows()).containsExactly(List.of(3L), List.of(5L));
     assertThat(watched.view.work()).isLessThan(100);
   }
 
   @Test
   void aPathOfVariableLengthIsWalkedOnceAndNotForEachVertexThatCouldEndIt() {
-    Watched watched = warehouse.watch("MATCH (:Site {id: 1})-[:HAS|IN*1..2]->(b:Bin {size: 4}) RETURN count(*)");
+    Watched watched =
+        warehouse.watch("MATCH (:Site {id: 1})-[:HAS|IN*1..2]->(b:Bin {size: 4}) RETURN count(*)");
     assertThat(watched.view.result().rows()).containsExactly(List.of((long) ITEMS));
     assertThat(watched.view.work()).isLessThan(20L * ITEMS);
   }

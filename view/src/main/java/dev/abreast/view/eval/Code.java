@@ -21,7 +21,7 @@ public record Code(Scalar scalar, BitSet reads, boolean canFail, boolean tracked
   }
 
   public static Code ofSlot(int slot) {
-    return pure(frame -> frame.get(slot), slot);
+    return pure(new Scalar.Slot(slot), slot);
   }
 
   /** Other code over the values of {@code parts}, which adds no failure and no read of its own. */

@@ -71,10 +71,10 @@ public final class Scalars {
       };
     }
     return frame -> {
-      Object a = paidFor(left, frame);
-      Object b = right.eval(frame);
+      Object a = Scalar.valueOf(left, frame);
+      Object b = Scalar.valueOf(right, frame);
       Object quick = a instanceof Long x && b instanceof Long y ? ofIntegers(operator, x, y) : null;
-      return quick != null ? quick : operator.apply(a, frame.chargeFor(b));
+      return quick != null ? quick : operator.apply(frame.chargeFor(a), frame.chargeFor(b));
     };
   }
 
@@ -271,6 +271,6 @@ public final class Scalars {
   }
 
   private static @Nullable Object paidFor(Scalar scalar, Frame frame) {
-    return frame.chargeFor(scalar.eval(frame));
+    return frame.chargeFor(Scalar.valueOf(scalar, frame));
   }
 }

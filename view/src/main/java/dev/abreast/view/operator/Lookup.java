@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
+import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
 import dev.abreast.view.row.RowTable;
@@ -181,7 +182,7 @@ abstract class Lookup extends Operator {
 
     @Override
     void accept(Run run, long weight) {
-      Object source = step.source.scalar().eval(run);
+      Object source = Scalar.valueOf(step.source.scalar(), run);
       if (source != null) {
         queue = queue == null ? new ArrayDeque<>(4) : queue;
         queue.add(new Input(source, run, step.input, weight));

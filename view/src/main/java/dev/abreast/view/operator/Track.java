@@ -6,53 +6,70 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.row.RowMap;
+import dev.abreast.view.row.Row;
+import dev.abreast.view.row.RowBags;
+import dev.abreast.view.row.RowTable;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each row with its outcome and with what it read, and calculates it again when one of those
- * reads is touched or expires. A row that read nothing is not kept.
+ * Keeps the outcome of a calculation with what it read, and calculates it again when one of those
+ * reads is touched or expires. Rows that give it the same values share one entry, so a row that
+ * changes in anything else costs no calculation. One that read nothing is not kept.
  */
 final class Track extends Operator {
-  private static final int ENTRY_BYTES = 120;
+  private static final int ENTRY_BYTES = 80;
   private static final int READ_BYTES = 80;
   private static final long[] NO_READS = {};
+
   private static final Comparator<Entry> BY_EXPIRY =
-      Comparator.<Entry>comparingLong(entry -> entry.expiryMillis)
-          .thenComparingLong(entry -> entry.number);
+      (a, b) ->
+          a.expiryMillis != b.expiryMillis
+              ? Long.compare(a.expiryMillis, b.expiryMillis)
+              : Integer.compare(a.number, b.number);
 
   private final TrackStep step;
-  private final RowMap<Entry> entries = new RowMap<>();
+
+  /** Numbers the entries, by the values in {@link TrackStep#given}. */
+  private final RowTable keys = new RowTable(0);
+
+  /** The rest of each entry's rows. */
+  private final RowBags rows = new RowBags();
+
+  private final List<@Nullable Entry> entries = new ArrayList<>(0);
   private final Readers<Entry> readers = new Readers<>();
   private final TreeSet<Entry> expiring = new TreeSet<>(BY_EXPIRY);
 
-  private long nextNumber;
-
   private static final class Entry {
-    final @Nullable Object[] row;
-    final long number;
-    long weight;
+    final int number;
 
-    /** The output slots' values, a {@link QueryError}, or null if the row was rejected. */
+    /** The output slots' values, a {@link QueryError}, or null if the rows are rejected. */
     @Nullable Object outcome;
 
     long[] reads = NO_READS;
     long expiryMillis = Long.MAX_VALUE;
 
-    Entry(@Nullable Object[] row, long number) {
-      this.row = row;
+    Entry(int number) {
       this.number = number;
     }
 
+    boolean canChange() {
+      return reads.length > 0 || expiryMillis != Long.MAX_VALUE;
+    }
+
     long bytes() {
-      return ENTRY_BYTES
-          + Sizes.ofRow(row)
-          + (outcome instanceof Object[] values ? Sizes.ofRow(values) : 0)
-          + (long) READ_BYTES * reads.length / Reads.STRIDE;
+      return canChange()
+          ? ENTRY_BYTES
+              + (outcome instanceof Object[] values ? Sizes.ofRow(values) : 0)
+              + (long) READ_BYTES * reads.length / Reads.STRIDE
+          : 0;
     }
   }
 
@@ -75,53 +92,7 @@ final class Track extends Operator {
 
   @Override
   Task newTask() {
-    return new Stale();
-  }
-
-  /** The entries that have to be calculated again. */
-  private final class Stale extends Task {
-    final ObjectLinkedOpenHashSet<Entry> pending = new ObjectLinkedOpenHashSet<>(2);
-
-    @Override
-    void accept(Run run, long weight) {
-      take(run, weight);
-    }
-
-    @Override
-    void work(Run run) {
-      Entry entry = pending.removeFirst();
-      busy = !pending.isEmpty();
-      refresh(run, entry);
-    }
-  }
-
-  private void take(Run run, long weight) {
-    if (run.watches == null) {
-      emit(run, calculate(run, null), weight);
-      return;
-    }
-    @Nullable Object[] row = run.capture(step.input);
-    Entry entry = entries.get(row);
-    if (entry == null) {
-      entry = new Entry(row, nextNumber++);
-      recalculate(run, entry);
-    }
-    Object outcome = entry.outcome;
-    entry.weight = Math.addExact(entry.weight, weight);
-    if (entry.weight == 0) {
-      replaceReads(run, entry, null, new Reads());
-    }
-    emit(run, outcome, weight);
-  }
-
-  private void refresh(Run run, Entry entry) {
-    Object old = entry.outcome;
-    run.restore(step.input, entry.row);
-    recalculate(run, entry);
-    if (!Arrays.deepEquals(new @Nullable Object[] {old}, new @Nullable Object[] {entry.outcome})) {
-      emit(run, entry.outcome, entry.weight);
-      emit(run, old, -entry.weight);
-    }
+    return new Work();
   }
 
   @Override
@@ -134,10 +105,92 @@ final class Track extends Operator {
     readers.release(watches);
   }
 
+  private final class Work extends Task {
+    /** The entries that have to be calculated again. */
+    @Nullable ObjectLinkedOpenHashSet<Entry> stale;
+
+    /** The entry whose outcome has just changed, and its rows that are still to be told. */
+    private @Nullable Object[] key = {};
+
+    private @Nullable Object oldOutcome;
+    private @Nullable Object newOutcome;
+    private Iterator<Row> untold = Collections.emptyIterator();
+
+    @Override
+    void accept(Run run, long weight) {
+      emit(run, run.watches == null ? calculate(run, null) : keep(run, weight), weight);
+    }
+
+    @Override
+    void work(Run run) {
+      ObjectLinkedOpenHashSet<Entry> pending = requireNonNull(stale);
+      if (!untold.hasNext()) {
+        refresh(run, pending.removeFirst());
+      }
+      for (long end = run.sliceEnd(); run.work() < end && untold.hasNext(); ) {
+        Row row = untold.next();
+        run.charge(1);
+        run.restore(step.given, key);
+        run.restore(step.carried, row.values());
+        emit(run, newOutcome, row.weight());
+        emit(run, oldOutcome, -row.weight());
+      }
+      busy = untold.hasNext() || !pending.isEmpty();
+    }
+
+    private void refresh(Run run, Entry entry) {
+      key = keys.key(entry.number);
+      oldOutcome = entry.outcome;
+      run.restore(step.given, key);
+      recalculate(run, entry);
+      newOutcome = entry.outcome;
+      if (!Objects.deepEquals(oldOutcome, newOutcome)) {
+        untold = rows.rows(entry.number).iterator();
+      }
+      if (!entry.canChange()) {
+        rows.take(entry.number);
+        drop(run, entry);
+      }
+    }
+  }
+
   private void markStale(Run run, Entry entry) {
-    Stale stale = (Stale) run.task(step);
-    stale.pending.add(entry);
-    stale.busy = true;
+    Work work = (Work) run.task(step);
+    work.stale = work.stale == null ? new ObjectLinkedOpenHashSet<>(2) : work.stale;
+    work.stale.add(entry);
+    work.busy = true;
+  }
+
+  /** Counts the frame's row towards its entry, and returns its outcome. */
+  private @Nullable Object keep(Run run, long weight) {
+    int number = keys.findOrAdd(run.capture(step.given));
+    if (number == entries.size()) {
+      entries.add(null);
+    }
+    Entry entry = entries.get(number);
+    if (entry == null) {
+      entry = new Entry(number);
+      entries.set(number, entry);
+      recalculate(run, entry);
+    }
+    Object outcome = entry.outcome;
+    if (entry.canChange()) {
+      rows.add(number, run.capture(step.carried), weight);
+    }
+    if (rows.isEmpty(number)) {
+      drop(run, entry);
+    }
+    run.holdGrowth(keys);
+    run.holdGrowth(rows);
+    return outcome;
+  }
+
+  private void drop(Run run, Entry entry) {
+    replaceReads(run, entry, null, new Reads());
+    entries.set(entry.number, null);
+    keys.remove(entry.number);
+    run.holdGrowth(keys);
+    run.holdGrowth(rows);
   }
 
   private void recalculate(Run run, Entry entry) {
@@ -156,10 +209,8 @@ final class Track extends Operator {
     }
   }
 
-  /** Gives the entry a new outcome, and keeps it for as long as it depends on anything. */
   private void replaceReads(Run run, Entry entry, @Nullable Object outcome, Reads reads) {
-    boolean wasKept = entry.reads.length > 0 || entry.expiryMillis != Long.MAX_VALUE;
-    long oldBytes = wasKept ? entry.bytes() : 0;
+    long oldBytes = entry.bytes();
     long[] triples = reads.triples();
     readers.replace(entry, entry.reads, triples, requireNonNull(run.watches));
     if (entry.expiryMillis != Long.MAX_VALUE) {
@@ -171,12 +222,7 @@ final class Track extends Operator {
     if (entry.expiryMillis != Long.MAX_VALUE) {
       expiring.add(entry);
     }
-    if (reads.isEmpty()) {
-      entries.remove(entry.row);
-    } else if (!wasKept) {
-      entries.put(entry.row, entry);
-    }
-    run.hold((reads.isEmpty() ? 0 : entry.bytes()) - oldBytes);
+    run.hold(entry.bytes() - oldBytes);
   }
 
   private void emit(Run run, @Nullable Object outcome, long weight) {

@@ -12,6 +12,11 @@ final class TrackStep extends StatefulStep {
   /** The slots that it writes and later steps read. */
   int[] output = NO_SLOTS;
 
+  /** The slots of its input that the calculation reads, and the others. */
+  int[] given = NO_SLOTS;
+
+  int[] carried = NO_SLOTS;
+
   TrackStep(Calculation calculation, int errorScope) {
     this.calculation = calculation;
     this.errorScope = errorScope;
@@ -26,7 +31,10 @@ final class TrackStep extends StatefulStep {
   BitSet require(BitSet later) {
     calculation = calculation.narrowedTo(later);
     output = calculation.writes().stream().filter(later::get).toArray();
-    return CalculateStep.inputOf(calculation, later, errorScope);
+    BitSet input = CalculateStep.inputOf(calculation, later, errorScope);
+    given = calculation.reads().stream().toArray();
+    carried = without(input, calculation.reads()).stream().toArray();
+    return input;
   }
 
   @Override

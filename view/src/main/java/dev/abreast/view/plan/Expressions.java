@@ -43,7 +43,7 @@ final class Expressions {
     return switch (expr) {
       case Expr.Literal(var value) -> new Typed(Code.pure(_ -> value), Kind.PLAIN);
       case Expr.Parameter(int index) ->
-          new Typed(Code.pure(frame -> frame.arguments()[index]), Kind.PLAIN);
+          new Typed(Code.pure(new Scalar.Argument(index)), Kind.PLAIN);
       case Variable variable -> variable(variable);
       case Expr.Timestamp _ -> timestamp();
       case Expr.Property property -> property(property);

@@ -50,19 +50,19 @@ final class MoveOrder {
 
   /** A move, and how many vertices or edges it visits for each row. */
   private record Option(Move move, double visits) {
- boolean walksPaths() {
- return move instanceof Move.Follow follow && follow.hop().length() != null;
- }
- }
+    boolean walksPaths() {
+      return move instanceof Move.Follow follow && follow.hop().length() != null;
+    }
+  }
 
   private MoveOrder(Clause.Match match, Statistics statistics) {
     this.match = match;
     this.statistics = statistics;
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     for (Expr condition : match.conditions()) {
- if (condition instanceof Expr.Or(var operands)) {
- addAlternatives(condition, operands);
- }
+      if (condition instanceof Expr.Or(var operands)) {
+        addAlternatives(condition, operands);
+      }
       if (condition instanceof Expr.Binary(var operator, var left, var right)) {
         if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
           addAnchor(condition, left, right, operator == BinaryOperator.IN);
@@ -122,7 +122,8 @@ final class MoveOrder {
     Set<Expr> sides = new HashSet<>();
     List<Expr> values = new ArrayList<>();
     for (Expr operand : operands) {
-      if (operand instanceof Expr.Binary(var operator, var left, var right) && operator == BinaryOperator.EQUAL) {
+      if (operand instanceof Expr.Binary(var operator, var left, var right)
+          && operator == BinaryOperator.EQUAL) {
         sides.add(left);
         values.add(right);
       }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each of a set of keys a small number, and some <em>words</em>: longs that start at 0. A key
- * is an array of values, compared by content. Its number is given again once it has been removed.
+ * is an array of values, compared by content. Its number is given again once it has been removed,
+ * before any higher one is.
  */
 public class RowTable extends RowColumn {
   public static final int NONE = -1;
