@@ -86,8 +86,8 @@ public final class Cursor {
   }
 
   /**
-   * In a walk of edges: passes over some that are at hand, and returns how many. That is the cheap
-   * way to count them.
+   * In a walk of edges or of a label: passes over some that are at hand, and returns how many. That
+   * is the cheap way to count them.
    */
   public int skipSome() {
     prefetched = Math.min(prefetched, 0);

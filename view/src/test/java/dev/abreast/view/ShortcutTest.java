@@ -85,6 +85,14 @@ class ShortcutTest {
   }
 
   @Test
+  void aLabelIsCountedInBulk() {
+    Watched watched = warehouse.watch("MATCH (i:Item) RETURN count(i)");
+    assertThat(watched.view.work()).isLessThan(ITEMS / 4);
+    warehouse.commit(new Change.Delete(item(7)));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(ITEMS - 1L));
+  }
+
+  @Test
   void aOneOffExistsStopsAtItsFirstMatchUnlessALaterOneCouldFail() {
     String query = "MATCH (s:Site) RETURN EXISTS { (s)-[:HAS]->(i) WHERE %s > 0 }";
     Snapshot now = warehouse.graph.pinNewest();

@@ -24,6 +24,8 @@ final class Join extends Operator {
   /** While it changes: its {@link Scope#index} plus 1. */
   private static final int CHANGE = 2;
 
+  private static final int CHANGE_BYTES = 56;
+
   private final JoinStep step;
 
   /** By their imports. */
@@ -102,6 +104,7 @@ final class Join extends Operator {
       }
       Scope scope = new Scope(number, changed.size(), isNew);
       changed.add(scope);
+      run.hold(CHANGE_BYTES);
       scopes.setWord(number, CHANGE, changed.size());
       unflushed = true;
       if (!isNew) {
@@ -130,6 +133,7 @@ final class Join extends Operator {
         commitChanges(run, scope);
       }
       scopes.setWord(scope.number, CHANGE, 0);
+      run.hold(-CHANGE_BYTES);
       if (!isNeeded(scope)) {
         results.forget(scope);
         scopes.remove(scope.number);

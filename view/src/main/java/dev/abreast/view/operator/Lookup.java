@@ -81,9 +81,7 @@ abstract class Lookup extends Operator {
   abstract boolean admitsAll(Snapshot graph);
 
   /** Whether what a source leads to can be counted with {@link Cursor#skipSome}. */
-  boolean canCount() {
-    return false;
-  }
+  abstract boolean canCount();
 
   /** Whether a touch could matter here, as far as can be told without reading the graph. */
   abstract boolean mayConcern(long key, long mask, long detail);

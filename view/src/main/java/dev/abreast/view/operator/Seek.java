@@ -112,6 +112,11 @@ final class Seek extends Lookup {
   }
 
   @Override
+  boolean canCount() {
+    return step.mode == Mode.SCAN;
+  }
+
+  @Override
   boolean exists(Candidate candidate, Snapshot graph) {
     return graph.hasVertex(candidate.vertex())
         && (!step.usesIndex() || leadsTo(candidate.source(), candidate.vertex(), graph));
