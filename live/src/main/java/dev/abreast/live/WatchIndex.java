@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.concurrent.locks.StampedLock;
 
 /**
  * Which views wait on which keys. Any thread may call it.
@@ -25,7 +26,13 @@ final class WatchIndex {
 
   /** Adds a watch. The view's id is positive, and the mask is not 0. */
   void add(long key, long mask, int view) {
-    shardOf(key).add(key, mask, view);
+    Shard shard = shardOf(key);
+    long stamp = shard.writeLock();
+    try {
+      shard.add(key, mask, view);
+    } finally {
+      shard.unlockWrite(stamp);
+    }
   }
 
   /** Adds the watches of a list of keys and masks in turn, from a position on. */
@@ -45,12 +52,24 @@ final class WatchIndex {
   }
 
   void remove(long key, long mask, int view) {
-    shardOf(key).remove(key, mask, view);
+    Shard shard = shardOf(key);
+    long stamp = shard.writeLock();
+    try {
+      shard.remove(key, mask, view);
+    } finally {
+      shard.unlockWrite(stamp);
+    }
   }
 
   /** Appends the view of every watch on {@code key} whose mask meets {@code mask}. */
   void collect(long key, long mask, IntArrayList views) {
-    shardOf(key).collect(key, mask, views);
+    Shard shard = shardOf(key);
+    long stamp = shard.writeLock();
+    try {
+      shard.collect(key, mask, views);
+    } finally {
+      shard.unlockWrite(stamp);
+    }
   }
 
   /**
@@ -73,8 +92,11 @@ final class WatchIndex {
    * Linear probing over (key, mask, watchers) triples, placed by key alone, so that one run of
    * slots holds all masks of a key. {@code watchers} is a view's id, or the complement of an index
    * into {@link #crowds}, or 0 in a free slot.
+   *
+   * <p>It is its own lock. A monitor that was once contended is looked up in a table ever after.
    */
-  private static final class Shard {
+  @SuppressWarnings("serial") // It is never serialized.
+  private static final class Shard extends StampedLock {
     private static final int STRIDE = 3;
     private static final int MIN_SLOTS = 8;
     private static final int[] NO_CROWD = {};
@@ -86,7 +108,7 @@ final class WatchIndex {
     private int crowdCount;
     private final IntArrayList freeCrowds = new IntArrayList();
 
-    synchronized void add(long key, long mask, int view) {
+    void add(long key, long mask, int view) {
       int at = find(key, mask) * STRIDE;
       int watchers = (int) table[at + 2];
       if (watchers < 0) {
@@ -103,7 +125,7 @@ final class WatchIndex {
       }
     }
 
-    synchronized void remove(long key, long mask, int view) {
+    void remove(long key, long mask, int view) {
       int slot = find(key, mask);
       int watchers = (int) table[slot * STRIDE + 2];
       if (watchers >= 0) {
@@ -121,7 +143,7 @@ final class WatchIndex {
       }
     }
 
-    synchronized void collect(long key, long mask, IntArrayList views) {
+    void collect(long key, long mask, IntArrayList views) {
       for (int slot = home(key); table[slot * STRIDE + 2] != 0; slot = (slot + 1) & lastSlot) {
         int at = slot * STRIDE;
         if (table[at] == key && (table[at + 1] & mask) != 0) {
