@@ -12,7 +12,7 @@ final class Heap {
   /** How often {@link #fit} should be called. */
   static final long FIT_MILLIS = 500;
 
-  private static final long LEAST_BYTES = 1L << 30;
+  private static final long LEAST_BYTES = 512L << 20;
 
   /** The views themselves, the connections that watch them, and as much again for garbage. */
   private static final int BYTES_FOR_A_VIEW_BYTE = 3;
