@@ -49,3 +49,26 @@ timed on a quiet machine.
 
 With one live writer, the import fell from about 300,000 to 97,000 changes a second. That writer's p99 was 21 ms, against 30 ms with
 no import a little earlier, so the import's effect was below the noise.
+
+## A second look
+
+Three voters and the command shared ten cores with other work, with all files in memory. One run each, before and after, in seconds.
+Differences of under a fifth are noise there.
+
+| | 2M edges | 20M edges |
+| --- | --- | --- |
+| import | 6.7; 6.9 | 36; 38 |
+| export | 2.4; 2.6 | 11; 13 |
+| export to `.gz` | 3.6; 2.9 | **26; 12** |
+| backup | 1.0; 0.9 | 3.9; 4.2 |
+| restore into a folder | 1.0; 1.0 | 3.0; 3.5 |
+| an empty replica ready, with no load | 1.6; 1.5 | 2.9; 3.5 |
+
+Compression ran on one thread. Each line is now a gzip member of its own, made by the worker that encoded it. Fetching far ends
+ahead cut a plain export's CPU time from 41 to 30 s, but not its wall time. JSON Lines imported at 530,000 to 560,000 edges/s in these
+runs, with either version, and at 360,000 when the cores were busier. A CSV of 2M vertices and 10M skewed edges with a property took 28 s, which
+**still misses the target**: its two passes share one thread, for 13 s.
+
+Reading some 140 rewritten forms of three small files found no silent misread but a row of totals, which the summary shows as an id
+of another type. Reading the code found three: under `--decimal-comma`, `0.125` became 125, and `40.123` became 40123 beside `40.12`;
+and a plain column with decimals rounded integers beyond 2^53.

@@ -43,6 +43,8 @@ separate the two: the busiest thread is the one that applies commits.
 
 ## Checkpoints beside the log
 
+This was the first pace. [Increments](checkpoints.md) have replaced it.
+
 A probe flushed 3 KB in a loop while another process wrote, and rested for as long as it had worked. Six turns of a second each:
 
 | The writer | Probe p50 / p90 / p99, ms | MiB/s |
@@ -57,4 +59,4 @@ A probe flushed 3 KB in a loop while another process wrote, and rested for as lo
 are too slow.
 
 We first rested for the time spent encoding too. A 545 MiB checkpoint then took 6 s, and a slow checkpoint means a long log to
-apply after a restart. Now only a machine with one or two cores does that.
+apply after a restart. So only a machine with one or two cores kept that.

@@ -65,6 +65,51 @@ the same commits (freight at 8M edges), so that noise hit them alike.
 
 The first guess was that look-ups by id were the only misses worth hiding. They were under half.
 
+### A second pass
+
+On an AMD EPYC the profile was flat: no method had over 9%, and waiting for the prefetched lines 11%. Each variant ran in its own
+class loader, in turns on one thread, on freight at 8M edges and on transfers. Repeats agreed within about 3%.
+
+| Tried | Load | Freight | Transfers | Kept |
+| --- | --- | --- | --- | --- |
+| Names looked up once for each commit, and a flat hash directory | +3% | 0 | | yes |
+| With those, a prefetcher that skips new vertices and doesn't copy leaves, and writer's reads with no second look | +15% | +8% | +9% | yes |
+| Then old values copied straight to the undo log | 0 | +2% | +10% | yes |
+| Then records over 96 bytes rounded up to 32, for 1.7% more memory | +1% | +5% | | yes |
+| Copying a word at a time, again | -6% | -8% | | no |
+| Varints read without a branch; unchanged properties copied in runs; identities compared in a plain loop | 0 | 0 | | no |
+| **All that was kept, in a later run** | +15% | +10% | +12% | |
+
+Replaying transfers gained 19%. The retry table is 18% of a transfer. Indexing it by runs of `seq` might save half of that, but
+its hash is in the stored format.
+
+## Stalls
+
+Memory that the process has never touched is the one cause that we found. On a virtual machine that hands free pages back to its
+host, the first touch of a huge page took 6 ms for 40% of them, and 0.1 ms for the rest. The graph takes a new one every few seconds,
+and several a second while its history fills. Another thread now touches the next 16 MiB. Over 200 s of commits at 20M edges, the
+entries that took over 1 ms of the thread's CPU time fell from 17 to 2, which were the first entry and one in the seventh second.
+
+We did not trace those two. One stall of 0.8 s, seen once at 200M edges, did not come again and is still
+unexplained. The checkpoint's turns at the writer's lock were a candidate, and [are gone](checkpoints.md).
+
+## Memory outside the heap
+
+A voter with freight at 30,000 commits/s, in MiB. The first column is from the store alone, and the second from a node. Both predate
+the rounding above.
+
+| | 20M edges | 200M edges |
+| --- | --- | --- |
+| the graph and the retry table (about 110, and none on a replica) | 780 | 6,050 |
+| history | 512 | 512 |
+| the feed's ring, at most | 192 | 660 |
+| the JVM's own, without the heap | | 70 |
+| what `malloc` keeps | | 80 |
+
+The ring was an eighth of the heap's limit, 640 MiB, at any size of graph. It is now at most a tenth of the graph, or 192 MiB: a replica that is
+further behind copies the graph sooner than it would replay. History takes 390 bytes a commit, so its bound in bytes comes before
+its minute, and smaller entries would give a longer history, not less memory.
+
 ## What went wrong
 
 The writer described a dead edge by its record at the newest *published* revision, as readers do. A keyed edge that was made, removed
