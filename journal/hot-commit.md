@@ -37,5 +37,5 @@ are missed: 2.3 to 4.8 times the broadcast, and over 100 ms at full size. The un
 it too, since the hot commit takes every core, and the first turn after it spends some 25 ms routing
 and opening cuts.
 
-What is left to try: a cheaper top-k advance, which is half of the cost; and opening a group's cut
+What is left to try: a cheaper top-k advance, which was half of the cost ([since done](view-state.md)); and opening a group's cut
 only when another of its members changes, which would halve the coordinator's share.

@@ -38,5 +38,6 @@ watch in the node's shared index, and turns the next diff into a walk of the who
 We considered learning each view's cost for one touch. One touch of a hub can cost as much as the whole view, and a
 view that has once chosen to re-run would never learn better. We didn't build it.
 
-A view also starts over when a ranking runs out of spare rows (with four times as many), when an index that it
-lacked appears, when it watches a whole label of which it now reads little, and when its revision has left history.
+A view also starts over when a ranking runs out of spare rows (with up to four times as many), when an index
+that it lacked appears, when it watches a whole label of which it now reads little, when it has lost seven eighths
+of a large state, and when its revision has left history.

@@ -24,13 +24,13 @@ Only the last was built. Five choices make it small:
 - **A watch is a subject and a mask of properties.** One watch covers a vertex's properties, and one covers a
   vertex's edges with all of theirs. A ranking of 1,090 paths holds 68 watches.
 - **A hop that has found a large share of a label watches the label.** A million paths take 5,900 watches.
-- **A ranking keeps its rows and 48 spares**, and only counts the rest.
+- **A ranking keeps its rows and some spares**, and only counts the rest.
 
 ## Measurements
 
 One thread replayed a quarter of the freight workload's consoles (20M edges, 40,000 consoles: 61,492 views)
 against the real graph, ten commits a batch, with no sockets. A seventh of the views were checked against fresh
-reads at the end. The harness was not kept. The machine, a 32-core AMD EPYC, was shared and at a load of 15 to
+reads at the end. That harness was not kept, and `scripts/replay-benchmark` replaces it. The machine, a 32-core AMD EPYC, was shared and at a load of 15 to
 90, so times are good to about a third. Heap is measured, with compact headers, and leaves out the watch index.
 
 | Panel | First evaluation | Heap | Watches | One advance |
@@ -71,8 +71,4 @@ the small size, and 0.9 to 2.8 times that at the large one, where the data has l
 - Work was counted by rows. One row with a long string or list ran for over 20 s inside the limit, and could
   have filled the heap. Long values now count by size, and one slice has a limit of its own.
 
-## Not tried
-
-A ranking whose key comes from edges alone could skip the far vertex of a path that falls beyond its boundary.
-That should take most of the cost out of the reroutes' first evaluation. Range conditions have no index. A one-off
-EXISTS counts every match.
+What came next is in [view-state.md](view-state.md) and [query-cliffs.md](query-cliffs.md).
