@@ -57,6 +57,9 @@ final class Subscription {
   private boolean behind;
   private boolean ended;
 
+  /** From a modify until the next cut goes out: since when the console has been out of date. */
+  private @Nullable Long owedSinceMillis;
+
   /** Whether it is on its console's list of groups that wait for the socket. */
   boolean blocked;
 
@@ -116,6 +119,7 @@ final class Subscription {
     Mailbox old = mailbox;
     long nowMillis = context.nowMillis();
     long behindMillis = old == null ? nowMillis - pushedMillis : old.behindMillis(nowMillis);
+    owedSinceMillis = old == null ? null : nowMillis - ownLagMillis(old, nowMillis);
     mailbox = new Mailbox(lane, this, nowMillis - behindMillis);
     longPush = null;
     coordinator.open(at.roster(), mailbox);
@@ -239,6 +243,7 @@ final class Subscription {
       // On a busy lane the sweep is late, and an old push must not arrive before its notice.
       tellOfLag(Math.max(lane.engine.lagMillis(), from.behindMillis(lane.nowMillis())));
     }
+    owedSinceMillis = null;
     if (starting) {
       starting = false;
       context.counters.groupsStarting.decrementAndGet();
@@ -303,11 +308,16 @@ final class Subscription {
   /** Sends a notice if the node, the group's views or its next push are late, and one is due. */
   void checkLag(long nodeLagMillis) {
     if (cursor != null && mailbox != null && cursor.revision() != Protocol.NONE) {
-      long nowMillis = lane.nowMillis();
-      long ownMillis = Math.max(mailbox.behindMillis(nowMillis), mailbox.waitingMillis(nowMillis));
-      long encodingMillis = longPush == null ? 0 : nowMillis - longPush.dueSinceMillis;
-      tellOfLag(Math.max(nodeLagMillis, Math.max(ownMillis, encodingMillis)));
+      tellOfLag(Math.max(nodeLagMillis, ownLagMillis(mailbox, lane.nowMillis())));
     }
+  }
+
+  private long ownLagMillis(Mailbox from, long nowMillis) {
+    long encodingMillis = longPush == null ? 0 : nowMillis - longPush.dueSinceMillis;
+    long owedMillis = owedSinceMillis == null ? 0 : nowMillis - owedSinceMillis;
+    return Math.max(
+        Math.max(from.behindMillis(nowMillis), from.waitingMillis(nowMillis)),
+        Math.max(encodingMillis, owedMillis));
   }
 
   private void tellOfLag(long lagMillis) {

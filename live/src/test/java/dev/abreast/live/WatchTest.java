@@ -201,6 +201,20 @@ final class WatchTest {
   }
 
   @Test
+  void aModifyDoesNotMakeAGroupWhosePushIsLateLookUpToDate() {
+    screen.setWritable(false);
+    node.commit(truck(1, 51));
+    node.pass(900);
+    screen.send(new Request.Modify(7, Map.of("fuel", fuelOf(2)), List.of()));
+    node.settle();
+
+    node.pass(700);
+
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class);
+    screen.setWritable(true);
+  }
+
+  @Test
   void aGroupThatStartsOnALaggingNodeHearsOfItWithItsSnapshot() {
     node.cluster.lagMillis = 1500;
     screen.subscribe(8, Map.of("trucks", TRUCKS));
