@@ -30,16 +30,25 @@ final class LaneTasks implements Executor {
 
   private void askForSlice() {
     if (!sliceAsked.getAndSet(true)) {
-      thread.execute(this::runSlice);
+      thread.execute(nextSlice());
     }
   }
 
-  private void runSlice() {
-    long endNanos = System.nanoTime() + SLICE_NANOS;
+  private Runnable nextSlice() {
+    long askedNanos = System.nanoTime();
+    return () -> runSlice(askedNanos);
+  }
+
+  /**
+   * Lasts as long as it has waited, so that a flood of commits leaves pushes half of the thread.
+   */
+  private void runSlice(long askedNanos) {
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + Math.max(SLICE_NANOS, startNanos - askedNanos);
     for (Runnable task; (task = tasks.poll()) != null; ) {
       task.run();
       if (!tasks.isEmpty() && System.nanoTime() - endNanos > 0) {
-        thread.afterReading(this::runSlice);
+        thread.afterReading(nextSlice());
         return;
       }
     }
