@@ -46,7 +46,7 @@ public final class Ledger {
   private long answersInTime;
   private long highestRevision;
   private long settledRevision;
-  private long lastAnswerNanos;
+  private long waitingSinceNanos;
   private long longestGapNanos;
 
   /**
@@ -65,6 +65,9 @@ public final class Ledger {
 
   /** Call before the commits leave. */
   public synchronized void onSent(int count) {
+    if (unanswered() == 0) {
+      waitingSinceNanos = Clock.nanos();
+    }
     sent += count;
   }
 
@@ -113,9 +116,9 @@ public final class Ledger {
       if (nanos - GRACE_NANOS <= window.to()) {
         answersInTime++;
       }
-      longestGapNanos = Math.max(longestGapNanos, nanos - Math.max(lastAnswerNanos, dueNanos));
+      longestGapNanos = Math.max(longestGapNanos, nanos - waitingSinceNanos);
     }
-    lastAnswerNanos = Math.max(lastAnswerNanos, nanos);
+    waitingSinceNanos = Math.max(waitingSinceNanos, nanos);
   }
 
   public synchronized long unanswered() {
