@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 final class Errands {
   /** Later advances may pass those of a batch until they are this many times its size, less one. */
-  private static final int PATIENCE = 0;
+  private static final int PATIENCE = 4;
 
   private record Chunk(long rank, long serial, List<Advance> advances) {}
 

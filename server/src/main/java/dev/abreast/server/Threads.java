@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A node's own threads, sized from its cores. They start on first use and end with the process. */
 final class Threads {
-  private static final int MAX_SOCKET_THREADS = 6;
+  private static final int MAX_SOCKET_THREADS = 4;
   private static final int MAX_WORKERS = 6;
 
   private final int cores;

@@ -33,7 +33,7 @@ final class Batcher {
    * flush and several threads' wake-ups, and every node a round of its views, however few commits
    * it holds.
    */
-  private static final long GAP_NANOS = MILLISECONDS.toNanos(2);
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
 
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "commits arrive faster than the leader can log them")
