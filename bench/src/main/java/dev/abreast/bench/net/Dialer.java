@@ -25,11 +25,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLException;
 
 /** Opens sockets to a target's nodes, and owns the threads that read them. */
@@ -39,7 +37,6 @@ public final class Dialer implements AutoCloseable {
 
   private static final int SLOW_SILENCE_MILLIS = 10_000;
   private static final int SLOW_BUFFER_BYTES = 4096;
-  private static final long NAP_NANOS = 150_000;
   private static final int HANDSHAKE_BYTES = 1 << 16;
 
   private final Target target;
@@ -53,22 +50,7 @@ public final class Dialer implements AutoCloseable {
     tls = target.tls();
     loops =
         new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory("socket", true),
-            EpollIoHandler.newFactory(0, () -> Dialer::poll));
-  }
-
-  /**
-   * Naps and looks, and never waits in the kernel. On loopback, the node's write would otherwise
-   * pay for waking the reader, which it doesn't on a network. The nap counts as latency.
-   */
-  private static int poll(IntSupplier readySockets, boolean hasTasks) throws Exception {
-    int ready = readySockets.get();
-    if (ready > 0 || hasTasks) {
-      return ready;
-    }
-    LockSupport.parkNanos(NAP_NANOS);
-    return readySockets.get();
+            threads, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
   }
 
   public EventLoop nextLoop() {
