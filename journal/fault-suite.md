@@ -13,7 +13,7 @@ The problem: check every push of 4,000 consoles, at 10,000 commits/s, for 30 min
 
 The ledger needs every commit's outcome, so writers retry for ever. A gap in the acknowledged revisions is an empty
 commit as soon as every commit sent before the next acknowledgement has its outcome. That lets the checker follow the
-record in one pass, and report a breach seconds after it happens.
+record in one pass, and report a breach while the run goes on.
 
 Messages are recorded at the socket. Above it, the client library would turn a wrong `base` into a quiet reconnect.
 
@@ -34,29 +34,50 @@ or a lost handshake; only separate machines do.
 - The check of old data first timed a message from when the suite handled it. On an 8-core machine the suite's own threads
   fell 3 s behind, and it blamed the nodes: a stall run had 8,085 breaches, and none once the client's measured wait was
   subtracted. The limits stayed as they were.
+- That still left the record's own lock. The suite once stalled in it for 1.9 s, and the message caught there was blamed on its
+  node. The clock is now read first.
+- The checker ran at 60% of the load's pace, so its verdict on 30 minutes came 16 minutes late. Nine tenths of its work is comparing
+  rows, which now uses every core once the load is over. Doing so earlier would starve the clients that it judges.
+
+## What the runs found
+
+"Separate machines" are 3 one-core voters and 2 two-core replicas, at 10,000 commits/s and 4,000 consoles.
+
+| symptom | cause | fix, and what it did |
+| --- | --- | --- |
+| On separate machines, the first leader after a three-way partition lost office in 4 of 5, 2 to 11 s later | Links given up in the partition ended at the followers only when TCP next retried: 7, 13 or 27 s after the cut. That looked like the leader's death | only the newest link counts: 0 of 13 |
+| Elections with no fault, in a restart | JRaft dates a leader's lease from its slowest follower, and then grants that follower's pre-vote. We did not catch it in the act, but a test shows it | a leader grants none. In 31 minutes every election followed a fault, with collector pauses of up to 90 ms |
+| A voter elected in its replay stalled writes | Raft elects by the log alone | a follower that is through takes over. Barring the voter from standing was not built: its log may be the only one that can win |
+| A replaying voter could not vote, and in a test hung for good | 4,096 notices of commits filled JRaft's apply queue, for which it waits with locks held | notices are withheld while the apply thread is far behind |
+| After a power cut of all one-core voters, a writer paused 16 to 31 s | up to 13 s of replay; then up to 10 s on one busy node, as the client's patience had grown with each refusal | small checkpoints come after 2 s of applying, and patience grows only with silence: 13 to 18 s, of which 6 to 8 pass before the first election |
+| A writer on a cut-off node paused 3 to 9 s | the node held commits for 3 s, and the next cut-off node for 2.5 s | refusing after 1.2 s without a route: 2 s, or up to 4.8 s if the cut is one-way or takes the leader |
+| Old data looked live on a busy node, 1,886 times in 31 minutes | the sweep that sends `lagging` queued behind pushes, while a timer sent `alive` | that timer checks the lag too, and a queued push counts |
+| The same, 3 times in 10 minutes of overload | in the one examined, a modify dropped the waiting push, and its age with it | the age is carried over |
+| In overload, half of the consoles were out of date | pushes got 500 µs after each round of reading, however long that took | they get as long as the reading took: about 11,000 pushes/s, from 7,000, on another machine |
+| A voter with 100 MiB live grew its heap to the 1 GiB limit in 10 minutes | G1 sizes the heap at each marking as if the garbage were live | `MinHeapFreeRatio=0`: it stayed at 240 MiB |
+| In overload the heap grew to 4.7 GiB, with 60 MB live afterwards | G1 answers frequent pauses with a larger heap | `GCTimeRatio=1`: 1.5 GiB |
+
+Consoles on a cut-off node still miss the 5 s that we want: after 5 of 6 cuts of the leader the last was fresh only at 5.5 to
+6.7 s. The protocol has them wait 3 s, and the rest is their reconnecting on a full machine.
 
 ## Runs
 
-All on virtual machines, whose speed varies. The first five put the nodes and the suite on one machine of 8 cores.
+All on virtual machines, whose speed varies. No run showed a lost or repeated commit, or a wrong row.
 
-| run | commits, pushes | result |
-| --- | --- | --- |
-| 3 voters, 2 replicas, 10,000 commits/s, 4,000 consoles, 112 faults in 30 min | 15.9M, 36.1M | no wrong answer. The check of old data, before the fix above, fired 57,334 times in 33M, and those were not all examined |
-| 5 voters, 2 replicas, 5,000 commits/s, 2,000 consoles, 107 faults in 28 min | 7.4M, 17.8M | every promise held |
-| the first load, with the leader killed 25 times | 3.0M, 7.5M | every promise held. The unluckiest writer paused for 161 ms at the median, and 787 ms at worst |
-| the first load on 3 voters and 1 replica, 400 consoles stalled for 10 min | 5.9M, 14.7M | every promise held. Nodes stayed at 614 to 746 MiB through the last 3 min |
-| 125,000 commits/s offered for 5 min to 3 one-core voters, which took about 55,000 | 16.5M, 6.9M | every promise held. Heap after collection stayed at 190 to 230 MiB once history was full, and the usual rate came back unaided |
-| the first load on separate machines (3 one-core voters, 3 replicas), twice: partitions, pauses, and 8 power cuts of all voters | 12.1M, 25.5M | every promise held |
+| run | code | commits, pushes | result |
+| --- | --- | --- | --- |
+| 30 min, 132 faults, on 8 cores | b3b2e72, with 6847564 | 18.3M, 55.8M | every promise held |
+| 30 min, 127 faults | 1d23f4a, with a415adb | 18.1M, 54.5M | every promise held |
+| 5 voters, half the load, 20 min, 82 faults | the same | 6.5M, 19.6M | every promise held |
+| separate machines, 31 min, 42 faults, 9 of them power cuts of all voters | 3ebcc09 | 16.3M, 34.8M | **old data looked live**, as above. All else held |
+| separate machines, 8 min, 12 faults | 1d23f4a, with a415adb | 4.7M, 9.9M | every promise held |
+| 400 consoles stalled for 10 min | 3ebcc09 | 5.9M, 13.8M | every promise held, and memory was level after 4 min |
+| 250,000 commits/s offered for 10 min to 3 voters on 2 cores, which took 73,000; 1 GiB heaps | 020d6e0 | 42.1M, 11.1M | every promise held. Nodes ended at 1.8 to 2.1 GiB, up by 3 to 10% in the last 5 min |
+| the same with default heaps, and `GCTimeRatio=1` | 1d23f4a, with a415adb | 39.8M, 4.1M | **old data looked live** 3 times. A writer paused 34 s |
+| the same for 280 s | 158816f, with 85439d3 and 1af743f | 18.4M, 3.1M | every promise held. No writer paused over 1.5 s |
 
-A second 30-minute run of the first load, on 12 shared cores (86 faults, 14.7M commits, 29.5M pushes), had no wrong answer
-and no breach of the check of old data. One paused voter exited on a SIGHUP, in the second in which the shell that had
-started the suite ended.
+Two more 30-minute runs were stopped after a breach of the check of old data in their first minute: one for the record's lock,
+one for the late sweep. One overload run ended when its machine ran out of memory, before `GCTimeRatio=1`.
 
-What those runs showed beside the promises:
-
-- With one-core voters, the unluckiest writer paused for 22 to 34 s after a power cut of all voters, of which the machines
-  were down for about 2 s.
-- Collector pauses on those voters reached 169 ms, and no election came without a fault. But in both runs, the first leader
-  after a three-way partition lost office within 6 s, as the consoles came back. In the run examined, no pause then passed 44 ms.
-- A writer whose own node is cut off waits 3 to 7 s, because the node takes 3 s to give up.
-- With every fault mixed in, the checker fell about 90 s behind in 30 minutes, and needed a heap of about 10 GiB.
+Overload is counted at the writers. A node stops reading a connection that has 8,192 commits open, so the excess waits
+there, and the suite's writers then skip turns. Voters with a core each took 57,000 of 150,000, which is only 2.6 times.

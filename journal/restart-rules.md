@@ -36,6 +36,22 @@ or not, as the code does.
 Five voters with two of them starting at once fitted in memory only with two restarts in all. With three restarts the search
 passed 96M states and was stopped, with no fault found.
 
+## The code against the model
+
+Each step of the model was traced to the code that takes it.
+
+| The model | The code |
+| --- | --- |
+| a silent voter takes no step of Raft | JRaft is not started until `Admission` ends |
+| `answer` flushes first | `RaftNode.flushedStanding` |
+| a restart between the rounds spoils them | `RestartRules.judge` compares nonces |
+| `admit` counts the term as voted in | `RaftNode.takePart` stores a vote for itself |
+| `BACKS` | `Exchange` for votes asked and given, `Stores` for its own |
+| `barrier` starts the round afresh | **it did not** |
+
+So answers from before a barrier could lower the floor that it had set. We found no way to lose a commit by that, but no search
+had covered it, and the code now drops such a round. That change has no test of its own.
+
 ## What the real code showed
 
 150 rounds of random restarts on old and empty disks stopped the cluster once, claiming a lost majority. A voter reported itself

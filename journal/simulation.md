@@ -37,4 +37,7 @@ found less than a change of the mix did.
 Seeds 20000 to 20999 broke "old data never looks live" twice, which the ten seeds of `./test` had never shown. On a slow
 socket thread the sweep that sends `lagging` came late, while old pushes still went out: a push now checks the lag first.
 On a congested socket two groups took turns at the one notice allowed for each drain, and the client took any other answer
-as proof that the notices had stopped: now only the group's own push, or `alive`, ends a lag.
+as proof that the notices had stopped: now only the group's own push, or `alive`, ends a lag. Each has a scene in `FoundFaultsTest`.
+
+Seed 30146 left three groups lagging for ever, and the fault was the simulation's: a notice written to a draining socket made it
+writable without the event that a real one gives. With that mended, seeds 30000 to 30499 pass.
