@@ -45,7 +45,7 @@ or a lost handshake; only separate machines do.
 
 | symptom | cause | fix, and what it did |
 | --- | --- | --- |
-| On separate machines, the first leader after a three-way partition lost office in 4 of 5, 2 to 11 s later | Links given up in the partition ended at the followers only when TCP next retried: 7, 13 or 27 s after the cut. That looked like the leader's death | only the newest link counts: 0 of 13 |
+| On separate machines, the first leader after a three-way partition lost office in 4 of 5, 2 to 11 s later | Links given up in the partition ended at the followers only when TCP next retried: 7, 13 or 27 s after the cut. That looked like the leader's death | only the newest link counts: 0 of 14 |
 | Elections with no fault, in a restart | JRaft dates a leader's lease from its slowest follower, and then grants that follower's pre-vote. We did not catch it in the act, but a test shows it | a leader grants none. In 31 minutes every election followed a fault, with collector pauses of up to 90 ms |
 | A voter elected in its replay stalled writes | Raft elects by the log alone | a follower that is through takes over. Barring the voter from standing was not built: its log may be the only one that can win |
 | A replaying voter could not vote, and in a test hung for good | 4,096 notices of commits filled JRaft's apply queue, for which it waits with locks held | notices are withheld while the apply thread is far behind |
