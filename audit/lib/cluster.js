@@ -2,12 +2,13 @@
 import { execFile, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { closeSync, openSync } from "node:fs";
+import { closeSync, openSync, readFileSync, watch } from "node:fs";
 import { cp, open, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { note, now } from "./record.js";
 import { below, pick, times } from "./values.js";
-import { http, note, now } from "./wire.js";
+import { http } from "./wire.js";
 
 const ENV = { ABREAST_JAVA_OPTS: "-Xmx1g -XX:ActiveProcessorCount=3", ...process.env };
 const children = new Set();
@@ -23,16 +24,42 @@ export function abreast({ program, token }, ...args) {
   });
 }
 
+/** The options with which a command reaches a node. */
+export const dial = ({ certificate }, url) => [
+  "--url",
+  url,
+  ...(certificate ? ["--ca-cert", certificate] : []),
+];
+
 export class Node {
   #child;
 
   constructor(target, name, port, voterPorts = [port]) {
     const voters = voterPorts.map((voter) => `127.0.0.1:${voter}`).join();
     this.program = target.program;
-    this.url = `http://127.0.0.1:${port}`;
+    this.url = `${target.tlsKey ? "https" : "http"}://127.0.0.1:${port}`;
     this.data = `${target.dir}/${name}`;
     this.args = ["node", "--name", name, "--data", this.data, "--listen", `127.0.0.1:${port}`];
     this.args.push("--voters", voters, "--secret-file", target.secretFile);
+    if (target.tlsKey) this.args.push("--tls-cert", target.certificate, "--tls-key", target.tlsKey);
+  }
+
+  /** How many incremental checkpoints its log tells of. */
+  get increments() {
+    return readFileSync(`${this.data}.log`, "utf8").split("Wrote an incremental").length - 1;
+  }
+
+  /** Resolves as soon as the node touches a checkpoint's file, or after a minute. */
+  async untilCheckpoint() {
+    const watcher = watch(`${this.data}/checkpoints`);
+    await Promise.race([once(watcher, "change"), sleep(60_000, null, { ref: false })]);
+    watcher.close();
+  }
+
+  /** Resolves once it has written another increment, or after a minute. */
+  async untilIncrement() {
+    const [before, deadline] = [this.increments, now() + 60_000];
+    while (this.increments === before && now() < deadline) await sleep(100);
   }
 
   start() {
@@ -98,45 +125,72 @@ async function damage(data) {
   }
 }
 
+async function loseCheckpointFile(data) {
+  await keep(data);
+  await empty(`${data}/checkpoints/${pick(await readdir(`${data}/checkpoints`))}`);
+}
+
 const all = (nodes, act) => Promise.all(nodes.map(act));
 
-/** While these last, a majority is up. */
+/** While these last, a majority is up. `minority` is the leader and, of five voters, a follower. */
 const MINORITY_FAULTS = {
-  "kill the leader": ({ leader }) => leader.restart(),
-  "pause the leader": ({ leader }) => leader.pause(4500),
+  "kill the leader": ({ minority }) => all(minority, (node) => node.restart()),
+  "pause the leader": ({ minority }) => all(minority, (node) => node.pause(4500)),
+  "kill the leader as it writes a checkpoint": async ({ leader }) => {
+    await leader.untilCheckpoint();
+    await sleep(below(15));
+    await leader.restart();
+  },
+  "after an increment, kill a follower and take a checkpoint's file": async ({
+    followers: [node],
+  }) => {
+    await node.untilIncrement();
+    await node.restart("SIGKILL", loseCheckpointFile);
+  },
   "stop the leader and a replica gently": ({ leader, replicas }) =>
     all([leader, pick(replicas)], (node) => node.restart("SIGTERM")),
   "remove the leader from the voters, and add it again": async ({ leader, followers, target }) => {
     const address = new URL(leader.url).host;
     for (const verb of ["remove", "add"]) {
-      await abreast(target, "voters", verb, address, "--url", pick(followers).url);
+      await abreast(target, "voters", verb, address, ...dial(target, pick(followers).url));
     }
   },
   "empty a follower's disk, and pause a replica": ({ followers, replicas }) =>
     Promise.all([pick(followers).restart("SIGKILL", empty), pick(replicas).pause(4000)]),
-  "give the leader and a replica old disks": ({ leader, replicas }) =>
-    all([leader, pick(replicas)], (node) => node.restart("SIGKILL", rollBack)),
-  "damage the leader's files, and empty a replica's disk": ({ leader, replicas }) =>
-    Promise.all([leader.restart("SIGKILL", damage), pick(replicas).restart("SIGKILL", empty)]),
+  "give the leader and a replica old disks": ({ minority, replicas }) =>
+    all([...minority, pick(replicas)], (node) => node.restart("SIGKILL", rollBack)),
+  "damage the leader's files, and empty a replica's disk": ({
+    minority: [leader, ...rest],
+    replicas,
+  }) =>
+    Promise.all([
+      leader.restart("SIGKILL", damage),
+      all([...rest, pick(replicas)], (node) => node.restart("SIGKILL", empty)),
+    ]),
 };
 
 const MAJORITY_FAULTS = {
-  "kill every node": ({ nodes }) => all(nodes, (node) => node.restart("SIGKILL", keep)),
-  "pause both followers": async ({ followers }) => {
-    const paused = all(followers, (node) => node.pause(7000));
+  "after an increment, kill every node": async ({ leader, nodes }) => {
+    await leader.untilIncrement();
+    note("increments", { count: leader.increments });
+    await all(nodes, (node) => node.restart("SIGKILL", keep));
+  },
+  "pause a majority of followers": async ({ followers, minority }) => {
+    const paused = all(followers.slice(0, minority.length + 1), (node) => node.pause(7000));
     await sleep(100);
     note("outage", { until: now() + 6800 });
     await paused;
   },
-  "leave the only full copy down": async ({ leader, followers: [forgetful, absent] }) => {
-    await absent.stop();
+  "leave the only full copies down": async ({ minority, followers }) => {
+    const [forgetful, ...absent] = followers.filter((node) => !minority.includes(node));
+    await all(absent, (node) => node.stop());
     await sleep(2000);
-    await all([leader, forgetful], (node) => node.stop());
+    await all([...minority, forgetful], (node) => node.stop());
     await rollBack(forgetful.data);
-    for (const node of [forgetful, absent]) node.start();
+    for (const node of [forgetful, ...absent]) node.start();
     note("outage", { until: now() + 7000 });
     await sleep(7000);
-    leader.start();
+    for (const node of minority) node.start();
   },
 };
 
@@ -148,18 +202,18 @@ const rollBackAll = async ({ nodes }) => {
 };
 
 export class Cluster {
-  /** Starts three voters and two replicas, and fills in the target's addresses and token. */
+  /** Starts the voters and two replicas, and fills in the target's addresses and token. */
   static async start(target) {
     target.secretFile = `${target.dir}/secret`;
     await writeFile(target.secretFile, randomBytes(32).toString("hex"), { mode: 0o600 });
     const args = ["token", "--secret-file", target.secretFile, "--role", "admin"];
     target.token = (await abreast(target, ...args)).stdout.trim();
-    const ports = times(5, (i) => target.port + 3 * i);
-    const nodes = ports.map((port, i) => new Node(target, `node-${i}`, port, ports.slice(0, 3)));
+    const ports = times(target.voters + 2, (i) => target.port + 3 * i);
+    const nodes = ports.map((port, i) => new Node(target, `node-${i}`, port, ports.slice(0, -2)));
     target.urls = nodes.map((node) => node.url);
     // A short history brings on `compacted`, and snapshots in place of deltas.
-    nodes[4].args.push("--history-seconds", "2");
-    note("forgetful", { url: nodes[4].url });
+    nodes.at(-1).args.push("--history-seconds", "2");
+    note("forgetful", { url: nodes.at(-1).url });
     for (const node of nodes) node.start();
     return Object.assign(new Cluster(), { nodes, target });
   }
@@ -174,7 +228,7 @@ export class Cluster {
         .sort()
         .map(([, name]) => name);
     // This one goes first, because it keeps the copies that serve as old disks.
-    const first = "kill every node";
+    const first = "after an increment, kill every node";
     for (const name of new Set([first, ...shuffled()])) await this.#suffer(name, faults[name]);
     for (let next = []; now() < end; next.pop()) {
       if (!next.length) next = shuffled();
@@ -185,13 +239,14 @@ export class Cluster {
 
   async #suffer(name, fault) {
     await sleep(1500 + below(1000));
-    const voters = this.nodes.slice(0, 3);
+    const voters = this.nodes.slice(0, -2);
     const statuses = await all(voters, (node) => http(`${node.url}/v1/status`, this.target.token));
     const leader = voters[statuses.findIndex(({ role }) => role === "leader")] ?? voters[0];
     const followers = voters.filter((node) => node !== leader);
+    const minority = [leader, ...followers.slice((voters.length + 1) / 2)];
     const from = now();
     console.error(`${new Date(from).toISOString()} ${name}`);
-    await fault({ ...this, leader, followers, replicas: this.nodes.slice(3) });
+    await fault({ ...this, leader, followers, minority, replicas: this.nodes.slice(-2) });
     await sleep(300);
     await untilReady(this.target.urls);
     note("fault", { name, from, isMinority: name in MINORITY_FAULTS });

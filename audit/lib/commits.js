@@ -1,5 +1,6 @@
 // Random commits on a small freight graph, so that writers collide and guards often fail.
 import { randomBytes } from "node:crypto";
+import { STOCK } from "./stock.js";
 import { below, chance, pick, times } from "./values.js";
 
 const desk = (n = below(4)) => ["Desk", n];
@@ -48,7 +49,7 @@ const KINDS = [
 ];
 const own = (l) => ({ link: [desk(), "OWNS", l] });
 
-export const SEED = { do: times(4, (n) => ({ put: desk(n) })) };
+export const SEED = { do: [...times(4, (n) => ({ put: desk(n) })), ...STOCK] };
 
 export function randomBody() {
   const body = pick(KINDS)(load(), truck());

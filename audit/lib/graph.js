@@ -1,24 +1,27 @@
 // The data model of docs/protocol.md, written the plainest way.
+import { Table } from "./table.js";
 import { json, same } from "./values.js";
 
+const always = () => true;
+const fits = (end, wanted) => !wanted || (end[1] === wanted[1] && end[0] === wanted[0]);
 const isEdge = (thing) => Array.isArray(thing[0]) || thing[0] === null;
 
 /** One revision's graph. It never changes: a commit makes a new one, which shares its tables. */
 export class Graph {
-  /** Both arguments map a label or a type to a Map of its vertices or edges. */
+  /** Both arguments map a label or a type to a Table of its vertices or edges. */
   constructor(labels = {}, types = {}) {
     this.labels = labels;
     this.types = types;
   }
 
-  vertices(label) {
-    if (label) return [...(this.labels[label]?.values() ?? [])];
-    return Object.keys(this.labels).flatMap((name) => this.vertices(name));
+  vertices(label, test = always) {
+    if (label) return this.labels[label]?.filter(test) ?? [];
+    return Object.keys(this.labels).flatMap((name) => this.vertices(name, test));
   }
 
-  edges(type) {
-    if (type) return [...(this.types[type]?.values() ?? [])];
-    return Object.keys(this.types).flatMap((name) => this.edges(name));
+  edges(type, test = always) {
+    if (type) return this.types[type]?.filter(test) ?? [];
+    return Object.keys(this.types).flatMap((name) => this.edges(name, test));
   }
 
   vertex([label, id]) {
@@ -27,8 +30,8 @@ export class Graph {
 
   /** The edges that an edge pattern matches. */
   matches([from, type, to, key]) {
-    const fits = (end, wanted) => !wanted || (end[1] === wanted[1] && end[0] === wanted[0]);
-    return this.edges(type).filter(
+    return this.edges(
+      type,
       (edge) => fits(edge.from, from) && fits(edge.to, to) && (key ?? edge.key) === edge.key,
     );
   }
@@ -45,10 +48,7 @@ export class Graph {
   equals(other) {
     const sameTables = (a, b) =>
       Object.keys({ ...a, ...b }).every(
-        (name) =>
-          a[name] === b[name] ||
-          ((a[name]?.size ?? 0) === (b[name]?.size ?? 0) &&
-            [...(a[name] ?? [])].every(([key, value]) => same(value, b[name].get(key)))),
+        (name) => a[name] === b[name] || table(a, name).equals(table(b, name)),
       );
     return sameTables(this.labels, other.labels) && sameTables(this.types, other.types);
   }
@@ -86,18 +86,19 @@ export class Graph {
       return upsert(this.types, type, json([from, to, key]), { type, from, to, key }, change);
     }
     const vertex = change.delete;
-    const touches = (edge) => same(edge.from, vertex) || same(edge.to, vertex);
-    for (const edge of vertex ? this.edges().filter(touches) : this.matches(change.unlink)) {
-      copy(this.types, edge.type).delete(json([edge.from, edge.to, edge.key]));
+    const touches = (edge) => fits(edge.from, vertex) || fits(edge.to, vertex);
+    for (const edge of vertex ? this.edges(null, touches) : this.matches(change.unlink)) {
+      write(this.types, edge.type, json([edge.from, edge.to, edge.key]));
     }
-    if (vertex) copy(this.labels, vertex[0]).delete(vertex[1]);
+    if (vertex) write(this.labels, ...vertex);
     return null;
   }
 }
 
-function copy(tables, name) {
-  tables[name] = new Map(tables[name]);
-  return tables[name];
+const table = (tables, name) => tables[name] ?? Table.empty(name);
+
+function write(tables, name, key, value) {
+  tables[name] = table(tables, name).with(key, value);
 }
 
 function upsert(tables, name, key, identity, change) {
@@ -111,6 +112,6 @@ function upsert(tables, name, key, identity, change) {
     if (typeof (properties[property] ?? 0) !== "number") return "bad_value";
     properties[property] = (properties[property] ?? 0) + amount;
   }
-  copy(tables, name).set(key, { ...identity, properties });
+  write(tables, name, key, { ...identity, properties });
   return null;
 }

@@ -1,9 +1,18 @@
 // The clients. They make traffic and judge nothing: the checks read the record afterwards.
 import { setTimeout as sleep } from "node:timers/promises";
 import { bulkyBody, marked, randomBody } from "./commits.js";
-import { member, randomGroup, randomMember, WHOLE_GRAPH } from "./panels.js";
+import {
+  freightMember,
+  longMember,
+  member,
+  randomGroup,
+  rangeMember,
+  WHOLE_GRAPH,
+} from "./panels.js";
+import { note, now } from "./record.js";
+import { archiveBody, stockBody } from "./stock.js";
 import { below, chance, pick, times } from "./values.js";
-import { Connection, http, note, now, post } from "./wire.js";
+import { Connection, http, post } from "./wire.js";
 
 export const NOT_APPLIED = ["overloaded", "unavailable", "behind"];
 export const isOutcome = (answer) =>
@@ -12,6 +21,13 @@ export const isOutcome = (answer) =>
 
 /** Whether a console is one that often stops reading its socket. */
 export const isStalling = (who) => who.startsWith("stalling");
+
+export const watchesRanges = (who) => who.startsWith("ranges");
+export const watchesLong = (who) => who.startsWith("long");
+const memberMaker = (who) =>
+  watchesRanges(who) ? rangeMember : watchesLong(who) ? longMember : freightMember;
+
+const CLERKS = 8;
 
 export class Load {
   #newest = 0;
@@ -22,12 +38,14 @@ export class Load {
   #writers;
   #others;
 
-  constructor({ urls, token }) {
+  constructor({ urls, token, rate, consoles }) {
     this.urls = urls;
     this.token = token;
     this.#writers = [
       ...times(8, (i) => this.#write(`writer-${i}`, randomBody, 120)),
       this.#write("bulky", bulkyBody, 90),
+      this.#write("bulky-archivist", archiveBody, 1000),
+      ...times(rate && CLERKS, (i) => this.#writeSteadily(`clerk-${i}`, rate / CLERKS)),
       this.#repeat(),
     ];
     this.#others = [
@@ -37,6 +55,9 @@ export class Load {
       ...["idle", "syncing", "costly"].map((who, i) =>
         this.#watch(who, urls[i % urls.length], true),
       ),
+      ...times(consoles, (i) => this.#watch(`ranges-${i}`, urls[i % urls.length], i % 2 === 0)),
+      ...times(3, (i) => this.#watch(`long-${i}`)),
+      ...urls.map((url) => this.#poll(url)),
       ...times(2, (i) => this.#follow(`feed-${i}`)),
     ];
   }
@@ -92,7 +113,7 @@ export class Load {
     while (this.#isWriting) {
       const connection = await this.#connect(writer);
       while (this.#isWriting && connection.isOpen) {
-        const seqs = times(makeBody === bulkyBody ? 1 : 1 + below(4), () => ++seq);
+        const seqs = times(writer.startsWith("bulky") ? 1 : 1 + below(4), () => ++seq);
         for (const next of chance(0.2) ? seqs.reverse() : seqs) {
           const sent = this.#settle(marked(makeBody(), writer, next), connection);
           pending.add(sent);
@@ -101,6 +122,24 @@ export class Load {
         await sleep(below(2 * meanGapMs));
         while (pending.size > 12 && this.#isWriting) await sleep(20);
         if (chance(0.01)) connection.close();
+      }
+    }
+    await Promise.all(pending);
+  }
+
+  /** Keeps to a rate, and skips its turns while many commits wait for an outcome. */
+  async #writeSteadily(writer, rate) {
+    const pending = new Set();
+    let seq = 0;
+    while (this.#isWriting) {
+      const connection = await this.#connect(writer);
+      for (let due = now(); this.#isWriting && connection.isOpen; await sleep(2)) {
+        for (; due < now(); due += 1000 / rate) {
+          if (pending.size >= 48) continue;
+          const sent = this.#settle(marked(stockBody(), writer, ++seq), connection);
+          pending.add(sent);
+          sent.then(() => pending.delete(sent));
+        }
       }
     }
     await Promise.all(pending);
@@ -116,7 +155,10 @@ export class Load {
       answer = await this.#post("retry", "commit", body);
     }
     if (answer.op === "committed") this.#newest = Math.max(this.#newest, answer.revision);
-    if (answer.revision !== undefined && body.writer !== "bulky") this.#settled.push(body);
+    const mayRepeat = body.writer.startsWith("clerk")
+      ? chance(0.01)
+      : !body.writer.startsWith("bulky");
+    if (answer.revision !== undefined && mayRepeat) this.#settled.push(body);
   }
 
   /** Sends old commits again through any node, some with another body. */
@@ -134,9 +176,10 @@ export class Load {
       const connection = await this.#connect(who, url, 20_000);
       // Reads don't wait for each other, so a node that wakes from a pause finds some queued.
       while (connection.isOpen) {
-        const old = Math.max(0, this.#newest - below(pick([5, 500, 6000])));
+        const old = Math.max(0, this.#newest - below(pick([5, 500, 6000, 120_000])));
         const which = pick([{}, {}, { min: this.#newest + below(3) }, { min: 0 }, { at: old }]);
         const body = { ...which, members: randomGroup() };
+        if (chance(0.5)) body.members.stock = chance(0.01) ? longMember() : rangeMember();
         if (chance(0.1)) this.#post(who, "query", body);
         else connection.request("query", body);
         await sleep(below(80));
@@ -144,9 +187,19 @@ export class Load {
     }
   }
 
+  /** Notes what a node says of itself, and when nothing listens on its port. */
+  async #poll(url) {
+    while (this.#isRunning) {
+      const from = now();
+      const { ready, revision, reason } = await http(`${url}/v1/status`, this.token);
+      note("polled", { url, from, ready, revision, isDown: reason === "ECONNREFUSED" });
+      await sleep(ready ? 200 : 30);
+    }
+  }
+
   /** A console. One that stays keeps to its node through any silence; the others move. */
   async #watch(who, home, stays) {
-    const group = { members: randomGroup() };
+    const group = { members: randomGroup(memberMaker(who)) };
     if (isStalling(who)) group.members.bulky = member("bulky");
     if (who === "costly") group.members.costly = member("costly");
     if (who === "idle" || who === "syncing") group.members = { m0: member("quiet") };
@@ -166,19 +219,21 @@ export class Load {
         group.fingerprint = message.fingerprint ?? group.fingerprint;
       };
       const min = chance(0.3) ? { min: pick([0, this.#newest]) } : {};
-      const start = chance(0.15) ? { members: group.members } : group;
+      const start = chance(watchesLong(who) ? 0.6 : 0.15) ? { members: group.members } : group;
       if ((await connection.request("subscribe", { ...start, ...min }, id)).op === "subscribed") {
         await this.#fidget(who, connection, id, modifies, stays);
       }
       // A resume with other members must not be given a delta.
-      if (!stays && chance(0.2)) group.members = randomGroup();
-      await sleep(below(pick([20, 200, 1500])));
+      if (!stays && chance(0.2)) group.members = randomGroup(memberMaker(who));
+      await sleep(below(watchesLong(who) ? 2000 : pick([20, 200, 1500])));
     }
   }
 
   async #fidget(who, connection, id, modifies, stays) {
     while (connection.isOpen) {
-      await Promise.race([sleep(below(pick([50, 3000]))), connection.closed]);
+      // A long group's next request often comes while its snapshot is on the way.
+      const mostMs = watchesLong(who) ? 40 : pick([50, watchesRanges(who) ? 12_000 : 3000]);
+      await Promise.race([sleep(below(mostMs)), connection.closed]);
       if (isStalling(who)) {
         connection.setStalled(this.#isWriting);
         await sleep(below(this.#isWriting ? 6000 : 100));
@@ -191,7 +246,7 @@ export class Load {
         connection.send({ op: "modify", id, set: { m0: { query: "RETURN nothing" } } });
       } else if (stays || chance(0.5)) {
         const hasExtra = modifies.at(-1)?.set.extra;
-        const set = { [hasExtra ? "m0" : pick(["m1", "extra"])]: randomMember() };
+        const set = { [hasExtra ? "m0" : pick(["m1", "extra"])]: memberMaker(who)() };
         modifies.push({ set, drop: hasExtra ? ["extra"] : [] });
         connection.send({ op: "modify", id, ...modifies.at(-1) });
       } else if (chance(0.25)) {

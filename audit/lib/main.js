@@ -1,15 +1,11 @@
 // Runs the load and the faults, saves the record, and prints a line for each promise.
 import { once } from "node:events";
-import { createReadStream, createWriteStream } from "node:fs";
 import { mkdir, mkdtemp, readdir, rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { createInterface } from "node:readline";
-import { pipeline } from "node:stream/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
-import { createGunzip, createGzip } from "node:zlib";
 import { COMMITS } from "./checks/commits.js";
 import { FAILURES } from "./checks/failures.js";
 import { GROUPS } from "./checks/groups.js";
@@ -21,8 +17,9 @@ import { backUp, recover, restore } from "./copies.js";
 import { History } from "./history.js";
 import { Load } from "./load.js";
 import { calmProbes, heavyRequests } from "./probes.js";
+import { note, readRecord, recordTo } from "./record.js";
 import { json } from "./values.js";
-import { http, note, post, record } from "./wire.js";
+import { http, post } from "./wire.js";
 
 const CHECKS = { ...COMMITS, ...READS, ...GROUPS, ...FAILURES, ...PROBES };
 
@@ -31,6 +28,10 @@ const { values: options } = parseArgs({
     url: { type: "string" },
     "secret-file": { type: "string" },
     seconds: { type: "string", default: "90" },
+    voters: { type: "string", default: "3" },
+    rate: { type: "string", default: "2500" },
+    consoles: { type: "string", default: "300" },
+    "tls-key": { type: "string" },
     port: { type: "string", default: "17000" },
     dir: { type: "string" },
     abreast: { type: "string", default: fileURLToPath(new URL("../../abreast", import.meta.url)) },
@@ -69,16 +70,28 @@ async function exercise(target) {
   ]);
 }
 
+function describe({ acks, commits, pushes, reads }) {
+  const seconds = new Map();
+  for (const { outcome, settled } of commits.values()) {
+    const second = Math.floor(settled / 1000);
+    if (outcome?.op === "committed") seconds.set(second, (seconds.get(second) ?? 0) + 1);
+  }
+  const median = [...seconds.values()].sort((a, b) => a - b)[seconds.size >> 1];
+  const consoles = new Set(pushes.map((push) => push.connection.who)).size;
+  return `${acks.at(-1).revision} revisions (${median} in the median second with any), ${pushes.length} pushes to ${consoles} consoles, ${reads.length} reads`;
+}
+
 /** Prints each promise's result, and says whether all were kept. */
 function judge(events, mayLackCases) {
   const history = new History(events);
+  console.log(describe(history));
   let failures = 0;
   for (const [name, { promise, cases, breach, plant }] of Object.entries(CHECKS)) {
     const all = cases(history);
     const judged = all.map((one) => [one, breach(one, history)]);
     const breaches = judged.filter(([, why]) => why);
     const kept = judged.filter(([, why]) => !why).map(([one]) => one);
-    const fires = kept.slice(0, 200).some((one) => breach(plant(one), history));
+    const fires = kept.slice(0, 200).some((one) => breach(plant(one, history), history));
     const result = breaches.length ? "BREACH" : !all.length ? "unseen" : fires ? "ok" : "BLIND";
     if (result !== "ok" && !(result === "unseen" && mayLackCases)) failures++;
     const count = breaches.length ? `${breaches.length}/${all.length}` : `${all.length}`;
@@ -110,7 +123,7 @@ async function run() {
   const dir = options.dir ?? (await mkdtemp(`${tmpdir()}/abreast-audit-`));
   await mkdir(dir, { recursive: true });
   if ((await readdir(dir)).length) throw new Error(`${dir} is not empty`);
-  await exercise({
+  const target = {
     dir,
     program: options.abreast,
     port: await reserve(Number(options.port)),
@@ -118,25 +131,22 @@ async function run() {
     token: process.env.ABREAST_TOKEN,
     secretFile: options["secret-file"],
     sabotage: options.sabotage,
-  }).catch((error) => note("aborted", { reason: error.stack }));
-  const events = [...record];
-  const lines = events.map((event) => `${json(event)}\n`);
-  await pipeline(
-    [lines.join("")],
-    createGzip({ level: 1 }),
-    createWriteStream(`${dir}/record.jsonl.gz`),
-  );
-  const isKept = judge(events, Boolean(options.url));
+    voters: Number(options.voters),
+    rate: Number(options.rate),
+    consoles: Number(options.consoles),
+    tlsKey: options["tls-key"],
+    certificate:
+      (options["tls-key"] || options.url?.startsWith("https")) && process.env.NODE_EXTRA_CA_CERTS,
+  };
+  const file = `${dir}/record.jsonl.gz`;
+  await recordTo(file, () => exercise(target));
+  const isKept = judge(await readRecord(file), Boolean(options.url));
   if (isKept && !options.dir) await rm(dir, { recursive: true });
   else console.log(`the record and the logs are in ${dir}`);
   return isKept;
 }
 
-async function recheck(file) {
-  const lines = createInterface(createReadStream(file).pipe(createGunzip()));
-  for await (const line of lines) record.push(JSON.parse(line));
-  return judge(record, true);
-}
+const recheck = async (file) => judge(await readRecord(file), true);
 
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
 process.exit((await (options.check ? recheck(options.check) : run())) ? 0 : 1);

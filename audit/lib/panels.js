@@ -1,4 +1,5 @@
-// The queries that the audit reads and watches, each with its answer worked out by hand.
+// The queries that the audit reads and watches, each with its answer worked out in plain code.
+import { BINS, PRICES } from "./stock.js";
 import { ascending, below, pick, same, times } from "./values.js";
 
 const get = (vertex, name) => vertex?.properties[name] ?? null;
@@ -20,7 +21,7 @@ function routes(g, from, used) {
     .flatMap((edge) => [[edge.to[1], used.length + 1], ...routes(g, edge.to, [...used, edge])]);
 }
 
-const PANELS = {
+const FREIGHT = {
   hops: [
     `MATCH (:Desk {id: $me})-[:OWNS]->(l:Load)-[:ON]->(t:Truck)-[:AT]->(d:Depot) WHERE d.open
      RETURN l.id AS load, t.id AS truck, d.id AS depot`,
@@ -146,6 +147,88 @@ const PANELS = {
     (g) => [["commits", "tickets"].map((name) => sum(present(g.vertices("Writer"), name)))],
   ],
   quiet: ["MATCH (d:Desk) RETURN count(d) AS desks", (g) => [[g.vertices("Desk").length]]],
+};
+
+/** `$to` is this far above `$me`. */
+const WIDTH = 3;
+const isNumber = (x) => typeof x === "number";
+const priced = (g, test) =>
+  g.vertices("Part", ({ properties: { price } }) => isNumber(price) && test(price));
+const prices = (parts) => sorted(parts.map((p) => [p.id, get(p, "price")]));
+const weights = (crates) => crates.sort((a, b) => a.id - b.id).map((c) => [c.id, get(c, "weight")]);
+
+const RANGES = {
+  between: [
+    "MATCH (p:Part) WHERE p.price > $me AND p.price < $to RETURN p.id AS part, p.price AS price",
+    (g, me) => prices(priced(g, (x) => x > me && x < me + WIDTH)),
+  ],
+  chained: [
+    `MATCH (p:Part) WHERE $me <= p.price <= $to RETURN p.id AS part, p.price AS price
+     ORDER BY price DESC LIMIT 2`,
+    (g, me) =>
+      prices(priced(g, (x) => x >= me && x <= me + WIDTH))
+        .sort((a, b) => b[1] - a[1])
+        .slice(0, 2),
+  ],
+  fractional: [
+    `MATCH (p:Part) WHERE p.price >= $me + 0.5 AND $to - 0.5 > p.price
+     RETURN count(*) AS parts, sum(p.sold) AS sold`,
+    (g, me) => {
+      const parts = priced(g, (x) => x >= me + 0.5 && x < me + WIDTH - 0.5);
+      return [[parts.length, sum(present(parts, "sold"))]];
+    },
+  ],
+  openEnded: [
+    "MATCH (p:Part) WHERE p.price < $me % 10 - 995 RETURN p.id AS part, p.price AS price",
+    (g, me) => prices(priced(g, (x) => x < (me % 10) - 995)),
+  ],
+  strings: [
+    `MATCH (p:Part) WHERE p.code >= 'c' + toString($me) AND p.code < 'c' + toString($me) + '2'
+     RETURN p.id AS part, p.code AS code`,
+    (g, me) => {
+      const [from, to] = [`c${me}`, `c${me}2`];
+      const parts = g.vertices("Part", ({ properties: { code } }) => code >= from && code < to);
+      return sorted(parts.map((p) => [p.id, get(p, "code")]));
+    },
+  ],
+  alternatives: [
+    "MATCH (p:Part) WHERE p.price = $me OR p.price = $to RETURN p.id AS part, p.price AS price",
+    (g, me) => prices(priced(g, (x) => x === me || x === me + WIDTH)),
+  ],
+  rangeAndHop: [
+    `MATCH (p:Part)-[:IN]->(b) WHERE p.price >= $me AND p.price < $to
+     RETURN b.id AS bin, p.price * 2 + 1 AS bid`,
+    (g, me) =>
+      sorted(
+        priced(g, (x) => x >= me && x < me + WIDTH).flatMap((p) =>
+          g.out(p, "IN").map((b) => [b.id, get(p, "price") * 2 + 1]),
+        ),
+      ),
+  ],
+  hub: [
+    `MATCH (:Bin {id: $me % ${BINS}})<-[:IN]-(p:Part) RETURN count(p) AS parts`,
+    (g, me) => [[g.matches([null, "IN", ["Bin", me % BINS]]).length]],
+  ],
+};
+
+/** Each has over 5,000 rows, which change hundreds of times a second. */
+const LONG = {
+  crates: [
+    "MATCH (c:Crate) RETURN c.id AS crate, c.weight AS weight",
+    (g) => weights(g.vertices("Crate")),
+  ],
+  heavyCrates: [
+    "MATCH (c:Crate) WHERE c.weight >= $me RETURN c.id AS crate, c.weight AS weight ORDER BY weight",
+    (g, me) =>
+      weights(g.vertices("Crate", (c) => get(c, "weight") >= me)).sort((a, b) => a[1] - b[1]),
+  ],
+};
+
+const PANELS = {
+  ...FREIGHT,
+  ...RANGES,
+  ...LONG,
+  crateCount: ["MATCH (c:Crate) RETURN count(c) AS crates", (g) => [[g.vertices("Crate").length]]],
   costly: [
     `MATCH (a:Load), (b:Load), (c:Load), (d:Load)
      WHERE a.tons + b.tons + c.tons + d.tons > 0 RETURN count(*) AS ways`,
@@ -179,18 +262,20 @@ const ANSWERS = new Map(
     return [query, { columns: [...aliases].map((alias) => alias[1]), rows }];
   }),
 );
-const SMALL = Object.keys(PANELS).filter(
-  (name) => !["costly", "bulky", "vertices", "edges"].includes(name),
-);
 
 export function member(name, me = below(4)) {
   const [query] = PANELS[name];
+  if (query.includes("$to")) return { query, params: { me, to: me + WIDTH } };
   return query.includes("$me") ? { query, params: { me } } : { query };
 }
 
-export const randomMember = () => member(pick(SMALL));
-export const randomGroup = () =>
-  Object.fromEntries(times(2 + below(3), (i) => [`m${i}`, randomMember()]));
+export const freightMember = () => member(pick(Object.keys(FREIGHT)));
+export const rangeMember = () => member(pick(Object.keys(RANGES)), below(PRICES));
+export const longMember = () => member(pick([...Object.keys(LONG), "crateCount"]));
+export const randomGroup = (makeMember = freightMember) =>
+  Object.fromEntries(
+    times(2 + below(makeMember === freightMember ? 3 : 1), (i) => [`m${i}`, makeMember()]),
+  );
 export const WHOLE_GRAPH = { vertices: member("vertices"), edges: member("edges") };
 export const isPanel = ({ query }) => ANSWERS.has(query);
 export const usesClock = ({ query }) => query.includes("timestamp()");

@@ -2,8 +2,9 @@
 import { createHmac } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { abreast } from "./cluster.js";
+import { note, now } from "./record.js";
 import { json, times } from "./values.js";
-import { Connection, http, note, now, post } from "./wire.js";
+import { Connection, http, post } from "./wire.js";
 
 /** In `want`, `{has}` stands for a string that holds it, and `{from, to}` for a number in that range. */
 export function expect(promise, name, got, want) {
@@ -57,6 +58,8 @@ const VALUES = [
   ["UNWIND [0, 2, 5] AS n WITH n WHERE 10 / n > 2 AND n <> 0 RETURN n", "[[2]]"],
   ["RETURN 9007199254740993, 0.0 / 0.0", '[[{"$int":"9007199254740993"},{"$double":"NaN"}]]'],
   ["RETURN 5 = 5.0, 17 = '17', null = null, 7 / 2", "[[true,false,null,3]]"],
+  ["UNWIND [1, 2] AS x WITH DISTINCT x + 1 AS x WHERE x + 1 = 3 RETURN x", "[[2]]"],
+  ["RETURN toInteger('9007199254740993'), toInteger('٣')", '[[{"$int":"9007199254740993"},null]]'],
 ];
 
 async function connect(url, token) {
@@ -91,6 +94,9 @@ async function requests({ token }, url) {
   expect("status", "hello", await connection.hello, { op: "hello", protocol: 1, cluster, node });
   expect("status", "a refusal takes no revision", status, { revision: 1 });
   expect("status", "status", status, { ready: true, groups: { from: 0, to: 1e6 } });
+  for (const method of ["HEAD", "OPTIONS"]) {
+    expect("status", method, await fetch(`${url}/readyz`, { method }), { status: 200 });
+  }
   expect("status", "metrics", await http(`${url}/metrics`, token), { text: { has: "_ready 1" } });
   connection.close();
 }
@@ -210,6 +216,7 @@ async function tokens(target) {
     ["a writer commits", "/v1/commit", mint(writeKey, "write", 60), refused, 410],
     ["a writer backs up", "/v1/backup", mint(writeKey, "write", 60), undefined, 403],
     ["an expired token", "/v1/query", mint(readKey, "read", -2), read, 401],
+    ["exp in milliseconds", "/v1/query", mint(readKey, "read", now()), read, 401],
     ["another role's key", "/v1/commit", mint(readKey, "write", 60), refused, 401],
   ]) {
     expect("tokens", name, await http(url + path, token, body), { status });

@@ -1,19 +1,16 @@
 // The raw protocol, with everything that is sent and received written to the record.
 import { createHash } from "node:crypto";
 import WebSocket from "ws";
+import { note } from "./record.js";
 import { json } from "./values.js";
 
-export const now = () => Math.round(performance.timeOrigin + performance.now());
-
-/** Events in the order that this process saw them. */
-export const record = [];
-export const note = (kind, fields) => record.push({ t: now(), kind, ...fields });
+const LONG_STRING = /"[\w+/=]{10000,}"/g;
 
 /** Parses JSON, with a digest in place of each long string. */
 export function parse(text) {
   if (text.length < 100_000) return JSON.parse(text);
-  const digest = (long) => `#${createHash("sha1").update(long).digest("hex")}`;
-  return JSON.parse(text, (_, x) => (typeof x === "string" && x.length > 10_000 ? digest(x) : x));
+  const digest = (long) => `"#${createHash("sha1").update(long).digest("hex")}"`;
+  return JSON.parse(text.replace(LONG_STRING, digest));
 }
 
 const LOST = { op: "lost" };

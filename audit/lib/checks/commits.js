@@ -97,7 +97,8 @@ export const COMMITS = {
         .map((commit) => ({ ...commit, applied }));
     },
     breach: ({ body, applied }) => applied.has(ticketOf(body)) && json(body),
-    plant: (c) => ({ ...c, applied: new Set([ticketOf(c.body)]) }),
+    // A commit that did apply must be found by its ticket, or the feed can't show one that should not.
+    plant: (c, h) => ({ ...c, body: h.owners.at(-1).body }),
   },
   deadline: {
     promise: "no commit applies after its deadline, or expires before it",

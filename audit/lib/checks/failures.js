@@ -62,6 +62,25 @@ export const FAILURES = {
       all.some((stall) => stall.from > from - 1000 && stall.from < t) && name,
     plant: (fault) => ({ ...fault, stalls: [fault] }),
   },
+  ready: {
+    promise: "a node that has restarted is ready only once it has caught up",
+    cases: (h) => {
+      const lastDown = new Map();
+      return h.notes("polled").flatMap((poll) => {
+        if (poll.isDown) lastDown.set(poll.url, poll.from);
+        if (!poll.ready || !lastDown.has(poll.url)) return [];
+        return [{ ...poll, floor: h.acked(lastDown.get(poll.url) - SLACK_MS) }];
+      });
+    },
+    breach: ({ url, revision, floor }) => revision < floor && `${url} at ${revision}, not ${floor}`,
+    plant: (poll) => ({ ...poll, revision: poll.floor - 1 }),
+  },
+  increments: {
+    promise: "the leader had written an incremental checkpoint when every node was killed",
+    cases: (h) => h.notes("increments"),
+    breach: ({ count }) => !count && "its log tells of none",
+    plant: () => ({ count: 0 }),
+  },
   drain: {
     promise: "on SIGTERM a node closes its consoles with code 1001",
     cases: (h) =>

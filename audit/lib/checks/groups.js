@@ -1,6 +1,6 @@
 // What is promised of watched groups.
 import { stateAfter } from "../history.js";
-import { isStalling, NOT_APPLIED } from "../load.js";
+import { isStalling, NOT_APPLIED, watchesRanges } from "../load.js";
 import { agree, answer, usesClock } from "../panels.js";
 import { ascending, json, same } from "../values.js";
 import { SLACK_MS, spoil, wasLive, wrongRows } from "./common.js";
@@ -26,6 +26,9 @@ const moments = (h) =>
     return found;
   });
 
+const isLong = ({ state }) => Object.values(state).some((member) => member?.rows?.length > 5000);
+const hasRanges = ({ connection }) => watchesRanges(connection.who);
+
 const exactPush = {
   breach: (push, h) => wrongRows(h, push.members, stateAfter(push), push.message),
   plant: spoil("message", () => ({ members: {} })),
@@ -34,8 +37,19 @@ const exactPush = {
 export const GROUPS = {
   "push-exact": {
     promise: "after a push, every member has the model's rows or error at its revision",
-    cases: (h) => h.pushes,
+    cases: (h) => h.pushes.filter((push) => !isLong(push) && !hasRanges(push)),
     ...exactPush,
+  },
+  ranges: {
+    promise: "so has a member with a range condition, as values move in and out and change type",
+    cases: (h) => h.pushes.filter(hasRanges),
+    ...exactPush,
+  },
+  long: {
+    promise: "so has a member of over 5,000 rows that change while its snapshot is sent",
+    cases: (h) => h.pushes.filter(isLong),
+    breach: exactPush.breach,
+    plant: spoil("message", ({ message }) => ({ revision: message.revision + 1 })),
   },
   overload: {
     promise: "pushes stay exact for a stalling console, a costly member and a flood of commits",
