@@ -46,7 +46,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.1.0
+          image: abreast:0.2.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -93,7 +93,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.1.0
+          image: abreast:0.2.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>abreast-faults</artifactId>
   <description>Faults on real processes, and checkers for what clients recorded.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>abreast-graph</artifactId>
   <description>The multi-version, off-heap graph, and the rules by which commits change it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>abreast-server</artifactId>
   <description>A node: the client port around the live engine and replication.</description>
