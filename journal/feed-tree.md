@@ -30,8 +30,7 @@ Times are until every node is fresh again, after a tenth of the replicas fail at
 | 340, 2 (all on the voters) | 1 to 2 | 470, 7,238 | 360 | 410 | 390 |
 
 Deep trees repair slowly, and a star multiplies the leader's work by 15. A fan-out of 32 repairs a little faster than 10,
-but the simulation doesn't charge for CPU, and on real machines ten children already took most of what a core had to
-spare. Joining by copy took about 19 s in every shape, with 16 to 18 of the 990 copies made by voters.
+but the simulation doesn't charge for CPU, and each child costs its parent 2.3 MB/s at the freight load. Joining by copy took about 19 s in every shape, with 16 to 18 of the 990 copies made by voters.
 
 While the leader has room, replicas under a follower move to it. That saves a hop each way. It is reasoned, not measured.
 
@@ -51,6 +50,37 @@ Shares of a core at 20M edges, 30,000 commits/s and 500 consoles:
 The last row is not the gap's doing alone: that build also read the graph's memory faster, and its commits, applied for
 a second time, made 30% fewer pushes. Nodes that reached 40% and more in it spent 13% to 15% on the slow lane.
 
+The gap was at first paid at every hop: a relay got a batch every 10 ms, and held it for up to 10 ms more. Now a relay
+whose own batches are far enough apart passes them straight on (5b2350f). The median `fresh_ms` at 100 replicas, most of
+them two hops down, fell from 18 to 14, against 12 at one hop. That commit also wakes the views once for a batch. It cut
+their turns from 250 a second to 100, but the gain in CPU was lost among the differences between machines.
+
+## The JVM on one core
+
+Nine sets of options ran side by side on 100 empty, cold replicas, 11 or 12 each, at 899df47. Each took 500 consoles and
+then 30,000 commits/s at once. They shared one tree, and the machines differed, so only large differences count.
+
+| Options | Seconds with the core full: median, worst | Core busy after 30 s | Young pause, ms: median, worst | Memory, GiB |
+| --- | --- | --- | --- | --- |
+| G1 with a young generation of 64 MiB | 5, 13 | 31% | 15, 52 | 1.7 |
+| the same, with 16 MiB | 7, 32 | 33% | 9, 58 | 1.9 |
+| Serial | 4, 11 | 32% | 23, 73 | 1.8 |
+| ZGC | 7, 21 | 33% | | 2.6 |
+| generational Shenandoah | 13, 42 | 36% | | 2.6 |
+| only the first compiler | 1, 1 | 44% | 8, 48 | 1.7 |
+| compilers at a lower priority | 6, 11 | 32% | 15, 54 | 1.7 |
+| less profiling while the compiler has a queue | 5, 11 | 28% | 14, 44 | 1.7 |
+| **less inlining** | 2, 4 | 28% | 13, 36 | 1.7 |
+
+Less inlining cut the optimising compiler from 5.1% of the core to 1.6% in a second round, and applying rose from 8.2% to
+8.6%. Still less inlining gained little more, and applying rose to 10%. Half of a young pause went to changed cards, and
+scanning them beforehand gave pauses of 10 and 28 ms. The AOT cache was not tried: it holds profiles but no compiled code,
+and compiling was the cost. Nor were priorities for the node's own threads: with the core full, most nodes still pushed
+within 100 ms.
+
+A heap that grows only as needed stays so tight that G1 marks it all the time, and pauses three to four times as often.
+So on one core it starts at a fifth of the machine and never shrinks, which costs about 0.2 GiB.
+
 ## What went wrong
 
 - **A loop of summaries.** Links that were being replaced could form a cycle for 300 ms, in which the cluster summary
@@ -59,11 +89,20 @@ a second time, made 30% fewer pushes. Nodes that reached 40% and more in it spen
   all, in 47 to 90 s. They now copy, which took 6 s on one machine.
 - **The ring on the heap.** Two megabytes a second seemed nothing to a collector. But all of it survives, and one core
   took over 100 ms to copy 16 s of it. Outside the heap, a young collection promotes 1 MB where it promoted 49.
+  With the ring on the heap, `fresh_ms` p99 was 124 at 10 replicas and 229 at 100. The next runs, at 899df47, gave 34
+  and 34 to 47, though on other machines.
 - **Cold nodes.** The compiler takes a fifth of a single core through the first minute of load. With 4 ms batches, a
-  quarter of 100 new replicas fell over 3 s behind in that time, and `fresh_ms` p99 was 14 s. Nothing addresses that yet,
-  beyond the larger batches.
-- **Relays serve as many consoles as leaves.** The nodes that lagged most were mostly at depth 1. Hints could count
-  children as load; they don't.
+  quarter of 100 new replicas fell over 3 s behind in that time, and `fresh_ms` p99 was 14 s. The larger batches and
+  less inlining cured it.
+- **Blaming the relays.** They serve as many consoles as leaves, and once lagged most, so hints were to count children as
+  load. With the pauses gone, the worst nodes were the slow machines wherever they stood, and it was not built.
+- **A crowd at the voters.** With no leader every replica lags, and each looked for a better parent every 0.8 s. At 1,000
+  simulated nodes a voter took 1,305 handshakes a second. Backing off by depth leaves about 250.
+- **Stalls that were not ours.** Every few seconds, some replica's consoles were 270, 520 or 1,020 ms late. Its core was
+  idle, its sockets all retransmitted at once, and several machines often stalled together. That points to the network
+  under the virtual machines. These stalls make most of the p999, and stay in every figure.
+- **An easy small run.** The first 5,000 consoles share 10 regional aggregates, and 50,000 share 100. So a node of ten had
+  less to do than a node of a hundred. Each replica now holds every hundredth console, at every size.
 
 ## Do the checks fire?
 
