@@ -104,14 +104,12 @@ function write(tables, name, key, value) {
 function upsert(tables, name, key, identity, change) {
   const old = tables[name]?.get(key);
   if (!old && change.if_exists) return null;
-  const properties = { ...(change.replace ? {} : old?.properties), ...change.set };
-  for (const [property, value] of Object.entries(properties)) {
-    if (value === null) delete properties[property];
-  }
+  const merged = Object.entries({ ...(change.replace ? {} : old?.properties), ...change.set });
+  const properties = Object.fromEntries(merged.filter(([, value]) => value !== null));
   for (const [property, amount] of Object.entries(change.add ?? {})) {
     if (typeof (properties[property] ?? 0) !== "number") return "bad_value";
     properties[property] = (properties[property] ?? 0) + amount;
   }
-  write(tables, name, key, { ...identity, properties });
+  write(tables, name, key, Object.assign(identity, { properties }));
   return null;
 }

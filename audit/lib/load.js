@@ -35,6 +35,7 @@ export class Load {
   #isRunning = true;
   #settled = [];
   #open = new Set();
+  #spares = new Map();
   #writers;
   #others;
 
@@ -57,7 +58,7 @@ export class Load {
       ),
       ...times(consoles, (i) => this.#watch(`ranges-${i}`, urls[i % urls.length], i % 2 === 0)),
       ...times(3, (i) => this.#watch(`long-${i}`)),
-      ...urls.map((url) => this.#poll(url)),
+      ...urls.flatMap((url) => [this.#poll(url), this.#keepSpare(url)]),
       ...times(2, (i) => this.#follow(`feed-${i}`)),
     ];
   }
@@ -152,13 +153,22 @@ export class Load {
     if (!twin && NOT_APPLIED.includes(answer.code) && chance(0.5)) return;
     while (!isOutcome(answer) && this.#isRunning) {
       await sleep(100 + below(300));
-      answer = await this.#post("retry", "commit", body);
+      const spare = chance(0.9) && this.#spares.get(pick(this.urls));
+      answer = await (spare ? spare.request("commit", body) : this.#post("retry", "commit", body));
     }
     if (answer.op === "committed") this.#newest = Math.max(this.#newest, answer.revision);
     const mayRepeat = body.writer.startsWith("clerk")
       ? chance(0.01)
       : !body.writer.startsWith("bulky");
     if (answer.revision !== undefined && mayRepeat) this.#settled.push(body);
+  }
+
+  /** Keeps a connection for retries. Thousands of them over HTTP would starve this process. */
+  async #keepSpare(url) {
+    while (this.#isRunning) {
+      this.#spares.set(url, await this.#connect("retry", url));
+      await this.#spares.get(url).closed;
+    }
   }
 
   /** Sends old commits again through any node, some with another body. */

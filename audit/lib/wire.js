@@ -1,5 +1,10 @@
 // The raw protocol, with everything that is sent and received written to the record.
 import { createHash } from "node:crypto";
+import { once } from "node:events";
+import plain from "node:http";
+import secure from "node:https";
+import { text as readText } from "node:stream/consumers";
+import { createSecureContext } from "node:tls";
 import WebSocket from "ws";
 import { note } from "./record.js";
 import { json } from "./values.js";
@@ -14,6 +19,8 @@ export function parse(text) {
 }
 
 const LOST = { op: "lost" };
+// One for all connections, since making one takes long enough to starve the clients.
+const secureContext = createSecureContext();
 let connections = 0;
 
 export class Connection {
@@ -26,7 +33,7 @@ export class Connection {
   /** `hello` resolves to the first message. The connection is dropped after `patienceMs` of silence. */
   constructor(url, who, token, patienceMs = 2500) {
     this.conn = ++connections;
-    this.#socket = new WebSocket(`${url.replace("http", "ws")}/v1/ws`);
+    this.#socket = new WebSocket(`${url.replace("http", "ws")}/v1/ws`, { secureContext });
     this.hello = new Promise((resolve) => this.#waiting.set(undefined, resolve));
     note("open", { conn: this.conn, url, who });
     const silence = setTimeout(() => this.close(), patienceMs);
@@ -98,16 +105,18 @@ export class Connection {
 /** One HTTP request, not recorded. Resolves to `{status, text}` and the answer's own fields. */
 export async function http(url, token, body, timeoutMs = 5000) {
   try {
-    const response = await fetch(url, {
+    const request = (url.startsWith("https") ? secure : plain).request(url, {
       method: body ? "POST" : "GET",
       headers: token ? { authorization: `Bearer ${token}` } : {},
-      body,
+      secureContext,
       signal: AbortSignal.timeout(timeoutMs),
     });
-    const text = await response.text();
-    return { status: response.status, text, ...(text.startsWith("{") ? parse(text) : {}) };
+    request.on("error", () => {}); // One that follows the answer's head also ends its body.
+    const [response] = await once(request.end(body), "response");
+    const text = await readText(response);
+    return { status: response.statusCode, text, ...(text.startsWith("{") ? parse(text) : {}) };
   } catch (error) {
-    return { ...LOST, reason: error.cause?.code ?? error.name };
+    return { ...LOST, reason: error.code ?? error.name };
   }
 }
 
