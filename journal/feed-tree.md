@@ -100,9 +100,11 @@ So on one core it starts at a fifth of the machine and never shrinks, which cost
   simulated nodes a voter took 1,305 handshakes a second. Backing off by depth leaves about 250.
 - **Stalls that were not ours.** Every few seconds, some replica's consoles were 270, 520 or 1,020 ms late. Its core was
   idle, its sockets all retransmitted at once, and several machines often stalled together. That points to the network
-  under the virtual machines. These stalls make most of the p999, and stay in every figure.
+  under the virtual machines. These stalls stay in every figure. The run of 300, on other machines, had none.
 - **An easy small run.** The first 5,000 consoles share 10 regional aggregates, and 50,000 share 100. So a node of ten had
   less to do than a node of a hundred. Each replica now holds every hundredth console, at every size.
+- **No run of 1,000.** The one attempt to start that many machines failed, so the largest run has 300 replicas, at the
+  same depth. Its consoles went to fixed lists of nodes, so it says nothing of how well hints spread a crowd.
 
 ## Do the checks fire?
 
