@@ -101,8 +101,8 @@ class AgreementTest {
       for (int i = 0; i < QUERIES; i++) {
         subjects.add(new Subject(queries.next()));
       }
-      for (int i = 0; i < 4; i++) {
-        subjects.add(new Subject(new Member(RARE.get((int) ((4 * seed + i) % RARE.size())))));
+      for (int i = 0; i < 7; i++) {
+        subjects.add(new Subject(new Member(RARE.get((int) ((7 * seed + i) % RARE.size())))));
       }
       for (int step = 0; step < ADVANCES; step++) {
         subjects.stream().filter(_ -> random.nextInt(5) > 0).forEach(Subject::check);
