@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `b149c5cf3199`, tagged `baseline`, is the first that ran the whole job on a real cluster. Later
+The baseline, commit `b149c5cf3199`, is the first that ran the whole job on a real cluster. Later
 versions are timed against it.
 
 ```sh

@@ -22,7 +22,7 @@ thread is woken for every 32 cuts.
   socket threads' time, and each outlived a young collection. A thread now sweeps one array.
 - Twenty-four workers in each of four nodes on 24 cores were no faster than six.
 
-## Figures
+## First figures
 
 | load | machine | hot commit (ms) | bare broadcast (ms) | untouched groups meanwhile, p50 / p99 |
 | --- | --- | --- | --- | --- |
@@ -37,5 +37,41 @@ are missed: 2.3 to 4.8 times the broadcast, and over 100 ms at full size. The un
 it too, since the hot commit takes every core, and the first turn after it spends some 25 ms routing
 and opening cuts.
 
-What is left to try: a cheaper top-k advance, which was half of the cost ([since done](view-state.md)); and opening a group's cut
-only when another of its members changes, which would halve the coordinator's share.
+## Second pass
+
+We traced hot commits through the nodes and the generator on one clock. Views were done after about 40 ms,
+sockets after 70 to 90, and the generator went on reading for 20 to 50 more. No stage waits for another:
+the machine is out of cores. A hot commit alone costs each node 120 ms of socket writes, of which three
+quarters is the kernel's loopback TCP, 110 ms of view work and 28 ms on the coordinator. The ordinary load
+holds eleven of the 24 cores meanwhile.
+
+What helped:
+
+- The generator had one reader a process, and spent a third of its CPU collecting the consoles' rows. It now has
+  two, keeps a hash of each row, and parses a burst only after reading it.
+- Netty reads no socket while it has tasks, so commits waited behind 6,000 pushes. A lane now yields every
+  0.5 ms. `ack_ms` p99 in a second with a hot commit fell from about 45 to 20. That change let a flood of commits
+  starve the pushes, and hid their age from the `lagging` notice. The fault suite found both, and `85439d3` and
+  `a415adb` mend them.
+- [Packed view state](view-state.md) and [ZGC](collector.md).
+
+What didn't. Each pair took turns on an idle machine, three runs of 40 s with four hot commits each:
+
+| change | median hot commit, before | after | |
+| --- | --- | --- | --- |
+| entries 2 ms apart, six socket threads, and no chunk passing another (`aef7628`) | 97, 119, 125 | 95, 100, 104 | the two slow runs before had a contended host; `fresh_ms` p50 rose by 0.7 to 1.3 ms, and CPU did not fall |
+| a generator that polls, so that no write has to wake it (`59a8903`) | 91, 103, 104 | 86, 99, 109 | 5% less CPU on the nodes, which no user would see |
+| lower priority for workers, the compiler and the collector | 115 | 106 | one run each, on 16 cores |
+
+**The floor in the first table was too high.** `--floor` runs both ends on the generator's eight cores. With the
+whole machine, a bare broadcast to 24,000 sockets takes 46 ms, not 84, so the 1.7 times that we once reported was
+really about 3.
+
+What is left: taking finished views back in the middle of the first turn, which would start the writes about
+9 ms sooner; and consoles on other machines, where a write does not also run the receiver's TCP.
+
+## A member that all share
+
+15,000 consoles on three voters and 16 cores, at 30,000 commits/s, with one more member in every group that changes
+ten times a second. That is 182,000 pushes a second. In three runs of 25 s each change reached the last console in
+47 to 48 ms at the median, and 66 to 93 at worst. Other pushes had a p99 of 36.

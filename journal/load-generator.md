@@ -41,6 +41,10 @@ On that machine the bench used 1.0 to 1.2 cores for 165,000 to 186,000 commits a
 cores for 4,000 consoles at 10,000 commits and 22,000 pushes a second. The profile is flat: system calls,
 WebSocket framing, JSON, and cache misses on each console's rows.
 
+At 40,000 consoles the generator was still part of [the hot commit's figure](hot-commit.md#second-pass): 36% of a console
+process was its collector, marking the rows that the consoles held. They now hold a 64-bit hash of each, which took the
+generator from 3.9 cores to 3.3.
+
 ## Checks
 
 Drawing pushes at random would spend nearly every check on the few consoles with a hot key. The bench
