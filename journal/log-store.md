@@ -41,6 +41,9 @@ separate the two: the busiest thread is the one that applies commits.
   behind it is damage; without, it is a torn write. An only voter drops the second and refuses to start on the first.
 - JRaft reads the whole previous entry on every append, just for its term, so the newest megabyte stays in memory.
 
+Not built: appending with `O_DIRECT` and `O_DSYNC`. A probe took 0.10 ms for 4 KiB against 0.22 with `fdatasync`, which is
+a thirtieth of an acknowledgement, and not every file system has it.
+
 ## Checkpoints beside the log
 
 This was the first pace. [Increments](checkpoints.md) have replaced it.

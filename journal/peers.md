@@ -9,7 +9,8 @@ that Abreast is the fastest product.
 
 `bench/peers/run --seconds 8`, on an otherwise idle 32-core AMD EPYC virtual machine. The servers had 12
 cores, and the writer and consoles the other 20. Each cell is the median and range of three runs on fresh
-servers, with 8 s of warm-up. Times are in ms, from when a write was due. `hot` is the worst of three
+servers, with 8 s of warm-up. Times are in ms, from when a write was due. The [present figures](../docs/performance.md#against-other-systems) are in the manual;
+these are the first, of version 0.1.0. `hot` is the worst of three
 writes that each reach 60% of the consoles. Every system kept up with its rate of writes, and none tore.
 
 | system | consoles | commits/s | p50 | p99 | hot | cores busy |
@@ -36,6 +37,10 @@ of the same kind.
   204 ms. Those are the kinder figures to compare with: 22 and 11 times Abreast's, at the least. Why it did
   worse here is not known. PostgreSQL's p99 at 4,000 consoles was lower there too, at 183 to 206 ms,
   which is 19 times Abreast's.
+
+Version 0.2.0 ran on a quieter host, where every system was quicker and Zero kept up. Abreast's lead at 4,000 consoles
+grew from 27 to 51 times. At 100 consoles it stayed at 4.6: a tenth of PostgreSQL's 15 ms is less than Abreast's own
+median. One voter alone had a median of 1.7 ms there against 2.3 for three, so the quorum is not what stands in the way.
 
 ## Where the comparison is uneven
 
