@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest extends PlayedVotersTestBase {
@@ -74,6 +75,34 @@ class AdmissionTest extends PlayedVotersTestBase {
     holder.awaitRounds(4);
 
     assertThat(holder.winsVote(2, new Position(1, 5))).isTrue();
+  }
+
+  /** That round's answers may be older than the barrier. */
+  @Test
+  void aRoundThatABarrierOvertakesDoesNotLowerTheFloor() throws Exception {
+    Played leader = play(2);
+    var leadersRounds = new AtomicLong();
+    leader.nonce =
+        () -> {
+          leader.barrier = leadersRounds.incrementAndGet() < 2 ? null : new Position(3, 8);
+          return 1;
+        };
+    Played slow = others.getLast();
+    var slowRounds = new AtomicLong();
+    slow.nonce =
+        () -> {
+          slow.up = slowRounds.incrementAndGet() <= 2;
+          while (slowRounds.get() == 2 && !node.waitingFor().startsWith("catching up")) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          return 1;
+        };
+    start();
+
+    slow.awaitRounds(4);
+
+    assertThat(slow.winsVote(4, new Position(3, 7))).isFalse();
+    assertThat(slow.winsVote(5, new Position(3, 8))).isTrue();
   }
 
   @Test
