@@ -42,4 +42,15 @@
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>${argLine} -XX:+UseZGC -Xms64m</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -66,12 +66,15 @@ final class Heap {
    */
   private void growTo(long bytes) {
     var fillers = new ArrayList<SoftReference<byte[]>>();
-    for (long filled = 0, lacking;
-        filled < bytes && (lacking = bytes - runtime.totalMemory()) >= STEP_BYTES;
-        filled += lacking) {
-      fillers.add(new SoftReference<>(new byte[(int) Math.min(lacking, LARGEST_FILLER_BYTES)]));
+    try {
+      for (long filled = 0, lacking;
+          filled < bytes && (lacking = bytes - runtime.totalMemory()) >= STEP_BYTES;
+          filled += lacking) {
+        fillers.add(new SoftReference<>(new byte[(int) Math.min(lacking, LARGEST_FILLER_BYTES)]));
+      }
+    } finally {
+      Reference.reachabilityFence(fillers);
     }
-    Reference.reachabilityFence(fillers);
   }
 
   private boolean isSet(String option) {
