@@ -144,6 +144,25 @@ class ClientPortTest {
   }
 
   @Test
+  void aMapThatWouldReadAsANumberIsNeverSent() throws Exception {
+    String literal = "{\"members\":{\"m\":{\"query\":\"RETURN [{`$double`: '5'}] AS x\"}}}";
+    assertThat(http(VOTER, "/v1/query", literal).body()).contains("unsupported", "$double=5");
+    String members = "\"members\":{\"m\":{\"query\":\"MATCH (o:Odd) RETURN o\"}}}";
+    try (Wire client = new Wire(VOTER)) {
+      client.expect("hello");
+      client.send("{\"op\":\"subscribe\",\"id\":1," + members).expect("subscribed");
+      client.expect("snapshot");
+      http(VOTER, "/v1/commit", "{\"do\":[{\"put\":[\"Odd\",1],\"set\":{\"$int\":\"5\"}}]}");
+      assertThat(client.expect("error").path("code").asString()).isEqualTo("unsupported");
+      client.send("{\"op\":\"query\",\"id\":2," + members);
+      assertThat(client.expect("error").path("code").asString()).isEqualTo("unsupported");
+      http(VOTER, "/v1/commit", "{\"do\":[{\"put\":[\"Odd\",1],\"set\":{\"more\":true}}]}");
+      client.send("{\"op\":\"query\",\"id\":3," + members);
+      assertThat(client.expect("result").toString()).contains("\"$int\":\"5\"");
+    }
+  }
+
+  @Test
   void httpErrorsHaveFittingStatuses() throws Exception {
     assertThat(
             http(VOTER, "/v1/commit", "{\"if\":[{\"exists\":[\"Nobody\",1]}],\"do\":[]}")

@@ -30,6 +30,7 @@ public final class MemberJson {
     out.writeStartObject();
     switch (result) {
       case Rows rows -> {
+        WrappedNumber.refuseLookalikes(rows.rows());
         JsonOutput.field(out, "columns", rows.columns());
         JsonOutput.field(out, "rows", rows.rows());
       }
@@ -49,6 +50,7 @@ public final class MemberJson {
     if (!edit.add().isEmpty()) {
       out.writeArrayPropertyStart("add");
       for (MemberUpdate.Insert insert : edit.add()) {
+        WrappedNumber.refuseLookalikes(insert.row());
         out.writeStartArray().writeNumber(insert.position());
         ValueJson.write(out, insert.row());
         out.writeEndArray();
