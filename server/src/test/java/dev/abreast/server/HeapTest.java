@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** This module's tests run under ZGC, from a small heap. */
@@ -9,17 +10,25 @@ class HeapTest {
   private static final long MIB = 1L << 20;
 
   @Test
-  void theHeapGrowsAheadOfTheViewsToHalfOfItsLimit() {
-    Runtime runtime = Runtime.getRuntime();
+  void memoryIsPreparedOnlyForManyViewsAndTheHeapThenGrowsIntoIt() throws Exception {
     Heap heap = new Heap();
     heap.fit(40 * MIB);
-    assertThat(runtime.totalMemory()).isLessThan(512 * MIB);
+    assertThat(heldBytes()).isLessThan(512 * MIB);
 
     heap.fit(100 * MIB);
-    assertThat(runtime.totalMemory()).isBetween(790 * MIB, 1000 * MIB);
+    long prepared = heldBytes();
+    assertThat(prepared).isBetween(870 * MIB, 890 * MIB);
 
-    heap.fit(runtime.maxMemory());
-    long half = runtime.maxMemory() / 2;
-    assertThat(runtime.totalMemory()).isBetween(half - 64 * MIB, half + 128 * MIB);
+    byte[] large = new byte[(int) (300 * MIB)];
+    assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
+    assertThat(heldBytes()).isEqualTo(prepared);
+  }
+
+  /** Java has no call that gives a file's blocks. */
+  private static long heldBytes() throws Exception {
+    Path file = HeapPages.file().orElseThrow();
+    String path = "/proc/" + ProcessHandle.current().pid() + "/fd/" + file.getFileName();
+    Process stat = new ProcessBuilder("stat", "-L", "-c", "%b", path).start();
+    return 512 * Long.parseLong(stat.inputReader().readLine());
   }
 }
