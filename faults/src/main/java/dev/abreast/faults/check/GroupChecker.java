@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 
 /** Follows one console's group across its connections, as the wire shows it. */
 final class GroupChecker {
@@ -157,7 +158,7 @@ final class GroupChecker {
     }
   }
 
-  /** A change that has since been undone need never be pushed, so the present counts too. */
+  /** A change that has since been undone need never be pushed, even if another has followed. */
   private void checkUnchangedSince(long due, Seen seen) {
     Map<String, Member> watched = members;
     long held = revision;
@@ -167,14 +168,15 @@ final class GroupChecker {
         () ->
             verdict.check(
                 Promise.OLD_DATA_NEVER_LOOKS_LIVE,
-                watched.values().stream()
-                    .allMatch(it -> isSame(it, held, due) || isSame(it, held, now)),
+                watched.values().stream().allMatch(it -> wasTrueBetween(it, held, due, now)),
                 seen,
                 () -> "the group is at " + held + ", and had changed by " + due + ", 3 s ago"));
   }
 
-  private boolean isSame(Member member, long one, long other) {
-    return replay.ledger.rows(member, one).equals(replay.ledger.rows(member, other));
+  private boolean wasTrueBetween(Member member, long held, long from, long to) {
+    var rows = replay.ledger.rows(member, held);
+    return LongStream.concat(LongStream.of(from, to), LongStream.range(from + 1, to))
+        .anyMatch(at -> rows.equals(replay.ledger.rows(member, at)));
   }
 
   void onSettled(int client, Seen seen) {
