@@ -104,9 +104,7 @@ final class Subscription {
     call = null;
     cursor = start;
     console.send(new Response.Subscribed(id));
-    if (start.revision() != Protocol.NONE) {
-      tellOfLag(lane.engine.lagMillis());
-    }
+    tellOfLag(lane.engine.lagMillis());
     openGroup(start);
     nextModify();
   }
@@ -239,10 +237,8 @@ final class Subscription {
   }
 
   private void deliver(Cut cut, Cursor at, Mailbox from) {
-    if (at.revision() != Protocol.NONE) {
-      // On a busy lane the sweep is late, and an old push must not arrive before its notice.
-      tellOfLag(Math.max(lane.engine.lagMillis(), from.behindMillis(lane.nowMillis())));
-    }
+    // On a busy lane the sweep is late, and an old push must not arrive before its notice.
+    tellOfLag(Math.max(lane.engine.lagMillis(), from.behindMillis(lane.nowMillis())));
     owedSinceMillis = null;
     if (starting) {
       starting = false;
@@ -266,7 +262,6 @@ final class Subscription {
   }
 
   private boolean push(Cut cut, Cursor at) {
-    boolean isFirst = at.revision() == Protocol.NONE;
     (at.needsSnapshot() ? context.counters.snapshots : context.counters.deltas).increment();
     int length;
     try {
@@ -278,9 +273,6 @@ final class Subscription {
     context.counters.pushedBytes.add(length);
     pushedMillis = lane.nowMillis();
     console.send(lane.writer.bytes(), length);
-    if (isFirst) {
-      tellOfLag(lane.engine.lagMillis());
-    }
     return !ended;
   }
 
@@ -290,6 +282,7 @@ final class Subscription {
    * @param nodeLagMillis how far the whole node is behind the cluster
    */
   void sweep(long nowMillis, long nodeLagMillis, long nodeRevision) {
+    checkLag(nodeLagMillis);
     if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
       return;
     }
@@ -302,12 +295,11 @@ final class Subscription {
         && nowMillis - pushedMillis >= HEARTBEAT_MILLIS) {
       coordinator.want(mailbox, cursor.revision() + 1);
     }
-    checkLag(nodeLagMillis);
   }
 
   /** Sends a notice if the node, the group's views or its next push are late, and one is due. */
   void checkLag(long nodeLagMillis) {
-    if (cursor != null && mailbox != null && cursor.revision() != Protocol.NONE) {
+    if (mailbox != null) {
       tellOfLag(Math.max(nodeLagMillis, ownLagMillis(mailbox, lane.nowMillis())));
     }
   }

@@ -215,12 +215,29 @@ final class WatchTest {
   }
 
   @Test
-  void aGroupThatStartsOnALaggingNodeHearsOfItWithItsSnapshot() {
+  void aGroupThatStartsOnALaggingNodeHearsOfItBeforeItsSnapshot() {
     node.cluster.lagMillis = 1500;
     screen.subscribe(8, Map.of("trucks", TRUCKS));
     node.settle();
 
-    assertThat(screen.read()).hasSize(3).endsWith(new Response.Lagging(8, 1500));
+    assertThat(screen.read())
+        .hasExactlyElementsOfTypes(
+            Response.Subscribed.class, Response.Lagging.class, Response.Snapshot.class);
+  }
+
+  @Test
+  void aGroupWhoseFirstSnapshotIsLateHearsOfIt() {
+    screen.subscribe(8, Map.of("other", fuelOf(2)));
+    node.laneThreads.forEach(thread -> thread.paused = true);
+    node.settle();
+    node.slowLane.paused = true;
+    node.laneThreads.forEach(thread -> thread.paused = false);
+
+    node.pass(1500);
+
+    assertThat(screen.read())
+        .hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Lagging.class);
+    node.slowLane.paused = false;
   }
 
   @Test
