@@ -41,9 +41,9 @@ final class Heap {
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));
-      // A commit that advances most views at once takes the heap past its soft limit.
-      long burstBytes = viewBytes / 4 * 3;
-      if (burstBytes >= STEP_BYTES && isSet("UseZGC")) {
+      // Room for a commit that advances most views at once, or for a failed node's consoles.
+      long burstBytes = viewBytes / 2 * 3;
+      if (viewBytes >= STEP_BYTES && isSet("UseZGC")) {
         HeapPages.prepare(Math.min(limitBytes, wanted + burstBytes));
       }
     }

@@ -17,7 +17,7 @@ class HeapTest {
 
     heap.fit(100 * MIB);
     long prepared = heldBytes();
-    assertThat(prepared).isBetween(870 * MIB, 890 * MIB);
+    assertThat(prepared).isBetween(945 * MIB, 965 * MIB);
 
     byte[] large = new byte[(int) (300 * MIB)];
     assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
