@@ -7,6 +7,7 @@ import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -168,15 +169,19 @@ final class GroupChecker {
         () ->
             verdict.check(
                 Promise.OLD_DATA_NEVER_LOOKS_LIVE,
-                watched.values().stream().allMatch(it -> wasTrueBetween(it, held, due, now)),
+                wasTrueBetween(watched.values(), held, due, now),
                 seen,
                 () -> "the group is at " + held + ", and had changed by " + due + ", 3 s ago"));
   }
 
-  private boolean wasTrueBetween(Member member, long held, long from, long to) {
-    var rows = replay.ledger.rows(member, held);
+  /** Whether the whole group, at some one revision of this span, was as it is held. */
+  private boolean wasTrueBetween(Collection<Member> group, long held, long from, long to) {
     return LongStream.concat(LongStream.of(from, to), LongStream.range(from + 1, to))
-        .anyMatch(at -> rows.equals(replay.ledger.rows(member, at)));
+        .anyMatch(at -> group.stream().allMatch(it -> isSame(it, held, at)));
+  }
+
+  private boolean isSame(Member member, long one, long other) {
+    return replay.ledger.rows(member, one).equals(replay.ledger.rows(member, other));
   }
 
   void onSettled(int client, Seen seen) {
