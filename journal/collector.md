@@ -38,6 +38,35 @@ Both collectors let garbage fill what they are allowed. ZGC has a soft limit tha
 runs, so a node sets it to 512 MiB and three times its views' estimate. The hard limit stays far above, and
 takes a burst without a stall.
 
+## The heap's growth
+
+Acknowledgements still stopped for 100 to 400 ms a few times a run. We suspected the disk. A flight recording of flushes, locks,
+safepoints and page allocations showed that every stall was the heap growing. A hot commit allocates some 200 MiB. When that
+comes just before a collection is due, ZGC commits new pages one at a time under one lock, and a page of 2 MiB took up to 13 ms
+on a virtual machine that hands free memory back to its host. Every thread that allocates waits, Raft's among them. And after five
+minutes ZGC gave those pages back, ready for the next stall.
+
+All at 20M edges, 40,000 consoles and 30,000 commits/s, one run each. Steady runs lasted 90 to 120 s. The failure is a cut of the leader.
+
+| option | worst `ack_ms`, `hot_ms` when steady | longest wait for a page in the failure | all consoles connecting |
+| --- | --- | --- | --- |
+| as it was | 383, 222 | not run | 12.0 s |
+| a large heap from the start, with `-Xms` | not run: a node with few consoles would hold it too | | 8.1 s |
+| allocate large arrays until the heap has grown (`57d072c`) | 30, 79 | 986 | 12.4 to 16.2 s |
+| one array, only when it fits in no free range; not committed | not run | not recorded: nodes fell silent, and consoles moved 33,500 times, not 9,900 | 16.6 s |
+| read ahead in the heap's file, by 0.75 times the views (`3d0d9c8`) | 33, 100, on a host a third slower | 264 | 10.1 to 10.8 s |
+| **the same, by 1.5 times** | [in the manual](../docs/performance.md) | 35 | 7.3 to 11.2 s |
+
+The arrays cured the steady state, and we nearly stopped there. But an array holds the same lock for as long as it takes to
+commit, which hurts most when a failed node's consoles arrive. A page fault takes no such lock. ZGC's heap is a file in memory,
+so a background thread maps the part beyond the heap read-only, and loads it. That rests on how ZGC lays out its file: a test
+fails if the heap stops growing into those pages, and a read can't damage anything. With several NUMA nodes it will help only
+the first. The price is about 0.7 GiB on a node with 10,000 consoles, which its resident size doesn't show until it is used.
+
+On a machine that keeps its memory, the gain is small. There `fe73b9a` and `5d0bb32` took turns, three runs of 60 s each. The worst
+hot commits were 226, 124 and 155 before, and 128, 147 and 125 after. The medians were 105 to 110 before and 109 to 122 after, and
+`fresh_ms` p99 was 24.9, 14.0 and 14.3 against 13.4, 15.5 and 14.8.
+
 ## Huge pages for ZGC
 
 Most systems give shared memory no huge pages. `8753bd2` has a node ask for them with `MADV_COLLAPSE`, twice a

@@ -36,6 +36,9 @@ or a lost handshake; only separate machines do.
   subtracted. The limits stayed as they were.
 - That still left the record's own lock. The suite once stalled in it for 1.9 s, and the message caught there was blamed on its
   node. The clock is now read first.
+- The check of old data excused an undone change only if the present matched. A change that was undone and followed by another
+  fooled it once in 35M messages. Our first repair looked for a match member by member, which an independent review showed to be
+  too lenient. Now one revision of the last 3 s must match the whole group, which is stricter than the original was.
 - The checker ran at 60% of the load's pace, so its verdict on 30 minutes came 16 minutes late. Nine tenths of its work is comparing
   rows, which now uses every core once the load is over. Doing so earlier would starve the clients that it judges.
 
@@ -53,6 +56,7 @@ or a lost handshake; only separate machines do.
 | A writer on a cut-off node paused 3 to 9 s | the node held commits for 3 s, and the next cut-off node for 2.5 s | refusing after 1.2 s without a route: 2 s, or up to 4.8 s if the cut is one-way or takes the leader |
 | Old data looked live on a busy node, 1,886 times in 31 minutes | the sweep that sends `lagging` queued behind pushes, while a timer sent `alive` | that timer checks the lag too, and a queued push counts |
 | The same, 3 times in 10 minutes of overload | in the one examined, a modify dropped the waiting push, and its age with it | the age is carried over |
+| A first snapshot of a costly group looked live for 0.3 s though it was 4 s old, and another took 42 s with no word | a group heard of its lag only once it had a push, and then only of the node's | `lagging` may come before the first snapshot |
 | In overload, half of the consoles were out of date | pushes got 500 µs after each round of reading, however long that took | they get as long as the reading took: about 11,000 pushes/s, from 7,000, on another machine |
 | A voter with 100 MiB live grew its heap to the 1 GiB limit in 10 minutes | G1 sizes the heap at each marking as if the garbage were live | `MinHeapFreeRatio=0`: it stayed at 240 MiB |
 | In overload the heap grew to 4.7 GiB, with 60 MB live afterwards | G1 answers frequent pauses with a larger heap | `GCTimeRatio=1`: 1.5 GiB |
@@ -75,6 +79,11 @@ All on virtual machines, whose speed varies. No run showed a lost or repeated co
 | 250,000 commits/s offered for 10 min to 3 voters on 2 cores, which took 73,000; 1 GiB heaps | 020d6e0 | 42.1M, 11.1M | every promise held. Nodes ended at 1.8 to 2.1 GiB, up by 3 to 10% in the last 5 min |
 | the same with default heaps, and `GCTimeRatio=1` | 1d23f4a, with a415adb | 39.8M, 4.1M | **old data looked live** 3 times. A writer paused 34 s |
 | the same for 280 s | 158816f, with 85439d3 and 1af743f | 18.4M, 3.1M | every promise held. No writer paused over 1.5 s |
+| 30 min, 136 faults | fe73b9a | 18.6M, 57.2M | every promise held |
+| separate machines, 30 min, 31 faults, 5 of them power cuts of all voters | fe73b9a | 16.4M, 35.4M | the check of old data fired once, wrongly, as above. All else held |
+| 250,000 commits/s offered for 10 min, with 1 GiB heaps and with default ones | fe73b9a | 38.7M, 8.3M; 27.2M, 4.8M | every promise held |
+| 400 consoles stalled for 10 min | fe73b9a | 5.9M, 14.1M | every promise held |
+| the audit on separate machines, 12 faults | fe73b9a | 0.8M, 0.9M | **two checks failed**, on the late first snapshots above. All else held |
 
 Two more 30-minute runs were stopped after a breach of the check of old data in their first minute: one for the record's lock,
 one for the late sweep. One overload run ended when its machine ran out of memory, before `GCTimeRatio=1`.

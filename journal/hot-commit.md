@@ -67,6 +67,9 @@ What didn't. Each pair took turns on an idle machine, three runs of 40 s with fo
 whole machine, a bare broadcast to 24,000 sockets takes 46 ms, not 84, so the 1.7 times that we once reported was
 really about 3.
 
+The host matters as much as any of this. On one day the same build's median was 58 ms while the leader needed 2.2 cores for the
+ordinary load, and 105 to 110 on a host where it needed 3.0. The worst commits of a run were [the heap's growth](collector.md#the-heaps-growth).
+
 What is left: taking finished views back in the middle of the first turn, which would start the writes about
 9 ms sooner; and consoles on other machines, where a write does not also run the receiver's TCP.
 
