@@ -64,31 +64,35 @@ export function checkGuards(commit) {
  * @returns {Message}
  */
 export function decode(text) {
-  return /** @type {Message} */ (settle(JSON.parse(text)));
+  const message = JSON.parse(text);
+  return /** @type {Message} */ (settle(message, message?.op === "changed"));
 }
 
 /**
  * Unwraps numbers and freezes, in place. A reviver would do the same, several times more slowly.
  * @param {unknown} value
+ * @param {boolean} inFeed
+ * @param {boolean} [isProperties] whether the keys are users' names, which may include `$int`
  * @returns {unknown}
  */
-function settle(value) {
+function settle(value, inFeed, isProperties = false) {
   if (typeof value !== "object" || value === null) return value;
   if (Array.isArray(value)) {
     for (let i = 0; i < value.length; i++) {
-      if (typeof value[i] === "object") value[i] = settle(value[i]);
+      if (typeof value[i] === "object") value[i] = settle(value[i], inFeed);
     }
     return Object.freeze(value);
   }
   const object = /** @type {Record<string, unknown>} */ (value);
   const keys = Object.keys(object);
-  if (keys.length === 1) {
+  if (keys.length === 1 && !isProperties) {
     const { $int, $double } = object;
     if (typeof $int === "string" && /^-?\d+$/.test($int)) return BigInt($int);
     if (typeof $double === "string" && /^(NaN|-?Infinity|-?\d[\d.eE+-]*)$/.test($double)) {
       return Number($double);
     }
   }
-  for (const key of keys) object[key] = settle(object[key]);
+  for (const key of keys)
+    object[key] = settle(object[key], inFeed, inFeed && !isProperties && key === "set");
   return Object.freeze(object);
 }

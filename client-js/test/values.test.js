@@ -12,6 +12,12 @@ test("a map that only looks like a wrapped number stays a map", () => {
   expect(decode(JSON.stringify({ maps }))).toEqual({ maps });
 });
 
+test("a change in the feed may set a property named $int", () => {
+  const changes = [{ set: { $int: "5" } }, { set: { set: 9007199254740993n } }];
+  const message = { op: "changed", revisions: [{ do: changes }] };
+  expect(decode(encode(message))).toEqual(message);
+});
+
 test("a key named __proto__ is data", () => {
   const { row } = decode('{"row":{"__proto__":{"$int":"1"}}}');
   expect(Object.entries(row)).toEqual([["__proto__", 1n]]);
