@@ -42,6 +42,10 @@ views as the second and its acknowledgements slowed as much, so we suspect the m
 repeat it. At 40,000 consoles and 30,000 commits/s on an idle machine, the groups with the member
 had a p99 of 25 ms, and the others 29. No run had a violation.
 
+A later comparison at 40,000 consoles, three runs each on a machine that ran nothing else, is
+[in the manual](../docs/performance.md#the-expensive-member). So it was not only the machine: a second member with a view of its
+own costs the others 26%. Each takes about 1.5 cores over the four nodes, and the hot commit's tail grows as the spare cores shrink.
+
 Our wrong guess was that these groups would live in the slow lane. Only their first evaluation
 does: after it a change costs what it changes, and a node moved fewer than ten advances a second
 there in most profiles.
