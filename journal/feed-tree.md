@@ -103,8 +103,30 @@ So on one core it starts at a fifth of the machine and never shrinks, which cost
   under the virtual machines. These stalls stay in every figure. The run of 300, on other machines, had none.
 - **An easy small run.** The first 5,000 consoles share 10 regional aggregates, and 50,000 share 100. So a node of ten had
   less to do than a node of a hundred. Each replica now holds every hundredth console, at every size.
-- **No run of 1,000.** The one attempt to start that many machines failed, so the largest run has 300 replicas, at the
+- **No run of 1,000.** Both attempts to start that many machines failed, so the largest run has 600 replicas, at the
   same depth. Its consoles went to fixed lists of nodes, so it says nothing of how well hints spread a crowd.
+
+## 600 replicas
+
+[Sizing](../docs/sizing.md#sizes-that-have-run) has the figures, at cf5cf2c. The tree filled exactly: 12, 120 and 468
+replicas by depth. Each replica copied the graph once, and none copied again after a failure. Killing 60 orphaned 54, and 73
+changes of parent followed. Killing the leader brought 155. Each time, all came within a second. The 540 survivors ended at the
+voters' revision.
+
+- **`ack_ms` p99 missed its target,** at 25.8 against 10.4 at 10 replicas (and 6.4 in an earlier run of 10, at 0d87c1e).
+  From second 31 to 70, the coordinator's process went from 0.6 cores to 1.2, and all three voters retransmitted more.
+  The run of 10 had two such stretches, milder. That points at the coordinator or its machine, whose heap was set far
+  larger than the default, to 12 GiB. A follower also wrote a whole checkpoint for 11 s of the 40. Nothing was tried
+  that would tell these apart.
+- **Commits suffer as a crowd starts.** In the first three seconds of joining, a second's `ack_ms` p99 reached 594. It
+  reached 987 while 10 joined, so this may not be the crowd's doing.
+- **A new cluster's first commits.** The audit began 7 s after 603 empty nodes had a leader. Some 4 s later, 120
+  replicas changed parents, 90 of them still at revision 0. Three had forwarded a faulty commit 2 s earlier, and answered
+  `unknown_outcome` as they moved. That answer is true, but the `errors` check expects `bad_value` of a calm cluster.
+  Why the feed was that slow is not known; every JVM was cold. No failure was made in this audit.
+- **A crash of the JVM.** `abreast workload` died on 2 of 31 machines, with SIGSEGV in Temurin 25.0.3's optimising
+  compiler (`PhiNode::Ideal`, compiling `WorkloadWriter.chunk`). It worked when run again. No node crashed. The wait left
+  the cluster idle for three minutes between joining and the measured run.
 
 ## Do the checks fire?
 
