@@ -126,7 +126,8 @@ voters' revision.
   Why the feed was that slow is not known; every JVM was cold. No failure was made in this audit.
 - **A crash of the JVM.** `abreast workload` died on 2 of 31 machines, with SIGSEGV in Temurin 25.0.3's optimising
   compiler (`PhiNode::Ideal`, compiling `WorkloadWriter.chunk`). It worked when run again. No node crashed. The wait left
-  the cluster idle for three minutes between joining and the measured run.
+  the cluster idle for three minutes between joining and the measured run. That method's loop is no longer inside a
+  `try` on one of two streams, which is our guess at the trigger. We could not repeat the crash, to see if it was.
 
 ## Do the checks fire?
 

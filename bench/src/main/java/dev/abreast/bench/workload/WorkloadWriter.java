@@ -68,11 +68,17 @@ public final class WorkloadWriter {
   /** Gzip members can be joined end to end, so each chunk is compressed by itself. */
   private <T> byte[] chunk(List<T> items, Function<T, byte[]> line) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(1 << 20);
-    try (OutputStream out = gzip ? new FastGzip(bytes) : bytes) {
-      for (T item : items) {
-        out.write(line.apply(item));
-        out.write('\n');
-      }
+    for (T item : items) {
+      bytes.writeBytes(line.apply(item));
+      bytes.write('\n');
+    }
+    return gzip ? compressed(bytes) : bytes.toByteArray();
+  }
+
+  private static byte[] compressed(ByteArrayOutputStream plain) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new FastGzip(bytes)) {
+      plain.writeTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
