@@ -64,7 +64,7 @@ What didn't. Each pair took turns on an idle machine, three runs of 40 s with fo
 | lower priority for workers, the compiler and the collector | 115 | 106 | one run each, on 16 cores |
 
 **The floor in the first table was too high.** `--floor` runs both ends on the generator's eight cores. With the
-whole machine, a bare broadcast to 24,000 sockets takes 46 ms, not 84, so the 1.7 times that we once reported was
+whole machine, a bare broadcast to 24,000 sockets took 46 ms, not 84, so the 1.7 times that we once reported was
 really about 3.
 
 The host matters as much as any of this. On one day the same build's median was 58 ms while the leader needed 2.2 cores for the
