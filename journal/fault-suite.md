@@ -84,6 +84,9 @@ All on virtual machines, whose speed varies. No run showed a lost or repeated co
 | 250,000 commits/s offered for 10 min, with 1 GiB heaps and with default ones | fe73b9a | 38.7M, 8.3M; 27.2M, 4.8M | every promise held |
 | 400 consoles stalled for 10 min | fe73b9a | 5.9M, 14.1M | every promise held |
 | the audit on separate machines, 12 faults | fe73b9a | 0.8M, 0.9M | **two checks failed**, on the late first snapshots above. All else held |
+| separate machines, 30 min, 35 faults, 5 of them power cuts of all voters | 5d0bb32, with b7c3afd | 16.5M, 34.5M | every promise held |
+| the audit on separate machines, the same 12 faults | the same | 0.8M, 0.9M | every check held |
+| the suite and the audit, each at 3 and 5 voters | the same | 1.3M, 3.3M | every promise held |
 
 Two more 30-minute runs were stopped after a breach of the check of old data in their first minute: one for the record's lock,
 one for the late sweep. One overload run ended when its machine ran out of memory, before `GCTimeRatio=1`.
