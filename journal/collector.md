@@ -41,7 +41,7 @@ takes a burst without a stall.
 ## The heap's growth
 
 Acknowledgements still stopped for 100 to 400 ms a few times a run. We suspected the disk. A flight recording of flushes, locks,
-safepoints and page allocations showed that every stall was the heap growing. A hot commit allocates some 200 MiB. When that
+safepoints and page allocations caught two such stalls, and both were the heap growing. A hot commit allocates some 200 MiB. When that
 comes just before a collection is due, ZGC commits new pages one at a time under one lock, and a page of 2 MiB took up to 13 ms
 on a virtual machine that hands free memory back to its host. Every thread that allocates waits, Raft's among them. And after five
 minutes ZGC gave those pages back, ready for the next stall.
@@ -51,9 +51,9 @@ All at 20M edges, 40,000 consoles and 30,000 commits/s, one run each. Steady run
 | option | worst `ack_ms`, `hot_ms` when steady | longest wait for a page in the failure | all consoles connecting |
 | --- | --- | --- | --- |
 | as it was | 383, 222 | not run | 12.0 s |
-| a large heap from the start, with `-Xms` | not run: a node with few consoles would hold it too | | 8.1 s |
+| a large heap from the start, with `-Xms` and `AlwaysPreTouch` | not run: a node with few consoles would hold it too | | 8.1 s |
 | allocate large arrays until the heap has grown (`57d072c`) | 30, 79 | 986 | 12.4 to 16.2 s |
-| one array, only when it fits in no free range; not committed | not run | not recorded: nodes fell silent, and consoles moved 33,500 times, not 9,900 | 16.6 s |
+| one array, only when it fits in no free range; not committed | not run | not recorded; consoles moved 33,500 times, not 9,900, which suggests stalls of seconds | 16.6 s |
 | read ahead in the heap's file, by 0.75 times the views (`3d0d9c8`) | 33, 100, on a host a third slower | 264 | 10.1 to 10.8 s |
 | **the same, by 1.5 times** | [in the manual](../docs/performance.md) | 35 | 6.1 to 11.2 s |
 
