@@ -11,22 +11,22 @@
   </licenses>
 
   <modules>
-    <module>model</module>
-    <module>protocol</module>
-    <module>graph</module>
-    <module>cypher</module>
-    <module>oracle</module>
-    <module>view</module>
-    <module>live</module>
-    <module>replication</module>
-    <module>server</module>
-    <module>client</module>
-    <module>transfer</module>
+    <module>core/model</module>
+    <module>node/protocol</module>
+    <module>core/graph</module>
+    <module>core/cypher</module>
+    <module>testing/oracle</module>
+    <module>core/view</module>
+    <module>core/live</module>
+    <module>node/replication</module>
+    <module>node/server</module>
+    <module>clients/java</module>
+    <module>tools/transfer</module>
     <module>bench</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>faults</module>
-    <module>acceptance</module>
+    <module>tools/cli</module>
+    <module>testing/simulation</module>
+    <module>testing/faults</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <properties>

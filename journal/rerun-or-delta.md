@@ -4,7 +4,7 @@ Following a change costs more than evaluating one row from nothing: it reads bot
 as adds. Past some share of the input, running the query again is cheaper. A view that has fallen far behind must
 notice, or catching up costs more the later it is.
 
-Both ways are in the engine, since a first evaluation is a re-run. `view/benchmark Rerun` changes a property of a
+Both ways are in the engine, since a first evaluation is a re-run. `core/view/benchmark Rerun` changes a property of a
 share of 20,000 input rows in one commit, and times each way with the diff of the result. These are medians of nine,
 in ms, on a shared 32-core AMD EPYC at a load of about 40.
 

@@ -11,7 +11,7 @@ acknowledged commits.
 | Rejoin as a learner, then be promoted | needs a leader, so it can't cover a restart of all |
 | No votes until it applies an entry made after its start | closed the case above, but it still acknowledges a deposed leader |
 | That, and learn the term from two of two, or three of four | a random search broke it in four ways: two leaders in a term, two kinds of lost commit, and a deadlock |
-| **Silent until a barrier commits without it, or it has heard everyone twice** | no fault in any exhaustive search; `spec/README.md` has the bounds |
+| **Silent until a barrier commits without it, or it has heard everyone twice** | no fault in any exhaustive search; `testing/spec/README.md` has the bounds |
 
 The price is that one of three voters rejoins only while both others are up. We took it: the cheaper rules lose data.
 

@@ -51,7 +51,7 @@ reads at the end. That harness was not kept, and `scripts/replay-benchmark` repl
 
 The profile is now flat, and nearly all cache misses: a view is cold each time it is woken.
 
-`view/benchmark` times one small change for each operator, with the diff of the result, on 1,000 and on 100,000
+`core/view/benchmark` times one small change for each operator, with the diff of the result, on 1,000 and on 100,000
 input rows. Over its 24 queries the counted work is the same at both sizes, within 6%. The time is 1.2 to 11 µs at
 the small size, and 0.9 to 2.8 times that at the large one, where the data has left the cache.
 

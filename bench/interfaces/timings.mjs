@@ -1,6 +1,6 @@
 // Times the JavaScript client against a cluster that holds the freight graph, as Timings.java does.
 import assert from "node:assert/strict";
-import { connect } from "../../client-js/src/node.js";
+import { connect } from "../../clients/js/src/node.js";
 
 const client = connect(process.argv.slice(2), { followHints: false });
 const touch = (load, eta) => client.commit({ do: [{ put: ["Load", load], set: { eta } }] });

@@ -1,0 +1,208 @@
+package dev.abreast.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.MemberJson;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.ValueJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Plays the cases in node/protocol/cases, whose README gives their format. */
+@SuppressWarnings("unchecked") // The cases are untyped JSON.
+class ProtocolCasesTest {
+  private static final int SEEDS = 20;
+
+  @TestFactory
+  List<DynamicTest> cases() throws IOException {
+    var tests = new ArrayList<DynamicTest>();
+    try (var files = Files.newDirectoryStream(Path.of("../../node/protocol/cases"), "*.json")) {
+      for (Path file : files) {
+        for (var each : (List<Map<String, Object>>) ValueJson.decode(Files.readAllBytes(file))) {
+          tests.add(dynamicTest((String) each.get("name"), () -> play(each)));
+        }
+      }
+    }
+    assertThat(tests).isNotEmpty();
+    return tests;
+  }
+
+  private static void play(Map<String, Object> scenario) {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var player = new Player(scenario, seed);
+      for (var step : (List<Map<String, Object>>) scenario.get("steps")) {
+        try {
+          player.play(step);
+        } catch (AssertionError | RuntimeException e) {
+          throw new AssertionError(scenario.get("name") + ", seed " + seed + ", at " + step, e);
+        }
+      }
+    }
+  }
+
+  private static final class Player {
+    final FakeEnvironment world;
+    final Client client;
+    final Map<String, Object> variables = new HashMap<>();
+    final Map<Object, Group> groups = new HashMap<>();
+    final Map<Object, CompletableFuture<?>> outcomes = new HashMap<>();
+    final Map<Object, ArrayDeque<GroupState>> states = new HashMap<>();
+    final List<Long> fed = new ArrayList<>();
+    GroupState lastState;
+
+    Player(Map<String, Object> scenario, long seed) {
+      world = new FakeEnvironment(seed);
+      var builder =
+          Client.builder((List<String>) scenario.getOrDefault("urls", List.of("http://a:1")));
+      if (scenario.get("tokens") instanceof List<?> list) {
+        var tokens = list.iterator();
+        builder.tokens(() -> CompletableFuture.completedFuture((String) tokens.next()));
+      }
+      client = builder.environment(world).connect();
+    }
+
+    void play(Map<String, Object> step) {
+      world.advance(0);
+      String kind = step.keySet().iterator().next();
+      Object subject = step.get(kind);
+      switch (kind) {
+        case "watch" -> {
+          states.put(subject, new ArrayDeque<>());
+          groups.put(subject, client.watch(members(step.get("members")), states.get(subject)::add));
+          outcomes.put(subject, groups.get(subject).ended());
+        }
+        case "query" -> {
+          Freshness freshness =
+              step.get("min") instanceof Long min
+                  ? new Freshness.AtLeast(min)
+                  : new Freshness.Latest();
+          outcomes.put(subject, client.query(members(step.get("members")), freshness));
+        }
+        case "commit" -> {
+          byte[] body = ValueJson.encode(step.get("body"));
+          outcomes.put(subject, client.commit(RequestJson.decodeCommit(body, 0, body.length, "")));
+        }
+        case "changes" -> {
+          var feed = client.changes((Long) step.get("after"), next -> fed.add(next.revision()));
+          outcomes.put(subject, feed.ended());
+        }
+        case "modify" ->
+            outcomes.put(
+                subject,
+                groups
+                    .get(step.get("group"))
+                    .modify(members(step.get("set")), (List<String>) step.get("drop")));
+        case "sync" ->
+            outcomes.put(subject, groups.get(step.get("group")).sync((Long) step.get("min")));
+        case "stop" -> groups.get(subject).close();
+        case "accept" -> {
+          String url = world.accept().node.toString();
+          match(subject, url);
+          assertThat(url).isNotEqualTo(bound(step.get("not")));
+        }
+        case "greet" -> {
+          var hello = new HashMap<>(step);
+          hello.putAll(Map.of("op", "hello", "protocol", 1, "node", "n", "revision", subject));
+          hello.putIfAbsent("cluster", "c");
+          world.socket().listener.onMessage(ValueJson.encode(hello));
+        }
+        case "node" -> world.socket().listener.onMessage(ValueJson.encode(bound(subject)));
+        case "drop" -> world.socket().listener.onClose((String) subject);
+        case "wait" -> world.advance((Long) subject);
+        default -> expect(kind, subject, step);
+      }
+    }
+
+    void expect(String kind, Object subject, Map<String, Object> step) {
+      switch (kind) {
+        case "sent" -> {
+          world.advanceUntil(() -> !world.socket().sent.isEmpty(), 500);
+          match(subject, ValueJson.decode(world.socket().sent.remove()));
+        }
+        case "quiet" -> {
+          assertThat(world.socket().sent).isEmpty();
+          assertThat(states.values()).allMatch(ArrayDeque::isEmpty);
+        }
+        case "state" -> expectState(states.get(subject).remove(), step);
+        case "fed" -> {
+          assertThat(fed).isEqualTo(step.get("revisions"));
+          fed.clear();
+        }
+        case "pending" -> assertThat(outcomes.get(subject)).isNotDone();
+        case "done" -> {
+          Long revision =
+              switch (outcomes.get(subject).resultNow()) {
+                case Committed committed -> committed.revision();
+                case GroupState state -> state.revision();
+                case null, default -> null;
+              };
+          assertThat(revision).isEqualTo(step.get("revision"));
+        }
+        case "failed" -> {
+          var error = (AbreastException) outcomes.get(subject).exceptionNow();
+          assertThat(error.code().wireName()).isEqualTo(step.get("code"));
+        }
+        default -> throw new AssertionError("no such step: " + kind);
+      }
+    }
+
+    void expectState(GroupState state, Map<String, Object> step) {
+      assertThat(state.revision()).isEqualTo(step.get("revision"));
+      assertThat(state.isLive()).isEqualTo(step.get("live"));
+      if (step.containsKey("members")) {
+        var members = new HashMap<String, Object>();
+        state
+            .members()
+            .forEach((name, it) -> members.put(name, ValueJson.decode(MemberJson.encode(it))));
+        assertThat(members).isEqualTo(step.get("members"));
+      }
+      ((Map<String, List<Long>>) step.getOrDefault("kept", Map.of()))
+          .forEach((name, positions) -> {
+            for (long position : positions) {
+              assertThat(lastState.rows(name))
+                  .satisfiesOnlyOnce(
+                      row -> assertThat(row).isSameAs(state.rows(name).get((int) position)));
+            }
+          });
+      lastState = state;
+    }
+
+    void match(Object expected, Object actual) {
+      if (expected instanceof String name && name.startsWith("?")) {
+        variables.putIfAbsent(name, actual);
+      } else if (expected instanceof Map<?, ?> fields && actual instanceof Map<?, ?> found) {
+        fields.forEach((name, value) -> match(value, found.get(name)));
+      }
+      assertThat(actual).isEqualTo(bound(expected));
+    }
+
+    Object bound(Object template) {
+      if (template instanceof Map<?, ?> fields) {
+        var filled = new LinkedHashMap<Object, Object>();
+        fields.forEach((name, value) -> filled.put(name, bound(value)));
+        return filled;
+      }
+      return template instanceof String text ? variables.getOrDefault(text, text) : template;
+    }
+
+    static Map<String, Member> members(Object json) {
+      byte[] body = ValueJson.encode(Map.of("members", json));
+      return RequestJson.decodeQuery(body, 0, body.length, "").members();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+import { readdirSync, readFileSync } from "node:fs";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+import { connect } from "../src/index.js";
+import { encode } from "../src/json.js";
+import { FakeSocket } from "./fake-socket.js";
+
+const CASES = new URL("../../../node/protocol/cases/", import.meta.url);
+const SEEDS = 20;
+
+beforeEach(() => vi.useFakeTimers());
+afterEach(() => {
+  vi.useRealTimers();
+  vi.restoreAllMocks();
+});
+
+for (const file of readdirSync(CASES).filter((name) => name.endsWith(".json"))) {
+  describe(file, () => {
+    test.for(JSON.parse(readFileSync(new URL(file, CASES), "utf8")))("$name", async (scenario) => {
+      for (let seed = 1; seed <= SEEDS; seed++) await play(scenario, seed);
+    });
+  });
+}
+
+/** Plays one case. The README beside the cases gives their format. */
+async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
+  let random = seed * 104_729;
+  vi.spyOn(Math, "random").mockImplementation(() => {
+    random = (random * 48_271) % 2_147_483_647;
+    return random / 2_147_483_647;
+  });
+  vi.setSystemTime(1_000_000_000);
+  const sockets = [];
+  const variables = new Map();
+  const groups = new Map();
+  const states = new Map();
+  const outcomes = new Map();
+  const fed = [];
+  const tokensLeft = [...(tokens ?? [])];
+  let lastState;
+  const client = connect(urls, {
+    token: tokens && (() => tokensLeft.shift() ?? new Promise(() => {})),
+    openSocket: (url) => sockets[sockets.push(new FakeSocket(url)) - 1],
+  });
+
+  const socket = () => sockets.findLast(({ state }) => state === "open");
+  const failedAs = (name) => (error) => outcomes.set(name, { code: error.code });
+  const track = (name, promise) =>
+    void promise.then(({ revision }) => outcomes.set(name, { revision }), failedAs(name));
+  const bound = (template) =>
+    JSON.parse(JSON.stringify(template ?? null), (_, value) => variables.get(value) ?? value);
+  function match(expected, actual) {
+    if (typeof expected === "string" && expected.startsWith("?") && !variables.has(expected)) {
+      variables.set(expected, actual);
+    }
+    if (typeof expected === "object") {
+      for (const key in expected)
+        if (actual?.[key] !== undefined) match(expected[key], actual[key]);
+    }
+    expect(actual).toEqual(bound(expected));
+  }
+  async function until(find, withinMs) {
+    const deadline = Date.now() + withinMs;
+    while (!find() && Date.now() < deadline) await vi.advanceTimersToNextTimerAsync();
+    expect(Date.now()).toBeLessThanOrEqual(deadline);
+    return find();
+  }
+
+  const actions = {
+    watch(name, { members }) {
+      states.set(name, []);
+      const onState = (state) => states.get(name).push(state);
+      groups.set(name, client.watch(members, onState, failedAs(name)));
+    },
+    query: (name, { members, min }) => track(name, client.query(members, { min })),
+    commit: (name, { body }) => track(name, client.commit(body)),
+    changes: (name, { after }) =>
+      client.changes(after, ({ revision }) => fed.push(revision), failedAs(name)),
+    modify: (name, { group, set, drop }) => track(name, groups.get(group).modify({ set, drop })),
+    sync: (name, { group, min }) => track(name, groups.get(group).sync(min)),
+    stop(name) {
+      groups.get(name).close();
+      outcomes.set(name, {});
+    },
+    async accept(url, { not }) {
+      const dialled = await until(() => sockets.find(({ state }) => state === "dialling"), 3000);
+      match(url, dialled.node);
+      expect(dialled.node).not.toBe(bound(not));
+      dialled.open();
+    },
+    greet: (revision, { cluster = "c", nodes }) =>
+      socket().receive({ op: "hello", protocol: 1, node: "n", cluster, nodes, revision }),
+    node: (message) => socket().receive(bound(message)),
+    drop: () => socket().drop(),
+    wait: (ms) => vi.advanceTimersByTimeAsync(ms),
+    async sent(message) {
+      await until(() => socket().sent.length > 0, 500);
+      match(message, socket().sent.shift());
+    },
+    quiet: () => expect([...socket().sent, ...[...states.values()].flat()]).toEqual([]),
+    state(name, { state: _, kept = {}, ...expected }) {
+      const state = states.get(name).shift();
+      for (const key in expected) expect(JSON.parse(encode(state[key]))).toEqual(expected[key]);
+      for (const [member, positions] of Object.entries(kept)) {
+        for (const position of positions) {
+          expect(lastState.members[member].rows).toContain(state.members[member].rows[position]);
+        }
+      }
+      lastState = state;
+    },
+    fed: (_, { revisions }) => expect(fed.splice(0)).toEqual(revisions),
+    pending: (name) => expect(outcomes.get(name)).toBeUndefined(),
+    done: (name, { revision }) => expect(outcomes.get(name)).toEqual({ revision }),
+    failed: (name, { code }) => expect(outcomes.get(name)).toEqual({ code }),
+  };
+
+  for (const step of steps) {
+    await vi.advanceTimersByTimeAsync(0);
+    const [[kind, subject]] = Object.entries(step);
+    try {
+      await actions[kind](subject, step);
+    } catch (cause) {
+      throw new Error(`seed ${seed}, at ${JSON.stringify(step)}`, { cause });
+    }
+  }
+  client.close();
+}

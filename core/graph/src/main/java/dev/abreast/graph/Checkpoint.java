@@ -1,0 +1,270 @@
+package dev.abreast.graph;
+
+import dev.abreast.graph.apply.RetryTable;
+import dev.abreast.graph.apply.Writer;
+import dev.abreast.graph.checkpoint.Frames;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.PagedLog;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.version.Cells;
+import dev.abreast.graph.version.UndoLog;
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A graph's state between two log entries, waiting to be written while commits go on.
+ *
+ * <p>It scans the cells, and writes those that are unchanged since it was marked. Between frames it
+ * follows the undo log, and writes the value that each other cell had before its first change. So
+ * it needs only the newest part of that log, however long it takes.
+ *
+ * <p>An <b>increment</b> leaves out the cells that are as they were in its parent, the checkpoint
+ * that was last saved or loaded. A cell's slot says when it last changed, so commits do nothing
+ * extra for this. {@link Graph#read} takes the increments from newest to oldest, and then the whole
+ * checkpoint that they began from.
+ */
+public final class Checkpoint implements AutoCloseable {
+  /** About what a cell's number and length take. */
+  private static final int CELL_HEADER_BYTES = 5;
+
+  /** Where in the undo log a checkpoint was marked, and the checksum that its frames ended on. */
+  public record Parent(long position, int checksum) {}
+
+  private final Store store;
+  private final WriterLock lock;
+  private final Head head;
+  private final Bytes header = new Bytes();
+  private final List<Cells> tables;
+  private final int[] limits;
+  private final Bytes names = new Bytes();
+  private final Frames frames = new Frames();
+
+  private final long position;
+  private final PagedLog.Hold undoHold;
+  private long undoRead;
+
+  private final PagedLog outcomes;
+  private final PagedLog.Hold outcomesHold;
+  private final long outcomesFrom;
+  private final long outcomesTo;
+
+  private final long wholeBytes;
+  private volatile boolean isClosed;
+
+  /** What the increment being written adds to, or null for a whole checkpoint. */
+  private @Nullable Parent parent;
+
+  /** The caller holds {@code lock}, which is the writer's. */
+  Checkpoint(Store store, Writer writer, WriterLock lock, boolean withRetries) {
+    this.store = store;
+    this.lock = lock;
+    RetryTable retries = writer.retries;
+    head = store.history.head();
+    tables = List.of(store.entities.cells, store.parts, retries.writers.cells);
+    limits = tables.stream().mapToInt(Cells::limit).toArray();
+    limits[Cells.WRITERS] = withRetries ? limits[Cells.WRITERS] : 1;
+    position = store.undo.head();
+    undoHold = store.undo.holdHead();
+    undoRead = position;
+    outcomes = retries.outcomes;
+    outcomesTo = outcomes.head();
+    outcomesFrom = withRetries ? retries.tail() : outcomesTo;
+    outcomesHold = outcomes.hold(outcomesFrom);
+    long cellBytes = 0;
+    for (Cells cells : tables) {
+      cellBytes += cells.valueBytes() + (long) cells.limit() * CELL_HEADER_BYTES;
+    }
+    wholeBytes = cellBytes + outcomesTo - outcomesFrom;
+
+    header.writeLong(head.revision()).writeLong(head.timeMillis()).writeLong(head.digest());
+    header.writeLong(withRetries ? writer.clockMillis() : head.timeMillis());
+    header.writeLong(withRetries ? retries.ageMillis() : 0);
+    header.writeLong(withRetries ? retries.leaderTimeMillis() : 0);
+    header.writeLong(writer.ownEmptyCommits.get());
+    for (int limit : limits) {
+      header.writeInt(limit);
+    }
+    List<Names> all = store.dictionaries();
+    for (int dictionary = 0; dictionary < all.size(); dictionary++) {
+      for (int number = 0; number < all.get(dictionary).acceptedSize(); number++) {
+        Names.Entry entry = all.get(dictionary).get(number);
+        names.writeByte(dictionary).writeSized(entry.utf8);
+        names.writeVarint(entry.members).writeVarint(entry.count);
+      }
+    }
+  }
+
+  /**
+   * Checks a whole checkpoint's version and checksums, without loading it, and returns its head.
+   *
+   * @throws IOException as {@link Graph#read} would
+   */
+  public static Head verify(ReadableByteChannel channel) throws IOException {
+    Frames frames = new Frames();
+    if (frames.readStart(channel)) {
+      throw new IOException("this is an increment, not a whole checkpoint");
+    }
+    Head head = readHead(frames.read(channel));
+    while (frames.read(channel).readByte() != Frames.END) {
+      // Reading a frame checks it.
+    }
+    return head;
+  }
+
+  /** Reads the start of the header's frame. */
+  public static Head readHead(Bytes header) {
+    header.readByte();
+    return new Head(header.readLong(), header.readLong(), header.readLong());
+  }
+
+  /** Where the history in this checkpoint ends. */
+  public Head head() {
+    return head;
+  }
+
+  /** About how much {@link #writeTo} writes. */
+  public long wholeBytes() {
+    return wholeBytes;
+  }
+
+  /**
+   * Writes the whole checkpoint, once, from any thread, to a blocking channel that it leaves open.
+   * It may take far longer than history lasts.
+   *
+   * @throws IOException also if the graph is closed, or if the channel stalls while a gigabyte of
+   *     changes goes by
+   */
+  public void writeTo(WritableByteChannel channel) throws IOException {
+    try {
+      frames.writeStart(channel, parent != null);
+      if (parent != null) {
+        header.writeInt(parent.checksum());
+      }
+      frames.start(Frames.HEADER).write(header);
+      write(channel);
+      writeNames(channel);
+      writeOutcomes(channel);
+      for (int table = 0; table < tables.size(); table++) {
+        writeUnchangedCells(table, channel);
+      }
+      // The scan may have met a change that is not published yet.
+      writeChangedCells(lock.get(store.undo::head), channel);
+      frames.start(Frames.END);
+      write(channel);
+    } finally {
+      close();
+    }
+  }
+
+  /**
+   * Instead of {@link #writeTo}, writes what has changed since the graph was {@linkplain Graph#read
+   * read} or a checkpoint of it {@linkplain #markSaved saved}, whichever came last.
+   */
+  public void writeIncrementTo(WritableByteChannel channel) throws IOException {
+    parent = Objects.requireNonNull(store.parent, "the graph has no checkpoint to add to");
+    writeTo(channel);
+  }
+
+  /** Makes this checkpoint, which has been written, the parent of the graph's next increment. */
+  public void markSaved() {
+    store.parent = new Parent(position, frames.checksum());
+  }
+
+  /** Lets go of what was kept for the checkpoint. */
+  @Override
+  public void close() {
+    isClosed = true;
+    lock.run(() -> {
+      undoHold.release();
+      outcomesHold.release();
+    });
+  }
+
+  private void writeNames(WritableByteChannel channel) throws IOException {
+    for (int from = 0; from < names.length; from += Frames.TARGET_BYTES) {
+      int to = Math.min(from + Frames.TARGET_BYTES, names.length);
+      frames.start(Frames.NAMES).write(names.data, from, to);
+      write(channel);
+    }
+  }
+
+  private void writeOutcomes(WritableByteChannel channel) throws IOException {
+    for (long from = outcomesFrom; from < outcomesTo; from += Frames.TARGET_BYTES) {
+      int length = (int) Math.min(Frames.TARGET_BYTES, outcomesTo - from);
+      outcomes.read(from, length, frames.start(Frames.OUTCOMES));
+      check(outcomesHold);
+      write(channel);
+      writeChangedCells(publishedPosition(), channel);
+    }
+    lock.run(outcomesHold::release);
+  }
+
+  private void writeUnchangedCells(int table, WritableByteChannel channel) throws IOException {
+    Cells cells = tables.get(table);
+    Bytes value = new Bytes();
+    for (int cell = 1; cell < limits[table]; ) {
+      Bytes frame = frames.start(Frames.CELLS);
+      for (; cell < limits[table] && frame.length < Frames.TARGET_BYTES; cell++) {
+        if ((parent == null || cells.changedSince(cell, parent.position()))
+            && cells.readIfUnchanged(cell, position, value.clear())
+            && (parent != null || value.length > 0)) {
+          startCell(table, cell, value.length, frame).write(value);
+        }
+      }
+      write(channel);
+      writeChangedCells(publishedPosition(), channel);
+    }
+  }
+
+  /** Unlike the undo log's head, this can be had without waiting for the writer. */
+  private long publishedPosition() {
+    return store.history.pinNewest().position;
+  }
+
+  /** Follows the undo log, and so the cells that the scan finds changed, as far as {@code end}. */
+  private void writeChangedCells(long end, WritableByteChannel channel) throws IOException {
+    UndoLog undo = store.undo;
+    while (undoRead < end) {
+      Bytes frame = frames.start(Frames.CELLS);
+      while (undoRead < end && frame.length < Frames.TARGET_BYTES) {
+        int table = undo.table(undoRead);
+        int cell = undo.cell(undoRead);
+        int length = undo.length(undoRead);
+        long previous = undo.previous(undoRead);
+        check(undoHold);
+        boolean isNeeded = parent == null ? length > 0 : previous >= parent.position();
+        if (previous < position && isNeeded && table < limits.length && cell < limits[table]) {
+          undo.readValue(undoRead, length, startCell(table, cell, length, frame));
+        }
+        undoRead = UndoLog.next(undoRead, length);
+      }
+      check(undoHold);
+      undoHold.moveTo(undoRead);
+      write(channel);
+    }
+  }
+
+  private static Bytes startCell(int table, int cell, int length, Bytes frame) {
+    return frame.writeVarint((long) cell << 2 | table).writeVarint(length);
+  }
+
+  private void write(WritableByteChannel channel) throws IOException {
+    check(undoHold);
+    frames.write(channel);
+  }
+
+  private void check(PagedLog.Hold hold) throws IOException {
+    boolean isIntact = hold.isIntact();
+    if (isClosed || store.isClosed()) {
+      throw new IOException("the checkpoint or its graph was closed");
+    }
+    if (!isIntact) {
+      throw new IOException("the checkpoint is being taken more slowly than the graph changes");
+    }
+  }
+}

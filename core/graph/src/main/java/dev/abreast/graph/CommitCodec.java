@@ -1,0 +1,274 @@
+package dev.abreast.graph;
+
+import static dev.abreast.model.ErrorCode.BAD_REQUEST;
+import static dev.abreast.model.ErrorCode.TOO_LARGE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.RetryKey;
+import dev.abreast.model.Target;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call it.
+ *
+ * <pre>
+ * commit  = version flags [deadline] [writer seq hash] size body guards
+ * body    = count name...  count (name id)...  count change...
+ * guards  = count guard...
+ * </pre>
+ *
+ * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
+ * a batch's vertices ahead of time. A {@link Block} holds the bodies as they are.
+ */
+public final class CommitCodec {
+  public static final int VERSION = 1;
+  public static final int HAS_DEADLINE = 1;
+  public static final int HAS_RETRY_KEY = 2;
+
+  // A change starts with one of these, and the flags of its update.
+  public static final int PUT = 0;
+  public static final int DELETE = 1;
+  public static final int LINK = 2;
+  static final int UNLINK = 3;
+  public static final int KIND_MASK = 3;
+  public static final int REPLACE = 4;
+  public static final int IF_EXISTS = 8;
+
+  // A guard starts with these flags.
+  public static final int MUST_EXIST = 1;
+  public static final int OF_EDGES = 2;
+
+  // An edge or a pattern is: these flags, from, type, to and key, less those that are open.
+  public static final int ANY_FROM = 1;
+  public static final int ANY_TO = 2;
+  public static final int ANY_KEY = 4;
+
+  private final Object2IntMap<String> namePlaces = new Object2IntOpenHashMap<>(8);
+  private final Object2IntMap<VertexId> vertexPlaces = new Object2IntOpenHashMap<>(4);
+  private final Bytes names = new Bytes();
+  private final Bytes vertices = new Bytes();
+  private final Bytes steps = new Bytes(128);
+
+  private CommitCodec() {}
+
+  /**
+   * Checks all that can be checked without the data, and encodes.
+   *
+   * @throws AbreastException {@code bad_request} or {@code too_large}
+   */
+  public static byte[] encode(Commit commit) {
+    if (commit.changes().size() > Limits.CHANGES_IN_COMMIT) {
+      throw new AbreastException(
+          TOO_LARGE, "a commit has at most " + Limits.CHANGES_IN_COMMIT + " changes");
+    }
+    return new CommitCodec().write(commit);
+  }
+
+  /**
+   * A commit with no changes that the cluster makes of its own accord. A spare byte ends its body,
+   * so that every node can count it.
+   */
+  public static byte[] ownEmptyCommit() {
+    return new byte[] {VERSION, 0, 4, 0, 0, 0, 0, 0};
+  }
+
+  /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
+  public static boolean hasRetryKey(byte[] commit) {
+    return (commit[1] & HAS_RETRY_KEY) != 0;
+  }
+
+  private byte[] write(Commit commit) {
+    steps.writeVarint(commit.changes().size());
+    commit.changes().forEach(this::writeChange);
+    int changesLength = steps.length;
+    steps.writeVarint(commit.guards().size());
+    commit.guards().forEach(this::writeGuard);
+
+    Bytes content = new Bytes(names.length + vertices.length + steps.length + 20);
+    content.writeVarint(namePlaces.size()).write(names);
+    content.writeVarint(vertexPlaces.size()).write(vertices);
+    int bodyLength = content.length + changesLength;
+    content.write(steps);
+
+    Bytes header = header(commit, content).writeVarint(bodyLength);
+    byte[] encoded = Arrays.copyOf(header.data, header.length + content.length);
+    System.arraycopy(content.data, 0, encoded, header.length, content.length);
+    return encoded;
+  }
+
+  /** The hash leaves out the deadline, which a client may extend when it tries again. */
+  private static Bytes header(Commit commit, Bytes content) {
+    RetryKey key = commit.retryKey();
+    boolean hasDeadline = commit.deadlineMillis() != Commit.NO_DEADLINE;
+    Bytes header = new Bytes().writeByte(VERSION);
+    header.writeByte((hasDeadline ? HAS_DEADLINE : 0) | (key != null ? HAS_RETRY_KEY : 0));
+    if (hasDeadline) {
+      header.writeLong(commit.deadlineMillis());
+    }
+    if (key != null) {
+      header.writeSized(utf8(key.writer(), "a writer", Limits.NAME_BYTES));
+      header.writeVarint(key.seq()).writeLong(content.hash());
+    }
+    return header;
+  }
+
+  private void writeChange(Change change) {
+    switch (change) {
+      case Change.Put(VertexId vertex, Update update) -> {
+        if (update.set().containsKey("id") || update.add().containsKey("id")) {
+          throw new AbreastException(
+              BAD_REQUEST, "the property \"id\" of " + vertex + " is its id, and cannot be set");
+        }
+        steps.writeByte(PUT | flags(update)).writeVarint(place(vertex));
+        writeProperties(update.set(), update.add());
+      }
+      case Change.Delete(VertexId vertex) -> steps.writeByte(DELETE).writeVarint(place(vertex));
+      case Change.Link(EdgeId edge, Update update) -> {
+        steps.writeByte(LINK | flags(update));
+        writeEdges(edge.from(), edge.type(), edge.to(), edge.key());
+        writeProperties(update.set(), update.add());
+      }
+      case Change.Unlink(EdgePattern edges) -> {
+        steps.writeByte(UNLINK);
+        writeEdges(edges.from(), edges.type(), edges.to(), edges.key());
+      }
+    }
+  }
+
+  private static int flags(Update update) {
+    return (update.replace() ? REPLACE : 0) | (update.ifExists() ? IF_EXISTS : 0);
+  }
+
+  private void writeGuard(Guard guard) {
+    switch (guard) {
+      case Guard.Exists exists -> writeGuard(MUST_EXIST, exists.target(), exists.with());
+      case Guard.Absent absent -> writeGuard(0, absent.target(), Map.of());
+    }
+  }
+
+  private void writeGuard(int flags, Target target, Map<String, ? extends @Nullable Object> with) {
+    switch (target) {
+      case VertexId vertex -> steps.writeByte(flags).writeVarint(place(vertex));
+      case EdgePattern edges -> {
+        steps.writeByte(flags | OF_EDGES);
+        writeEdges(edges.from(), edges.type(), edges.to(), edges.key());
+      }
+    }
+    writeProperties(with, Map.of());
+  }
+
+  private void writeEdges(
+      @Nullable VertexId from, String type, @Nullable VertexId to, @Nullable String key) {
+    steps.writeByte(
+        (from == null ? ANY_FROM : 0) | (to == null ? ANY_TO : 0) | (key == null ? ANY_KEY : 0));
+    if (from != null) {
+      steps.writeVarint(place(from));
+    }
+    steps.writeVarint(place(type, "an edge type"));
+    if (to != null) {
+      steps.writeVarint(place(to));
+    }
+    if (key != null) {
+      steps.writeSized(utf8(key, "an edge key", Limits.ID_BYTES));
+    }
+  }
+
+  /** A count, then for each: twice the name's place, plus one for an addition, and the value. */
+  private void writeProperties(
+      Map<String, ? extends @Nullable Object> set, Map<String, Number> add) {
+    steps.writeVarint((long) set.size() + add.size());
+    writeProperties(set, 0);
+    writeProperties(add, 1);
+  }
+
+  private void writeProperties(Map<String, ? extends @Nullable Object> properties, int isAddition) {
+    if (properties.isEmpty()) {
+      return;
+    }
+    // In order of name, so that a retry is the same commit however its maps are ordered.
+    String[] sorted = properties.keySet().toArray(new String[0]);
+    Arrays.sort(sorted);
+    for (String name : sorted) {
+      steps.writeVarint(place(name, "a property name") * 2L + isAddition);
+      Object value = properties.get(name);
+      if (value == null) {
+        steps.writeByte(Values.NULL);
+      } else if (value instanceof List<?> list) {
+        Bytes elements = new Bytes();
+        list.forEach(element -> writeScalar(element, name, elements));
+        steps.writeByte(Values.LIST).writeVarint(elements.length).write(elements);
+      } else {
+        writeScalar(value, name, steps);
+      }
+    }
+  }
+
+  private static void writeScalar(@Nullable Object value, String property, Bytes out) {
+    switch (value) {
+      case Boolean truth -> out.writeByte(truth ? Values.TRUE : Values.FALSE);
+      case Long number -> Values.writeInteger(number, out.writeByte(Values.INTEGER));
+      case Integer number -> Values.writeInteger(number, out.writeByte(Values.INTEGER));
+      case Double number -> Values.writeDouble(number, out.writeByte(Values.DOUBLE));
+      case String text ->
+          out.writeByte(Values.STRING).writeSized(utf8(text, "a string", Limits.REQUEST_BYTES));
+      case null, default ->
+          throw new AbreastException(
+              BAD_REQUEST,
+              "the property \"%s\" must be a boolean, a number, a string or a list of those"
+                  .formatted(property));
+    }
+  }
+
+  private int place(String name, String what) {
+    int place = namePlaces.getOrDefault(name, -1);
+    if (place < 0) {
+      place = namePlaces.size();
+      namePlaces.put(name, place);
+      names.writeSized(utf8(name, what, Limits.NAME_BYTES));
+    }
+    return place;
+  }
+
+  private int place(VertexId vertex) {
+    int place = vertexPlaces.getOrDefault(vertex, -1);
+    if (place < 0) {
+      place = vertexPlaces.size();
+      vertexPlaces.put(vertex, place);
+      vertices.writeVarint(place(vertex.label(), "a label"));
+      if (vertex.id() instanceof String id) {
+        vertices.writeByte(Values.STRING).writeSized(utf8(id, "a vertex id", Limits.ID_BYTES));
+      } else {
+        writeScalar(vertex.id(), "id", vertices);
+      }
+    }
+    return place;
+  }
+
+  private static byte[] utf8(String text, String what, int maxBytes) {
+    if (!Values.isWellFormed(text)) {
+      throw new AbreastException(BAD_REQUEST, what + " holds half of a UTF-16 surrogate pair");
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    if (bytes.length > maxBytes) {
+      throw new AbreastException(
+          TOO_LARGE, what + " has " + bytes.length + " bytes, and the limit is " + maxBytes);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,219 @@
+package dev.abreast.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeWalk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks vertices or edges of a {@link Snapshot}, in an order that differs between nodes. Make one
+ * and point it again and again: walking allocates nothing. One thread uses it at a time, and may
+ * put it aside and go on later, while the snapshot is readable.
+ */
+public final class Cursor {
+  /** What follows when the current tree ends. */
+  private enum Source {
+    ONE_TREE,
+    ALL_LISTS,
+    ALL_LABELS,
+    INDEX
+  }
+
+  private final TreeWalk walk = new TreeWalk();
+  private final Entity record = new Entity();
+  private final EdgeLists lists = new EdgeLists(record);
+
+  private final Properties properties = new Properties();
+  private Source source = Source.ONE_TREE;
+  private @Nullable StoreSnapshot snapshot;
+  private int vertex;
+
+  /** How many more keys have had their vertices fetched, or -1 if that was not asked for. */
+  private int prefetched = -1;
+
+  private int nearEnd;
+  private boolean isOutgoing = true;
+  private long firstKey;
+  private long lastKey;
+
+  private int nextLabel;
+
+  private @Nullable Name property;
+  private @Nullable Object value;
+
+  /** Moves to the next vertex or edge, and returns false at the end. */
+  public boolean next() {
+    if (source == Source.INDEX) {
+      return nextWithValue();
+    }
+    while (!step()) {
+      if (source == Source.ONE_TREE || !openNextTree()) {
+        return false;
+      }
+    }
+    vertex = Node.high(walk.key());
+    return true;
+  }
+
+  /** The current vertex. For edges it is the far end. */
+  public int vertex() {
+    return vertex;
+  }
+
+  /** The current edge. */
+  public long edge() {
+    int cell = (int) walk.key();
+    if (cell != 0) {
+      return Edges.ofCell(cell);
+    }
+    return isOutgoing
+        ? Edges.pack(nearEnd, lists.type(), vertex)
+        : Edges.pack(vertex, lists.type(), nearEnd);
+  }
+
+  /** A property of the current edge, or null. For an outgoing edge this needs no search. */
+  public @Nullable Object edgeProperty(Name name) {
+    StoreSnapshot at = requireNonNull(snapshot);
+    return isOutgoing ? at.edgeProperty(walk, name, properties) : at.edgeProperty(edge(), name);
+  }
+
+  /**
+   * Says that the caller will read each {@link #vertex}, until the cursor is pointed again. They
+   * are then fetched dozens at a time, so that their cache misses overlap.
+   */
+  public Cursor prefetchVertices() {
+    prefetched = 0;
+    return this;
+  }
+
+  /**
+   * In a walk of edges or of a label: passes over some that are at hand, and returns how many. That
+   * is the cheap way to count them.
+   */
+  public int skipSome() {
+    prefetched = Math.min(prefetched, 0);
+    return walk.skipLeaf();
+  }
+
+  private boolean step() {
+    if (!walk.next()) {
+      return false;
+    }
+    if (prefetched > 0) {
+      prefetched--;
+    } else if (prefetched == 0 && walk.keysAhead() > 0) {
+      prefetched = walk.keysAhead();
+      requireNonNull(snapshot).prefetchVertices(walk, source == Source.INDEX ? 0 : Integer.SIZE);
+    }
+    return true;
+  }
+
+  public Cursor openNothing() {
+    prefetched = -1;
+    if (source != Source.ONE_TREE) {
+      source = Source.ONE_TREE;
+    }
+    walk.close();
+    return this;
+  }
+
+  /** Walks the entries from {@code first} to {@code last} of the lists of one type, or of all. */
+  public Cursor openEdges(
+      StoreSnapshot snapshot,
+      int nearEnd,
+      Names.@Nullable Entry type,
+      Direction direction,
+      long first,
+      long last) {
+    pointAt(snapshot);
+    this.nearEnd = nearEnd;
+    isOutgoing = direction == Direction.OUT;
+    firstKey = first;
+    lastKey = last;
+    openNothing();
+    lists.rewind(snapshot.read(nearEnd, record));
+    if (type == null) {
+      source = Source.ALL_LISTS;
+    } else if (lists.seek(EdgeLists.code(type.number, direction))) {
+      lists.open(walk, snapshot.store.parts, snapshot.position, first, last);
+    }
+    return this;
+  }
+
+  /** Walks the vertices of one label, or of all. */
+  public Cursor openVertices(StoreSnapshot snapshot, Names.@Nullable Entry label) {
+    pointAt(snapshot);
+    openNothing();
+    if (label == null) {
+      source = Source.ALL_LABELS;
+      nextLabel = 0;
+    } else {
+      openMembers(snapshot, label);
+    }
+    return this;
+  }
+
+  /**
+   * Walks some places of an index, and passes over the vertices that lack a value, if one is given.
+   */
+  public Cursor openIndex(
+      StoreSnapshot snapshot, PropertyIndex index, int first, int last, @Nullable Object value) {
+    pointAt(snapshot);
+    this.property = index.property;
+    this.value = value;
+    source = Source.INDEX;
+    index.open(walk, first, last, snapshot.position);
+    return prefetchVertices();
+  }
+
+  /** Under G1, storing a reference in an old object costs a memory fence, even if it was there. */
+  @SuppressWarnings("ReferenceEquality")
+  private void pointAt(StoreSnapshot at) {
+    if (snapshot != at) {
+      snapshot = at;
+    }
+  }
+
+  private void openMembers(StoreSnapshot at, Names.Entry label) {
+    walk.open(at.store.parts, label.members, at.position, 0, TreeWalk.END);
+  }
+
+  private boolean openNextTree() {
+    StoreSnapshot at = requireNonNull(snapshot);
+    if (source == Source.ALL_LABELS && nextLabel < at.store.labels.acceptedSize()) {
+      openMembers(at, at.store.labels.get(nextLabel++));
+      return true;
+    }
+    while (source == Source.ALL_LISTS && lists.next()) {
+      if (lists.code == EdgeLists.code(lists.type(), isOutgoing ? Direction.OUT : Direction.IN)) {
+        lists.open(walk, at.store.parts, at.position, firstKey, lastKey);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An index holds only hashes, so each vertex is checked. */
+  private boolean nextWithValue() {
+    while (step()) {
+      vertex = (int) walk.key();
+      if (value == null) {
+        return true;
+      }
+      Object stored = requireNonNull(snapshot).vertexProperty(vertex, requireNonNull(property));
+      if (stored != null && Values.equal(stored, value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

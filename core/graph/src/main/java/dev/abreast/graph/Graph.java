@@ -1,0 +1,222 @@
+package dev.abreast.graph;
+
+import dev.abreast.graph.apply.RetryTable;
+import dev.abreast.graph.apply.Writer;
+import dev.abreast.graph.checkpoint.CheckpointLoader;
+import dev.abreast.graph.memory.CacheWarmer;
+import dev.abreast.graph.store.Effects;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Outcome;
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * The graph with its recent history. Any thread may call any method. Those that write take turns on
+ * one lock; those that read never wait.
+ */
+public final class Graph implements AutoCloseable {
+  private final WriterLock lock = new WriterLock();
+  private final Store store;
+  private final Writer writer;
+
+  /** An empty graph at revision 0, with the default history. */
+  public Graph() {
+    this(GraphOptions.DEFAULT);
+  }
+
+  public Graph(GraphOptions options) {
+    store = new Store(options, Head.EMPTY, 0);
+    writer = new Writer(store, new RetryTable(store, 0, 0), 0);
+  }
+
+  private Graph(Store store, Writer writer) {
+    this.store = store;
+    this.writer = writer;
+  }
+
+  /**
+   * Loads a checkpoint from a blocking channel, and reads no byte past its end. An increment must
+   * be followed by its parent.
+   *
+   * @throws IOException also if the checkpoint is damaged, cut short or of another version
+   */
+  public static Graph read(ReadableByteChannel channel, GraphOptions options) throws IOException {
+    return read(channel, options, _ -> {});
+  }
+
+  /** The same, and quicker: {@code helpers} get the memory from the system meanwhile. */
+  public static Graph read(ReadableByteChannel channel, GraphOptions options, Executor helpers)
+      throws IOException {
+    CheckpointLoader loader = new CheckpointLoader(channel, options);
+    try {
+      return new Graph(loader.store, loader.load(helpers));
+    } catch (IOException failure) {
+      loader.store.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Applies one log entry, on a voter. The result depends only on the entries so far.
+   *
+   * @param commits each from {@link CommitCodec#encode}
+   */
+  public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
+    return lock.get(() -> openWriter().apply(leaderTimeMillis, commits));
+  }
+
+  /** Applies a log entry of one commit. */
+  public Outcome apply(long leaderTimeMillis, Commit commit) {
+    return apply(leaderTimeMillis, List.of(CommitCodec.encode(commit))).outcomes().getFirst();
+  }
+
+  /**
+   * Applies a block, on a replica.
+   *
+   * @throws dev.abreast.model.BrokenInvariant unless the block {@linkplain Block#follows follows}
+   *     the head and has the effect that it had on the voters; nothing of it is published then
+   */
+  public void replay(Block block) {
+    lock.run(() -> openWriter().replay(block));
+  }
+
+  /** The end of the last whole block. */
+  public Head head() {
+    return store.history.head();
+  }
+
+  /** The newest revision that can be read. */
+  public long revision() {
+    return head().revision();
+  }
+
+  /** The oldest revision that can be read. */
+  public long oldestRevision() {
+    return store.horizon.revision();
+  }
+
+  /**
+   * The graph at a revision up to {@link #revision}. It costs one small object.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if it has left history
+   */
+  public Snapshot pin(long revision) {
+    return store.history.pin(revision);
+  }
+
+  /** The graph at its newest revision. */
+  public Snapshot pinNewest() {
+    return store.history.pinNewest();
+  }
+
+  /** Fetches vertices that this thread is about to read, so that their cache misses overlap. */
+  public void prefetch(int[] vertices) {
+    CacheWarmer warmer = new CacheWarmer();
+    for (int vertex : vertices) {
+      store.entities.cells.warmSlot(vertex, warmer);
+    }
+    warmer.load(store.memory);
+    for (int vertex : vertices) {
+      store.entities.cells.warmValue(vertex, warmer);
+    }
+    warmer.load(store.memory);
+  }
+
+  /**
+   * Reports the keys touched by the revisions after {@code after}, up to and with {@code upTo}.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if {@code after} has left history,
+   *     which may happen part of the way through
+   */
+  public void changes(long after, long upTo, KeyVisitor visitor) {
+    store.touches.visitKeys(after, store.history.pin(upTo), visitor);
+  }
+
+  /**
+   * What a revision did, as changes that would turn the revision before into it: vertices first, no
+   * additions, and nothing that left a value as it was. The edges of a deleted vertex are implied.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if the revision before has left
+   *     history
+   */
+  public List<Change> effectsOf(long revision) {
+    return Effects.of(store, revision);
+  }
+
+  /**
+   * Builds one slice of a property index, holding up commits for well under a millisecond. Call it
+   * until it returns true: the newest revision and all later ones then {@linkplain
+   * Snapshot#hasIndex have the index}.
+   *
+   * @throws dev.abreast.model.AbreastException {@code too_expensive} if the graph has all the
+   *     indexes that it may, or {@code compacted} if it is closed
+   */
+  public boolean buildIndex(Name label, Name property) {
+    return buildIndex(label, property, false);
+  }
+
+  /** As {@link #buildIndex}, for {@link Snapshot#verticesWithin}. */
+  public boolean buildRangeIndex(Name label, Name property) {
+    return buildIndex(label, property, true);
+  }
+
+  private boolean buildIndex(Name label, Name property, boolean isForRanges) {
+    return lock.get(() -> {
+      store.horizon.checkRevision(revision());
+      return store.indexes.findOrStart(label, property, isForRanges).buildSlice();
+    });
+  }
+
+  /**
+   * Marks the present state for a checkpoint, at once. Several may be open.
+   *
+   * @param withRetries whether to include the retry table, which a voter needs, and a replica or a
+   *     backup does not
+   */
+  public Checkpoint checkpoint(boolean withRetries) {
+    return lock.get(() -> new Checkpoint(store, writer, lock, withRetries));
+  }
+
+  /**
+   * If the graph will soon grow, has {@code helper} get the memory from the system, which would
+   * otherwise hold up commits. The writer may call this after each block.
+   */
+  public void prepareMemory(Executor helper) {
+    if (store.memory.needsPreparing()) {
+      helper.execute(lock.get(store.memory::prepare));
+    }
+  }
+
+  /** Sizes as of about now. It never waits, so they may be from the middle of a commit. */
+  public GraphStats stats() {
+    return new GraphStats(
+        store.labels.totalCount(),
+        store.types.totalCount(),
+        store.memory.bytesInUse(),
+        store.history.bytes(),
+        Math.max(0, revision() - oldestRevision() + 1),
+        writer.retries.size(),
+        store.indexes.count(),
+        writer.ownEmptyCommits.get());
+  }
+
+  /**
+   * Gives the memory back now, not when the graph is collected. Reads that race with this are safe,
+   * and throw {@code compacted}.
+   */
+  @Override
+  public void close() {
+    lock.run(store::close);
+  }
+
+  private Writer openWriter() {
+    if (store.isClosed()) {
+      throw new IllegalStateException("the graph is closed");
+    }
+    return writer;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.memory.Hashes.combine;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the things that a reader can wait on. {@link Graph#changes} reports a key for each subject
+ * that changed, with a mask of the aspects that did: {@link #EXISTENCE}, and {@linkplain
+ * Snapshot#mask one bit for each property}. Something that comes or goes also touches each property
+ * that it has. A write that leaves a value as it was touches nothing.
+ *
+ * <p>Keys are well-mixed 64-bit hashes, and work for names and ids that no graph holds yet. Keys
+ * and bits may collide, so a reader checks each detail against a snapshot.
+ */
+public final class Keys {
+  /** The aspect of being made or removed. */
+  public static final long EXISTENCE = 1;
+
+  /** Every aspect but {@link #EXISTENCE}. */
+  public static final long ALL_PROPERTIES = ~EXISTENCE;
+
+  /** In the middle, as hash tables take a key's high or low bits. */
+  private static final long OF_EDGES = 1L << 31;
+
+  private enum Kind {
+    VERTEX,
+    OUT_EDGES,
+    IN_EDGES,
+    VERTEX_ID,
+    LABEL,
+    INDEX_VALUE,
+    PROPERTY_NAME,
+    RUN
+  }
+
+  private Keys() {}
+
+  /** One vertex: its existence and its properties. The detail is the vertex. */
+  public static long vertex(int vertex) {
+    return key(Kind.VERTEX, vertex, null);
+  }
+
+  /**
+   * The vertices with a label, or all if that is null: their existence and their properties. The
+   * detail is the vertex.
+   */
+  public static long label(@Nullable Name label) {
+    return key(Kind.LABEL, 0, label);
+  }
+
+  /**
+   * A vertex's edges of one type, or of any if that is null: their existence and their properties.
+   * The detail is the edge.
+   */
+  public static long edges(int vertex, @Nullable Name type, Direction direction) {
+    return key(direction == Direction.OUT ? Kind.OUT_EDGES : Kind.IN_EDGES, vertex, type);
+  }
+
+  /** The existence of the vertex with this label and id. The detail is the vertex. */
+  public static long vertexId(Name label, Object id) {
+    return key(Kind.VERTEX_ID, hashOfValue(id), label);
+  }
+
+  /**
+   * Which vertices of a label have this value, where 5 equals 5.0. It is reported after any
+   * revision whose snapshot {@linkplain Snapshot#hasIndex has the index}, as {@link #EXISTENCE}.
+   * The detail is the vertex that came or went.
+   */
+  public static long indexValue(Name label, Name property, Object value) {
+    return key(Kind.INDEX_VALUE, combine(property.hash(), hashOfValue(value)), label);
+  }
+
+  /**
+   * The first use of a property name, as {@link #EXISTENCE}, with no detail. From then on its
+   * {@linkplain Snapshot#mask mask} is a single bit.
+   */
+  public static long propertyName(Name property) {
+    return key(Kind.PROPERTY_NAME, 0, property);
+  }
+
+  /** Whether the key is one of {@link #edges}, so that its detail is an edge. This is exact. */
+  public static boolean concernsEdges(long key) {
+    return (key & OF_EDGES) != 0;
+  }
+
+  /** One of the {@link Ranges#keys}. */
+  static long run(Name label, Name property, long run) {
+    return key(Kind.RUN, combine(property.hash(), run), label);
+  }
+
+  /** The bit of the property with this number in the graph's dictionary. */
+  public static long bit(int property) {
+    return 2L << (property % (Long.SIZE - 1));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
+  private static long key(Kind kind, long subject, @Nullable Name name) {
+    long hash = combine((name == null ? 0 : name.hash()) + kind.ordinal(), subject);
+    return kind == Kind.OUT_EDGES || kind == Kind.IN_EDGES ? hash | OF_EDGES : hash & ~OF_EDGES;
+  }
+
+  /** Values that are equal in Cypher have the same hash. */
+  private static long hashOfValue(@Nullable Object value) {
+    return switch (value) {
+      case Long number -> number;
+      case Double number ->
+          number == Math.rint(number) ? number.longValue() : Double.doubleToLongBits(number);
+      case String text -> {
+        long hash = text.length();
+        for (int i = 0; i < text.length(); i++) {
+          hash = combine(hash, text.charAt(i));
+        }
+        yield hash;
+      }
+      case Boolean truth -> combine(0, truth.hashCode());
+      case List<?> list -> {
+        long hash = list.size();
+        for (Object element : list) {
+          hash = combine(hash, hashOfValue(element));
+        }
+        yield hash;
+      }
+      case null, default -> 0;
+    };
+  }
+}

@@ -1,0 +1,49 @@
+package dev.abreast.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.memory.Hashes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A label, an edge type or a property name, prepared for fast reads. It belongs to no graph, and no
+ * graph needs to have seen it yet, so make it once, when a query is planned.
+ */
+public final class Name {
+  private final String text;
+  private final long hash;
+
+  private Name(String text) {
+    // Interned, so that a dictionary compares names by reference.
+    this.text = text.intern();
+    byte[] utf8 = text.getBytes(UTF_8);
+    this.hash = Hashes.of(utf8, 0, utf8.length);
+  }
+
+  public static Name of(String text) {
+    return new Name(text);
+  }
+
+  public String text() {
+    return text;
+  }
+
+  public long hash() {
+    return hash;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Name name && hash == name.hash && text.equals(name.text);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.abreast.graph.apply;
+
+import static dev.abreast.graph.CommitCodec.IF_EXISTS;
+import static dev.abreast.graph.CommitCodec.REPLACE;
+import static dev.abreast.graph.Direction.IN;
+import static dev.abreast.graph.Direction.OUT;
+import static dev.abreast.graph.Snapshot.NONE;
+import static dev.abreast.graph.apply.Finder.NO_EDGE;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.layout.EdgeEnds;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.version.Cells;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the changes of a commit, all or none. Voters and replicas run the same code. */
+final class Editor {
+  private static final int MAX_BYTES_IN_VERTEX = 256;
+  private static final int MAX_BYTES_IN_EDGE = 63;
+
+  private final Store store;
+  private final Finder finder;
+  private final Prefetcher prefetcher;
+  private final PropertyEditor properties;
+  private final EdgeListEditor list;
+  private final TreeEditor members;
+
+  private final Entity record = new Entity();
+  private final Properties old = new Properties();
+  private final Bytes identity = new Bytes();
+  private final EncodedEdges pattern = new EncodedEdges();
+  private final EdgeEnds ends = new EdgeEnds();
+  private final LongArrayList matches = new LongArrayList();
+
+  private int changesLeft;
+  private long effect;
+
+  Editor(Store store, Finder finder, Prefetcher prefetcher) {
+    this.prefetcher = prefetcher;
+    this.store = store;
+    this.finder = finder;
+    properties = new PropertyEditor(store);
+    list = new EdgeListEditor(store);
+    members = new TreeEditor(store.parts);
+  }
+
+  /** Returns null if the changes applied, else why the data at {@code revision} refused them. */
+  @Nullable Failure apply(EncodedCommit commit, long revision) {
+    int count = commit.changeCount;
+    commit.in.seek(commit.changesAt);
+    changesLeft = Limits.CHANGES_IN_COMMIT - count;
+    effect = 0;
+    store.beginStep();
+    for (int index = 0; index < count; index++) {
+      if (index > 0 && index % Prefetcher.CHANGES_AT_ONCE == 0) {
+        prefetcher.add(commit, count - index);
+        prefetcher.run();
+      }
+      try {
+        applyChange(commit);
+      } catch (Refusal refusal) {
+        store.undoStep();
+        return refusal.at(index, revision);
+      }
+    }
+    store.keepStep();
+    return null;
+  }
+
+  /** A hash of what the last commit did to the data, which no handle or layout enters. */
+  long effect() {
+    return Hashes.combine(effect, changesLeft);
+  }
+
+  private void applyChange(EncodedCommit commit) {
+    int flags = commit.in.readByte();
+    switch (flags & CommitCodec.KIND_MASK) {
+      case CommitCodec.PUT -> put(commit, flags);
+      case CommitCodec.DELETE -> delete(commit);
+      case CommitCodec.LINK -> link(commit, flags);
+      default -> unlink(commit);
+    }
+  }
+
+  private void put(EncodedCommit commit, int flags) {
+    int place = commit.in.readVarint();
+    int vertex = finder.vertex(commit, place);
+    long mask = 0;
+    if (vertex != NONE) {
+      store.entities.read(vertex, Cells.NEWEST, record);
+    } else if ((flags & IF_EXISTS) != 0) {
+      PropertyEditor.skip(commit.in);
+      return;
+    } else {
+      vertex = startVertex(commit, place);
+      mask = Keys.EXISTENCE;
+    }
+    int fieldAt = record.body().at;
+    Properties.skipField(record.bytes);
+    int fieldEnd = record.bytes.at;
+    old.open(record.bytes.seek(fieldAt), store.parts, Cells.NEWEST);
+    mask |= properties.apply(commit, (flags & REPLACE) != 0, old);
+    if (mask != 0) {
+      touchVertex(vertex, mask);
+      record.bytes.replace(fieldAt, fieldEnd, properties.store(old, MAX_BYTES_IN_VERTEX));
+      store.entities.write(vertex, record);
+    }
+  }
+
+  /** Finds a cell for a new vertex, and leaves its record, with no properties, to be written. */
+  private int startVertex(EncodedCommit commit, int place) {
+    Names.Entry label = commit.find(commit.label(place), store.labels);
+    if (label == null) {
+      label = store.labels.add(commit.name(commit.label(place)), members.plant());
+    }
+    int deleted =
+        store.entities.find(commit.identity(place, label, identity), Cells.NEWEST, record);
+    int vertex = deleted != 0 ? deleted : store.entities.add(identity);
+    record.start(identity).writeByte(Properties.NO_PROPERTIES);
+    commit.handles[place] = vertex;
+    members.add(label.members, Node.key(vertex, 0));
+    store.labels.count(label, 1);
+    store.touches.key(Keys.vertexId(label.name, commit.id(place)), vertex);
+    return vertex;
+  }
+
+  private void delete(EncodedCommit commit) {
+    int place = commit.in.readVarint();
+    int vertex = finder.vertex(commit, place);
+    if (vertex == NONE) {
+      return;
+    }
+    finder.openEdges(vertex, OUT);
+    removeMatches();
+    finder.openEdges(vertex, IN);
+    removeMatches();
+
+    store.entities.read(vertex, Cells.NEWEST, record);
+    old.open(record.body(), store.parts, Cells.NEWEST);
+    Names.Entry label = touchVertex(vertex, Keys.EXISTENCE | properties.clear(old));
+    properties.store(old, MAX_BYTES_IN_VERTEX);
+    store.entities.delete(vertex, record);
+    commit.handles[place] = NONE;
+    members.remove(label.members, Node.key(vertex, 0));
+    store.labels.count(label, -1);
+    store.touches.key(Keys.vertexId(label.name, commit.id(place)), vertex);
+  }
+
+  /** Notes the change from {@link #old} to the edited properties, and returns the label. */
+  private Names.Entry touchVertex(int vertex, long mask) {
+    Names.Entry label = store.labels.get(record.identity().readVarint() - 1);
+    store.touches.vertex(vertex, label.number, mask);
+    store.indexes.changed(label.name, vertex, mask, old, properties.result());
+    addEffect(mask);
+    return label;
+  }
+
+  private void link(EncodedCommit commit, int flags) {
+    pattern.read(commit.in);
+    boolean onlyIfExists = (flags & IF_EXISTS) != 0;
+    int from = finder.vertex(commit, pattern.from);
+    int to = finder.vertex(commit, pattern.to);
+    Names.Entry type = commit.find(pattern.type, store.types);
+    if (onlyIfExists && (from == NONE || to == NONE || type == null)) {
+      PropertyEditor.skip(commit.in);
+      return;
+    }
+    if (from == NONE || to == NONE) {
+      int missing = from == NONE ? pattern.from : pattern.to;
+      throw new Refusal(ErrorCode.MISSING_VERTEX, commit.vertexId(missing) + " does not exist");
+    }
+    if (type == null) {
+      type = store.types.add(commit.name(pattern.type), 0);
+    }
+    long edge = finder.handle(commit, pattern, from, type.number, to);
+    if (edge != NO_EDGE && list.seek(from, type.number, OUT, to, Edges.cell(edge))) {
+      updateEdge(commit, flags, edge, 0);
+    } else if (onlyIfExists) {
+      PropertyEditor.skip(commit.in);
+    } else {
+      if (edge == NO_EDGE) {
+        edge = Edges.ofCell(store.entities.add(finder.edgeIdentity()));
+        list.seek(from, type.number, OUT, to, Edges.cell(edge));
+      }
+      list.insert();
+      updateEdge(commit, flags, edge, Keys.EXISTENCE);
+      finishEdge(from, type, to, Edges.cell(edge));
+    }
+  }
+
+  /** Updates the entry that {@link #list} is at, and saves it. */
+  private void updateEdge(EncodedCommit commit, int flags, long edge, long existence) {
+    long mask = properties.apply(commit, (flags & REPLACE) != 0, list.properties(old));
+    if (mask != 0) {
+      list.setField(properties.store(old, MAX_BYTES_IN_EDGE));
+    }
+    if ((mask | existence) != 0) {
+      list.save();
+      store.touches.edge(edge, mask | existence);
+      addEffect(mask | existence);
+    }
+  }
+
+  /** Gives a new edge, which is in its outgoing list, the rest of what it needs. */
+  private void finishEdge(int from, Names.Entry type, int to, int cell) {
+    list.seek(to, type.number, IN, from, cell);
+    list.insert();
+    list.save();
+    if (cell != 0) {
+      record.start(finder.edgeIdentity());
+      store.entities.write(cell, record);
+    }
+    store.types.count(type, 1);
+  }
+
+  private void unlink(EncodedCommit commit) {
+    pattern.read(commit.in);
+    finder.openMatches(commit, pattern);
+    removeMatches();
+  }
+
+  private void removeMatches() {
+    matches.clear();
+    for (long edge = finder.nextMatch(); edge != NO_EDGE; edge = finder.nextMatch()) {
+      if (--changesLeft < 0) {
+        throw new Refusal(
+            ErrorCode.TOO_LARGE,
+            "a commit makes at most "
+                + Limits.CHANGES_IN_COMMIT
+                + " changes, counting the edges that it removes: unlink them in several commits");
+      }
+      matches.add(edge);
+    }
+    for (int i = 0; i < matches.size(); i++) {
+      removeEdge(matches.getLong(i));
+    }
+  }
+
+  private void removeEdge(long edge) {
+    ends.read(edge, finder.snapshot);
+    list.seek(ends.from, ends.type, OUT, ends.to, ends.cell);
+    store.touches.edge(edge, Keys.EXISTENCE | properties.clear(list.properties(old)));
+    properties.store(old, MAX_BYTES_IN_EDGE);
+    list.remove();
+    list.save();
+    list.seek(ends.to, ends.type, IN, ends.from, ends.cell);
+    list.remove();
+    list.save();
+    if (ends.cell != 0) {
+      store.entities.delete(ends.cell, store.entities.read(ends.cell, Cells.NEWEST, record));
+    }
+    store.types.count(store.types.get(ends.type), -1);
+  }
+
+  private void addEffect(long mask) {
+    effect = Hashes.combine(effect + mask, properties.resultHash());
+  }
+}

@@ -1,0 +1,180 @@
+package dev.abreast.graph.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.Entities;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Commit;
+import dev.abreast.model.VertexId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable reader of what {@link CommitCodec} wrote. Opening it reads the header and the lists of
+ * names and vertices, and leaves {@link #in} at the changes.
+ */
+final class EncodedCommit {
+  /** For a vertex that has not been looked up. */
+  static final int UNKNOWN = -2;
+
+  /** For a vertex whose hash is known, but not yet the cell that it leads to. */
+  static final int HASHED = -3;
+
+  final Bytes in = new Bytes(0);
+
+  long deadlineMillis;
+  boolean hasRetryKey;
+  int writerFrom;
+  int writerTo;
+  long seq;
+  int keyHash;
+  long contentHash;
+
+  /** The size and the body, as a block holds them, are {@code [sizeAt, guardsAt)}. */
+  int sizeAt;
+
+  int changeCount;
+  int changesAt;
+  int guardsAt;
+
+  /** For each vertex: its handle, {@link Snapshot#NONE} if it is absent, or {@link #UNKNOWN}. */
+  int[] handles = new int[0];
+
+  /** For each vertex: the {@link Prefetcher}'s guess at its cell, 0 for none, or a mark above. */
+  int[] guesses = new int[0];
+
+  int[] hashes = new int[0];
+
+  private int[] labels = new int[0];
+  private int[] idFrom = new int[0];
+  private int[] idTo = new int[0];
+
+  private int[] nameFrom = new int[0];
+  private int[] nameTo = new int[0];
+  private long[] nameHashes = new long[0];
+
+  /** For each name: the number that it had in the dictionary where it was last found. */
+  private int[] nameNumbers = new int[0];
+
+  /** For each name: that dictionary's {@link Names#kind}, or 0. */
+  private int[] nameKinds = new int[0];
+
+  void open(byte[] commit) {
+    in.wrap(commit);
+    BrokenInvariant.check(
+        in.readByte() == CommitCodec.VERSION, "the log holds a commit of another version");
+    int flags = in.readByte();
+    deadlineMillis = (flags & CommitCodec.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
+    hasRetryKey = (flags & CommitCodec.HAS_RETRY_KEY) != 0;
+    if (hasRetryKey) {
+      writerFrom = in.skipSized();
+      writerTo = in.at;
+      seq = in.readVarlong();
+      contentHash = in.readLong();
+      keyHash = (int) Hashes.combine(Hashes.of(commit, writerFrom, writerTo), seq);
+    }
+    readBody();
+  }
+
+  /** Opens the body at {@code offset} of a block. The next one starts at {@link #guardsAt}. */
+  void openBody(byte[] block, int offset) {
+    in.wrap(block).seek(offset);
+    hasRetryKey = false;
+    readBody();
+  }
+
+  /** Whether it is {@link CommitCodec#ownEmptyCommit}. */
+  boolean isClustersOwn() {
+    return changeCount == 0 && changesAt < guardsAt;
+  }
+
+  private void readBody() {
+    sizeAt = in.at;
+    int size = in.readVarint();
+    guardsAt = in.at + size;
+    readNames();
+    readVertices();
+    changeCount = in.readVarint();
+    changesAt = in.at;
+  }
+
+  private void readNames() {
+    int count = in.readVarint();
+    if (count > nameFrom.length) {
+      nameFrom = new int[count * 2];
+      nameTo = new int[count * 2];
+      nameHashes = new long[count * 2];
+      nameNumbers = new int[count * 2];
+      nameKinds = new int[count * 2];
+    }
+    for (int i = 0; i < count; i++) {
+      nameFrom[i] = in.skipSized();
+      nameTo[i] = in.at;
+      nameKinds[i] = 0;
+      nameHashes[i] = Hashes.of(in.data, nameFrom[i], nameTo[i]);
+    }
+  }
+
+  private void readVertices() {
+    int vertexCount = in.readVarint();
+    if (vertexCount > handles.length) {
+      handles = new int[vertexCount * 2];
+      guesses = new int[vertexCount * 2];
+      hashes = new int[vertexCount * 2];
+      labels = new int[vertexCount * 2];
+      idFrom = new int[vertexCount * 2];
+      idTo = new int[vertexCount * 2];
+    }
+    for (int i = 0; i < vertexCount; i++) {
+      handles[i] = UNKNOWN;
+      guesses[i] = UNKNOWN;
+      labels[i] = in.readVarint();
+      idFrom[i] = in.at;
+      Values.skip(in.readByte(), in);
+      idTo[i] = in.at;
+    }
+  }
+
+  String name(int place) {
+    return new String(in.data, nameFrom[place], nameTo[place] - nameFrom[place], UTF_8);
+  }
+
+  /** A name that is found stays: only the refusal of the commit that added it takes it back. */
+  Names.@Nullable Entry find(int place, Names names) {
+    if (nameKinds[place] == names.kind) {
+      return names.get(nameNumbers[place]);
+    }
+    Names.Entry entry = names.find(nameHashes[place], in.data, nameFrom[place], nameTo[place]);
+    if (entry != null) {
+      nameKinds[place] = names.kind;
+      nameNumbers[place] = entry.number;
+    }
+    return entry;
+  }
+
+  /** The place of a vertex's label among the names. */
+  int label(int vertex) {
+    return labels[vertex];
+  }
+
+  /** Writes a vertex's identity, as {@link Entities} knows it. */
+  Bytes identity(int vertex, Names.Entry label, Bytes out) {
+    return out.clear().writeVarint(label.number + 1L).write(in.data, idFrom[vertex], idTo[vertex]);
+  }
+
+  Object id(int vertex) {
+    int resumeAt = in.at;
+    Object id = Values.read(in.seek(idFrom[vertex]).readByte(), in);
+    in.seek(resumeAt);
+    return id;
+  }
+
+  VertexId vertexId(int vertex) {
+    return new VertexId(name(labels[vertex]), id(vertex));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.abreast.graph.apply;
+
+import static dev.abreast.graph.Snapshot.NONE;
+import static dev.abreast.graph.apply.EncodedEdges.ANY;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.graph.version.Cells;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a commit names, among the writer's newest data. */
+final class Finder {
+  /** Stands for no edge. */
+  static final long NO_EDGE = -1;
+
+  final StoreSnapshot snapshot;
+
+  private final Store store;
+  private final Bytes identity = new Bytes();
+  private final Entity record = new Entity();
+  private final Cursor cursor = new Cursor();
+  private long onlyMatch = NO_EDGE;
+  private @Nullable String wantedKey;
+
+  Finder(Store store) {
+    this.store = store;
+    this.snapshot = StoreSnapshot.ofWriter(store);
+  }
+
+  /** The vertex at this place in the commit's list, or {@link Snapshot#NONE}. */
+  int vertex(EncodedCommit commit, int place) {
+    if (commit.handles[place] == EncodedCommit.UNKNOWN) {
+      Names.Entry label = commit.find(commit.label(place), store.labels);
+      int cell =
+          label == null
+              ? 0
+              : cellOf(commit.identity(place, label, identity), commit.guesses[place]);
+      commit.handles[place] = cell != 0 && record.isAlive() ? cell : NONE;
+    }
+    return commit.handles[place];
+  }
+
+  /** The handle that the edge has or had, or {@link #NO_EDGE} if it needs a cell and has none. */
+  long handle(EncodedCommit commit, EncodedEdges edge, int from, int type, int to) {
+    if (edge.hasEmptyKey() && Edges.canPack(from, type, to)) {
+      return Edges.pack(from, type, to);
+    }
+    Edges.startIdentity(from, type, to, identity).write(commit.in.data, edge.keyAt, edge.keyEnd);
+    int cell = cellOf(identity, 0);
+    return cell == 0 ? NO_EDGE : Edges.ofCell(cell);
+  }
+
+  /** The identity of the edge that {@link #handle} last looked for in a cell. */
+  Bytes edgeIdentity() {
+    return identity;
+  }
+
+  /** Starts on the edges that match a pattern. Nothing may be written until the last is taken. */
+  void openMatches(EncodedCommit commit, EncodedEdges pattern) {
+    cursor.openNothing();
+    onlyMatch = NO_EDGE;
+    wantedKey = null;
+    Names.Entry type = commit.find(pattern.type, store.types);
+    int from = pattern.from == ANY ? 0 : vertex(commit, pattern.from);
+    int to = pattern.to == ANY ? 0 : vertex(commit, pattern.to);
+    if (type == null || from == NONE || to == NONE) {
+      return;
+    }
+    if (pattern.from == ANY || pattern.to == ANY) {
+      Direction direction = pattern.to == ANY ? Direction.OUT : Direction.IN;
+      snapshot.edges(pattern.to == ANY ? from : to, type.name, direction, cursor);
+      wantedKey = pattern.keyAt == ANY ? null : pattern.key(commit);
+    } else if (pattern.keyAt == ANY) {
+      snapshot.edgesBetween(from, type.name, to, cursor);
+    } else {
+      long edge = handle(commit, pattern, from, type.number, to);
+      onlyMatch = edge != NO_EDGE && snapshot.hasEdge(edge) ? edge : NO_EDGE;
+    }
+  }
+
+  /** Starts on all edges of a vertex in one direction. */
+  void openEdges(int vertex, Direction direction) {
+    onlyMatch = NO_EDGE;
+    wantedKey = null;
+    snapshot.edges(vertex, null, direction, cursor);
+  }
+
+  /** The next edge, or {@link #NO_EDGE}. */
+  long nextMatch() {
+    while (cursor.next()) {
+      if (wantedKey == null || wantedKey.equals(snapshot.key(cursor.edge()))) {
+        return cursor.edge();
+      }
+    }
+    long edge = onlyMatch;
+    onlyMatch = NO_EDGE;
+    return edge;
+  }
+
+  private int cellOf(Bytes wanted, int guess) {
+    return guess > 0 && store.entities.read(guess, Cells.NEWEST, record).hasIdentity(wanted)
+        ? guess
+        : store.entities.find(wanted, Cells.NEWEST, record);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.abreast.graph.apply;
+
+import static dev.abreast.graph.apply.Finder.NO_EDGE;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the guards of a commit. Its messages are the same on every voter. */
+final class Guards {
+  private final Store store;
+  private final Finder finder;
+  private final Snapshot data;
+  private final EncodedEdges pattern = new EncodedEdges();
+
+  Guards(Store store, Finder finder) {
+    this.store = store;
+    this.finder = finder;
+    this.data = finder.snapshot;
+  }
+
+  /** The failure of the first guard that doesn't hold at {@code revision}, the newest, or null. */
+  @Nullable Failure check(EncodedCommit commit, long revision) {
+    Bytes in = commit.in.seek(commit.guardsAt);
+    for (int index = 0, count = in.readVarint(); index < count; index++) {
+      int flags = in.readByte();
+      boolean mustExist = (flags & CommitCodec.MUST_EXIST) != 0;
+      String problem =
+          (flags & CommitCodec.OF_EDGES) != 0
+              ? checkEdges(commit, mustExist)
+              : checkVertex(commit, mustExist);
+      if (problem != null) {
+        return new Failure(ErrorCode.GUARD_FAILED, problem, index, revision, Failure.NONE);
+      }
+      PropertyEditor.skip(in);
+    }
+    return null;
+  }
+
+  private @Nullable String checkVertex(EncodedCommit commit, boolean mustExist) {
+    int place = commit.in.readVarint();
+    int vertex = finder.vertex(commit, place);
+    if (vertex == Snapshot.NONE) {
+      return mustExist ? commit.vertexId(place) + " does not exist" : null;
+    }
+    if (!mustExist) {
+      return commit.vertexId(place) + " exists";
+    }
+    String differing =
+        firstDifference(commit, commit.id(place), name -> data.vertexProperty(vertex, name));
+    return differing == null
+        ? null
+        : commit.vertexId(place) + " has another value of \"" + differing + "\"";
+  }
+
+  private @Nullable String checkEdges(EncodedCommit commit, boolean mustExist) {
+    pattern.read(commit.in);
+    finder.openMatches(commit, pattern);
+    long first = finder.nextMatch();
+    if (!mustExist) {
+      return first == NO_EDGE ? null : describeMatches(commit, first);
+    }
+    for (long next = first; next != NO_EDGE; next = finder.nextMatch()) {
+      long edge = next;
+      if (firstDifference(commit, null, name -> data.edgeProperty(edge, name)) == null) {
+        return null;
+      }
+    }
+    return "no edge matches "
+        + pattern.describe(commit)
+        + (first == NO_EDGE ? "" : " with those values");
+  }
+
+  /** Which of several matches comes first differs between nodes, so only a lone one is named. */
+  private String describeMatches(EncodedCommit commit, long first) {
+    if (finder.nextMatch() != NO_EDGE) {
+      return "several edges match " + pattern.describe(commit);
+    }
+    EdgeId edge = data.edgeId(first);
+    return edge.from() + " is " + edge.type() + " " + edge.to();
+  }
+
+  /**
+   * The first of the values that the commit is about to read that differs from the stored one, or
+   * null. The commit stays where it is.
+   *
+   * @param id a vertex's id, which reads as its property {@code id}
+   */
+  private @Nullable String firstDifference(
+      EncodedCommit commit, @Nullable Object id, Function<Name, @Nullable Object> properties) {
+    Bytes in = commit.in;
+    int start = in.at;
+    String differing = null;
+    for (int count = in.readVarint(); count > 0 && differing == null; count--) {
+      int place = in.readVarint() >>> 1;
+      int tag = in.readByte();
+      Object wanted = tag == Values.NULL ? null : Values.read(tag, in);
+      Names.Entry name = commit.find(place, store.propertyNames);
+      Object stored = name == null ? null : properties.apply(name.name);
+      if (stored == null && id != null && commit.name(place).equals("id")) {
+        stored = id;
+      }
+      if (stored == null ? wanted != null : !Values.equal(stored, wanted)) {
+        differing = commit.name(place);
+      }
+    }
+    in.seek(start);
+    return differing;
+  }
+}

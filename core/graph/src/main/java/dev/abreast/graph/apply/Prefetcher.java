@@ -1,0 +1,214 @@
+package dev.abreast.graph.apply;
+
+import static dev.abreast.graph.Direction.IN;
+import static dev.abreast.graph.Direction.OUT;
+import static dev.abreast.graph.apply.EncodedEdges.ANY;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.CacheWarmer;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.version.Cells;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rehearses the reads of the next changes, only to get them into the cache.
+ *
+ * <p>One change is a chain of cache misses: the index, a slot, a record, and then a slot and a node
+ * for each level of a tree. Here many such chains advance together, one link a round, so that their
+ * misses overlap. It changes nothing, and may guess wrong.
+ */
+final class Prefetcher {
+  /** How many changes are rehearsed together. What they read fits the second-level cache. */
+  static final int CHANGES_AT_ONCE = 128;
+
+  private static final int MAX_DESCENTS = 8 * CHANGES_AT_ONCE;
+  private static final int MAX_FAR_ENDS = 4;
+  private static final int NO_LIST = -1;
+
+  /** A way down from a vertex to an entry of one of its lists. */
+  private static final class Descent {
+    EncodedCommit commit = new EncodedCommit();
+
+    /** The vertices: first their places in the commit, or {@code ANY}, and then their cells. */
+    int near;
+
+    int far;
+    int list;
+
+    /** The node to read next, or 0 while the vertex's record is next. */
+    int node;
+
+    /** Takes over a descent whose vertices are cells by now. */
+    void take(Descent other) {
+      near = other.near;
+      far = other.far;
+      list = other.list;
+      node = other.node;
+    }
+  }
+
+  private final Store store;
+  private final CacheWarmer warmer = new CacheWarmer();
+  private final Descent[] descents = new Descent[MAX_DESCENTS];
+  private int count;
+
+  private final Bytes identity = new Bytes();
+  private final EncodedEdges edges = new EncodedEdges();
+  private final Entity record = new Entity();
+  private final EdgeLists lists = new EdgeLists(record);
+  private final Node node = new Node();
+
+  Prefetcher(Store store) {
+    this.store = store;
+    Arrays.setAll(descents, _ -> new Descent());
+  }
+
+  CacheWarmer warmer() {
+    return warmer;
+  }
+
+  /** Notes the next {@link #CHANGES_AT_ONCE} of the changes that a commit is about to read. */
+  void add(EncodedCommit commit, int changesLeft) {
+    Bytes in = commit.in;
+    int resumeAt = in.at;
+    for (int i = Math.min(changesLeft, CHANGES_AT_ONCE); i > 0; i--) {
+      int kind = in.readByte() & CommitCodec.KIND_MASK;
+      if (kind == CommitCodec.PUT || kind == CommitCodec.DELETE) {
+        addVertex(commit, in.readVarint(), ANY, NO_LIST);
+      } else {
+        edges.read(in);
+        Names.Entry type = commit.find(edges.type, store.types);
+        addVertex(commit, edges.from, edges.to, listOf(type, OUT));
+        addVertex(commit, edges.to, edges.from, listOf(type, IN));
+      }
+      if (kind == CommitCodec.PUT || kind == CommitCodec.LINK) {
+        PropertyEditor.skip(in);
+      }
+    }
+    in.seek(resumeAt);
+  }
+
+  boolean isFull() {
+    return count >= 2 * CHANGES_AT_ONCE;
+  }
+
+  /** Fetches what was noted. */
+  void run() {
+    warmer.load(store.memory);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      Descent descent = descents[i];
+      descent.near = guess(descent.commit, descent.near);
+      descent.far = descent.far == ANY ? ANY : guess(descent.commit, descent.far);
+      if (descent.near != 0) {
+        descents[kept++].take(descent);
+      }
+    }
+    for (count = kept; count > 0; count = kept) {
+      for (int i = 0; i < count; i++) {
+        tableOf(descents[i]).warmSlot(cellOf(descents[i]), warmer);
+      }
+      warmer.load(store.memory);
+      for (int i = 0; i < count; i++) {
+        tableOf(descents[i]).warmForWrite(cellOf(descents[i]), warmer);
+      }
+      warmer.load(store.memory);
+      kept = 0;
+      // A leaf may add descents to its far ends, which have fetched nothing yet.
+      for (int i = 0, fetched = count; i < count; i++) {
+        if (i >= fetched || advance(descents[i])) {
+          descents[kept++].take(descents[i]);
+        }
+      }
+    }
+  }
+
+  private static int listOf(Names.@Nullable Entry type, Direction direction) {
+    return type == null ? NO_LIST : EdgeLists.code(type.number, direction);
+  }
+
+  private void addVertex(EncodedCommit commit, int near, int far, int list) {
+    if (near == ANY) {
+      return;
+    }
+    if (commit.guesses[near] == EncodedCommit.UNKNOWN) {
+      Names.Entry label = commit.find(commit.label(near), store.labels);
+      commit.guesses[near] = label == null ? 0 : EncodedCommit.HASHED;
+      if (label != null) {
+        commit.hashes[near] = (int) commit.identity(near, label, identity).hash();
+        store.entities.index.warm(commit.hashes[near], warmer);
+      }
+    }
+    addDescent(commit, near, far, list);
+  }
+
+  private void addDescent(EncodedCommit commit, int near, int far, int list) {
+    if (count == MAX_DESCENTS) {
+      return;
+    }
+    Descent descent = descents[count++];
+    descent.commit = commit;
+    descent.near = near;
+    descent.far = far;
+    descent.list = list;
+    descent.node = 0;
+  }
+
+  /** The cell that the vertex probably has, or 0. */
+  private int guess(EncodedCommit commit, int place) {
+    if (commit.guesses[place] == EncodedCommit.HASHED) {
+      commit.guesses[place] = store.entities.index.first(commit.hashes[place]);
+    }
+    return commit.guesses[place];
+  }
+
+  private Cells tableOf(Descent descent) {
+    return descent.node == 0 ? store.entities.cells : store.parts;
+  }
+
+  private static int cellOf(Descent descent) {
+    return descent.node == 0 ? descent.near : descent.node;
+  }
+
+  /** Reads what has just been fetched, and returns whether there is a node below it. */
+  private boolean advance(Descent descent) {
+    if (descent.list == NO_LIST) {
+      return false;
+    }
+    if (descent.node != 0) {
+      if (descent.far != ANY && !Node.isInner(store.parts.firstByte(descent.node))) {
+        return false;
+      }
+      node.read(store.parts, descent.node, Cells.NEWEST);
+    } else if (!lists
+        .rewind(store.entities.read(descent.near, Cells.NEWEST, record))
+        .seek(descent.list)) {
+      return false;
+    } else if (lists.root != 0) {
+      descent.node = lists.root;
+      return true;
+    } else if (descent.far != ANY) {
+      return false;
+    } else {
+      node.copy(record.bytes, lists.treeAt, lists.end);
+    }
+    if (node.isInner()) {
+      // A vertex that is yet to be made will probably get the highest handle.
+      int far = descent.far == 0 ? Integer.MAX_VALUE : Math.max(descent.far, 0);
+      descent.node = node.child(node.childIndex(Node.key(far, 0)));
+      return true;
+    }
+    for (int i = 0; descent.far == ANY && i < Math.min(node.count(), MAX_FAR_ENDS); i++) {
+      int reverse = EdgeLists.reverse(descent.list);
+      addDescent(descent.commit, Node.high(node.key(i)), descent.near, reverse);
+    }
+    return false;
+  }
+}

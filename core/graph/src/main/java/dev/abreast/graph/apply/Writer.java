@@ -1,0 +1,175 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.Applied;
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Head;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Turns log entries and blocks into revisions. Its caller holds the graph's lock. */
+public final class Writer {
+  /** How many commits are opened, and their vertices fetched, at a time. */
+  private static final int WINDOW = 64;
+
+  public final RetryTable retries;
+
+  private final Store store;
+  private final Guards guards;
+  private final Editor editor;
+  private final Prefetcher prefetcher;
+  private final EncodedCommit[] window = new EncodedCommit[WINDOW];
+  private final Bytes block = new Bytes();
+
+  /**
+   * The latest time of any entry, even one that made no revision. So a commit that has expired
+   * stays expired under a leader whose clock is behind.
+   */
+  private long clockMillis;
+
+  private long revision;
+  private long digest;
+
+  /** How many revisions the cluster made of its own accord. Any thread may read it. */
+  public final AtomicLong ownEmptyCommits = new AtomicLong();
+
+  public Writer(Store store, RetryTable retries, long clockMillis) {
+    this.store = store;
+    this.retries = retries;
+    this.clockMillis = clockMillis;
+    revision = store.history.head().revision();
+    digest = store.history.head().digest();
+    Finder finder = new Finder(store);
+    guards = new Guards(store, finder);
+    prefetcher = new Prefetcher(store);
+    editor = new Editor(store, finder, prefetcher);
+    Arrays.setAll(window, _ -> new EncodedCommit());
+  }
+
+  public long clockMillis() {
+    return clockMillis;
+  }
+
+  public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
+    Head before = store.history.head();
+    clockMillis = Math.max(clockMillis, leaderTimeMillis);
+    retries.age(leaderTimeMillis, commits.size());
+    block.clear().extend(Block.HEADER_BYTES);
+    List<Outcome> outcomes = new ArrayList<>(commits.size());
+    for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
+      int count = 0;
+      for (; hasRoom(count) && rest.hasNext(); count++) {
+        window[count].open(rest.next());
+        rehearse(window[count]);
+      }
+      prefetcher.run();
+      for (int i = 0; i < count; i++) {
+        outcomes.add(answer(window[i]));
+      }
+    }
+    if (revision == before.revision()) {
+      publish(before);
+      return new Applied(outcomes, null);
+    }
+    Head after = new Head(revision, clockMillis, digest);
+    publish(after);
+    return new Applied(outcomes, Block.seal(block.toArray(), before, after));
+  }
+
+  public void replay(Block next) {
+    Head before = store.history.head();
+    if (!next.follows(before) || revision != before.revision()) {
+      throw new BrokenInvariant(
+          next + ", after digest " + next.previousDigest() + ", does not follow " + before);
+    }
+    clockMillis = next.timeMillis();
+    byte[] bytes = next.bytes();
+    for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
+      int count = 0;
+      for (; hasRoom(count) && offset < bytes.length; count++) {
+        window[count].openBody(bytes, offset);
+        offset = window[count].guardsAt;
+        rehearse(window[count]);
+      }
+      prefetcher.run();
+      for (int i = 0; i < count; i++) {
+        if (change(window[i]) instanceof Failure failure) {
+          throw new BrokenInvariant("this node's data refuses " + next + ": " + failure.message());
+        }
+      }
+    }
+    Head after = new Head(revision, clockMillis, digest);
+    if (!after.equals(next.head())) {
+      throw new BrokenInvariant(next + " led to " + after + " here, not to " + next.head());
+    }
+    publish(after);
+  }
+
+  private boolean hasRoom(int commitsInWindow) {
+    return commitsInWindow < WINDOW && !prefetcher.isFull();
+  }
+
+  private void rehearse(EncodedCommit commit) {
+    prefetcher.add(commit, commit.changeCount);
+    if (commit.hasRetryKey) {
+      retries.warm(commit, prefetcher.warmer());
+    }
+  }
+
+  private Outcome answer(EncodedCommit commit) {
+    if (!commit.hasRetryKey) {
+      return decide(commit);
+    }
+    Outcome outcome = retries.lookUp(commit);
+    if (outcome == null) {
+      outcome = decide(commit);
+      retries.remember(commit, outcome);
+    }
+    return outcome;
+  }
+
+  private Outcome decide(EncodedCommit commit) {
+    if (clockMillis > commit.deadlineMillis) {
+      return new Failure(
+          ErrorCode.EXPIRED,
+          "the deadline was " + commit.deadlineMillis + ", and the time is " + clockMillis);
+    }
+    Failure failure = guards.check(commit, revision);
+    Outcome outcome = failure != null ? failure : change(commit);
+    if (outcome instanceof Committed) {
+      block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
+    }
+    return outcome;
+  }
+
+  private Outcome change(EncodedCommit commit) {
+    Failure failure = editor.apply(commit, revision);
+    if (failure != null) {
+      return failure;
+    }
+    long body = Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt);
+    digest = Hashes.combine(Hashes.combine(digest + clockMillis, body), editor.effect());
+    store.history.addRevision(clockMillis);
+    if (commit.isClustersOwn()) {
+      ownEmptyCommits.incrementAndGet();
+    }
+    return new Committed(++revision, clockMillis);
+  }
+
+  private void publish(Head head) {
+    store.history.publish(head);
+    store.beginStep();
+    store.entities.releaseDeleted(store.horizon.position());
+    store.keepStep();
+  }
+}

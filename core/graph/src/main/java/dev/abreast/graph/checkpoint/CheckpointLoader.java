@@ -1,0 +1,170 @@
+package dev.abreast.graph.checkpoint;
+
+import dev.abreast.graph.Checkpoint;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Head;
+import dev.abreast.graph.apply.RetryTable;
+import dev.abreast.graph.apply.Writer;
+import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Entities;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.CacheWarmer;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.version.Cells;
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Builds a store from what {@link Checkpoint} wrote. */
+public final class CheckpointLoader {
+  /** How many entities are added to the index together, so that their cache misses overlap. */
+  private static final int BATCH = 256;
+
+  private final Frames frames = new Frames();
+  private final ReadableByteChannel channel;
+  private final Entity entity = new Entity();
+  private final EdgeLists lists = new EdgeLists(entity);
+  private final Bytes names = new Bytes();
+
+  public final Store store;
+  private final RetryTable retries;
+  private final long clockMillis;
+  private final long ownEmptyCommits;
+  private final List<Cells> tables;
+
+  /** For each table, the cells that an increment has given, and so no parent may. */
+  private final List<BitSet> given = List.of(new BitSet(), new BitSet(), new BitSet());
+
+  /** Whether the envelope being read is an increment's, and if so, its parent's checksum. */
+  private boolean isIncrement;
+
+  private int parentChecksum;
+
+  /** Reads the header. */
+  public CheckpointLoader(ReadableByteChannel channel, GraphOptions options) throws IOException {
+    this.channel = channel;
+    Bytes header = readHeader();
+    Head head = Checkpoint.readHead(header);
+    clockMillis = header.readLong();
+    long ageMillis = header.readLong();
+    long leaderTimeMillis = header.readLong();
+    ownEmptyCommits = header.readLong();
+    store = new Store(options, head, header.intAt(header.at));
+    retries = new RetryTable(store, ageMillis, leaderTimeMillis);
+    tables = List.of(store.entities.cells, store.parts, retries.writers.cells);
+    for (Cells cells : tables) {
+      cells.growTo(header.readInt());
+      cells.keepHistory(false);
+    }
+  }
+
+  /** Reads the rest, and returns the writer of the finished store. */
+  public Writer load(Executor helpers) throws IOException {
+    loadFrames(true, helpers);
+    store.parent = new Checkpoint.Parent(store.undo.head(), frames.checksum());
+    while (isIncrement) {
+      int expected = parentChecksum;
+      readHeader();
+      loadFrames(false, helpers);
+      if (frames.checksum() != expected) {
+        throw new IOException("the checkpoint is damaged: an increment follows another's parent");
+      }
+    }
+    loadNames();
+    index(store.entities);
+    index(retries.writers);
+    retries.indexOutcomes();
+    for (Cells cells : tables) {
+      cells.collectEmptyCells();
+      cells.keepHistory(true);
+    }
+    Writer writer = new Writer(store, retries, clockMillis);
+    writer.ownEmptyCommits.set(ownEmptyCommits);
+    return writer;
+  }
+
+  private Bytes readHeader() throws IOException {
+    isIncrement = frames.readStart(channel);
+    Bytes header = frames.read(channel);
+    parentChecksum = isIncrement ? header.intAt(header.length - Integer.BYTES) : 0;
+    return header;
+  }
+
+  /** Every increment has all the names and outcomes, so only the newest one's count. */
+  private void loadFrames(boolean isNewest, Executor helpers) throws IOException {
+    while (true) {
+      if (store.memory.needsPreparingToLoad()) {
+        helpers.execute(store.memory.prepare());
+      }
+      Bytes frame = frames.read(channel);
+      int kind = frame.readByte();
+      int end = isNewest ? frame.length : frame.at;
+      switch (kind) {
+        case Frames.NAMES -> names.write(frame.data, frame.at, end);
+        case Frames.OUTCOMES -> retries.outcomes.append(frame.data, frame.at, end);
+        case Frames.CELLS -> loadCells(frame);
+        case Frames.END -> {
+          return;
+        }
+        default -> throw new IOException("the checkpoint has a frame of an unknown kind");
+      }
+    }
+  }
+
+  private void loadCells(Bytes frame) {
+    while (frame.hasMore()) {
+      long cellAndTable = frame.readVarlong();
+      int table = (int) cellAndTable & 3;
+      int cell = (int) (cellAndTable >>> 2);
+      int from = frame.skipSized();
+      // A replica's increment has no writers, and may add to a voter's checkpoint.
+      if (cell >= tables.get(table).limit() || given.get(table).get(cell)) {
+        continue;
+      }
+      if (isIncrement) {
+        given.get(table).set(cell);
+      }
+      // A loaded graph has no history, so nobody can ask about what was deleted.
+      if (from < frame.at && (table != Cells.ENTITIES || Entity.isAlive(frame.data[from]))) {
+        tables.get(table).write(cell, frame.data, from, frame.at - from);
+      }
+    }
+  }
+
+  private void loadNames() {
+    List<Names> dictionaries = store.dictionaries();
+    while (names.hasMore()) {
+      Names dictionary = dictionaries.get(names.readByte());
+      Names.Entry entry = dictionary.add(names.readString(), names.readVarint());
+      dictionary.count(entry, names.readVarlong());
+    }
+    dictionaries.forEach(dictionary -> dictionary.endStep(true));
+  }
+
+  private void index(Entities entities) {
+    CacheWarmer warmer = new CacheWarmer();
+    int[] cells = new int[BATCH];
+    int[] hashes = new int[BATCH];
+    for (int cell = 1; cell < entities.cells.limit(); ) {
+      int count = 0;
+      for (; count < BATCH && cell < entities.cells.limit(); cell++) {
+        if (entities.read(cell, Cells.NEWEST, entity).isAlive()) {
+          if (entities == store.entities) {
+            store.owners.noteAll(entity, lists);
+          }
+          cells[count] = cell;
+          hashes[count] = entity.identityHash();
+          entities.index.warm(hashes[count++], warmer);
+        }
+      }
+      warmer.load(store.memory);
+      for (int i = 0; i < count; i++) {
+        entities.index.add(hashes[i], cells[i]);
+      }
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.abreast.graph.checkpoint;
+
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.version.Cells;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of a checkpoint: a mark and a version, and then frames of a length, a checksum, a
+ * kind and content. The checksum runs on from frame to frame, so none can go missing or move.
+ *
+ * <p>An increment has a version of its own, and the envelope of its parent follows its last frame.
+ */
+public final class Frames {
+  /** The heads, the clocks, the sizes of the tables, and in an increment its parent's checksum. */
+  public static final int HEADER = 1;
+
+  /** Names, each with its dictionary, in order of number. */
+  public static final int NAMES = 2;
+
+  /** Cells, each with its table and number, in any order. One may come twice. */
+  public static final int CELLS = 3;
+
+  /** The next bytes of the retry table's log. */
+  public static final int OUTCOMES = 4;
+
+  public static final int END = 5;
+
+  /** A frame is closed once it has this many bytes. */
+  public static final int TARGET_BYTES = 1 << 20;
+
+  private static final int MAX_BYTES = TARGET_BYTES + Cells.MAX_LENGTH + 64;
+
+  /** "Abreast", and a byte that no text has. */
+  private static final long MARK = 0x00_74_73_61_65_72_62_41L;
+
+  /** Covers the layout of records and the hash function too, since cells are copied as they are. */
+  private static final int WHOLE_VERSION = 1;
+
+  private static final int INCREMENT_VERSION = 2;
+
+  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  private final CRC32C checksum = new CRC32C();
+  private final Bytes frame = new Bytes();
+
+  public void writeStart(WritableByteChannel channel, boolean isIncrement) throws IOException {
+    frame.clear().writeLong(MARK).writeInt(isIncrement ? INCREMENT_VERSION : WHOLE_VERSION);
+    send(channel);
+  }
+
+  /** Starts a frame, to which the caller appends content. */
+  public Bytes start(int kind) {
+    frame.clear().extend(PREFIX_BYTES);
+    return frame.writeByte(kind);
+  }
+
+  public void write(WritableByteChannel channel) throws IOException {
+    checksum.update(frame.data, PREFIX_BYTES, frame.length - PREFIX_BYTES);
+    frame.setInt(0, frame.length - PREFIX_BYTES);
+    frame.setInt(Integer.BYTES, checksum());
+    send(channel);
+  }
+
+  /** Starts on the next envelope, and returns whether it is an increment's. */
+  public boolean readStart(ReadableByteChannel channel) throws IOException {
+    checksum.reset();
+    if (receive(channel, Long.BYTES + Integer.BYTES).readLong() != MARK) {
+      throw new IOException("this is not an Abreast checkpoint or backup");
+    }
+    int version = frame.readInt();
+    if (version != WHOLE_VERSION && version != INCREMENT_VERSION) {
+      throw new IOException(
+          "the checkpoint has format %d, and this version reads %d and %d"
+              .formatted(version, WHOLE_VERSION, INCREMENT_VERSION));
+    }
+    return version == INCREMENT_VERSION;
+  }
+
+  /** Covers all the envelope's frames so far. */
+  public int checksum() {
+    return (int) checksum.getValue();
+  }
+
+  /** The next frame, checked, and about to read its kind. */
+  public Bytes read(ReadableByteChannel channel) throws IOException {
+    int length = receive(channel, PREFIX_BYTES).readInt();
+    int expected = frame.readInt();
+    if (length > 0 && length <= MAX_BYTES) {
+      checksum.update(receive(channel, length).data, 0, length);
+      if (checksum() == expected) {
+        return frame;
+      }
+    }
+    throw new IOException("the checkpoint is damaged: a checksum does not match");
+  }
+
+  private void send(WritableByteChannel channel) throws IOException {
+    for (ByteBuffer out = ByteBuffer.wrap(frame.data, 0, frame.length); out.hasRemaining(); ) {
+      channel.write(out);
+    }
+  }
+
+  private Bytes receive(ReadableByteChannel channel, int length) throws IOException {
+    frame.clear().extend(length);
+    for (ByteBuffer in = ByteBuffer.wrap(frame.data, 0, length); in.hasRemaining(); ) {
+      if (channel.read(in) < 0) {
+        throw new EOFException("the checkpoint is cut short");
+      }
+    }
+    return frame;
+  }
+}

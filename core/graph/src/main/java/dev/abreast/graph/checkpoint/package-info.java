@@ -1,0 +1,5 @@
+/** The stored form of a graph. */
+@NullMarked
+package dev.abreast.graph.checkpoint;
+
+import org.jspecify.annotations.NullMarked;

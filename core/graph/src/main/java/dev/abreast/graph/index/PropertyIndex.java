@@ -1,0 +1,111 @@
+package dev.abreast.graph.index;
+
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Ranges;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.tree.TreeWalk;
+import dev.abreast.graph.version.Cells;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the vertices of one label by the value of one property: a B-tree whose keys are a hash of
+ * the value, or for ranges its {@linkplain Ranges place}, and the vertex. It belongs to this node
+ * alone, and no checkpoint holds it.
+ *
+ * <p>Commits keep it up to date from the start, while slices of a scan add the vertices that were
+ * there before. Nobody reads it until the scan ends, so until then it keeps no history.
+ */
+public final class PropertyIndex {
+  private static final int VERTICES_IN_SLICE = 256;
+
+  final Name label;
+  public final Name property;
+  final boolean isForRanges;
+
+  private final Store store;
+  private final Cells cells;
+  private final TreeEditor tree;
+  private final int root;
+  private long nextToScan;
+  private volatile long builtAtRevision = Long.MAX_VALUE;
+
+  PropertyIndex(Store store, Name label, Name property, boolean isForRanges) {
+    this.store = store;
+    this.label = label;
+    this.property = property;
+    this.isForRanges = isForRanges;
+    cells = store.newCells(Cells.INDEX);
+    cells.keepHistory(false);
+    tree = new TreeEditor(cells);
+    root = tree.plant();
+  }
+
+  public boolean answersAt(long revision) {
+    return revision >= builtAtRevision;
+  }
+
+  /** Scans some more, and returns whether the index is complete. */
+  public boolean buildSlice() {
+    StoreSnapshot newest = store.history.pinNewest();
+    if (answersAt(newest.revision())) {
+      return true;
+    }
+    Names.Entry known = store.labels.find(label);
+    if (known != null) {
+      TreeWalk members = new TreeWalk();
+      members.open(store.parts, known.members, Cells.NEWEST, nextToScan, TreeWalk.END);
+      for (int budget = VERTICES_IN_SLICE; members.next(); budget--) {
+        if (budget == 0) {
+          nextToScan = members.key();
+          return false;
+        }
+        int vertex = Node.high(members.key());
+        move(vertex, null, newest.vertexProperty(vertex, property));
+      }
+    }
+    cells.keepHistory(true);
+    builtAtRevision = newest.revision();
+    return true;
+  }
+
+  /** Follows a change of a vertex's value, where null is none. */
+  void move(int vertex, @Nullable Object from, @Nullable Object to) {
+    int left = place(from);
+    int entered = place(to);
+    if (left != entered && left != Ranges.NOWHERE) {
+      tree.remove(root, Node.key(left, vertex));
+    }
+    if (left != entered && entered != Ranges.NOWHERE) {
+      tree.add(root, Node.key(entered, vertex));
+    }
+    cells.endStep(true);
+  }
+
+  /** Touches the keys of one end of a move. */
+  void touch(int vertex, @Nullable Object value, @Nullable Object otherValue) {
+    if (isForRanges) {
+      Ranges.keysApart(
+          label, property, place(value), place(otherValue), key -> store.touches.key(key, vertex));
+    } else if (value != null) {
+      store.touches.key(Keys.indexValue(label, property, value), vertex);
+    }
+  }
+
+  /** Points {@code walk} at keys whose low halves are the vertices filed in these places. */
+  public void open(TreeWalk walk, int first, int last, long position) {
+    walk.open(cells, root, position, Node.key(first, 0), Node.key(last, Integer.MAX_VALUE));
+  }
+
+  /** The high half of the key under which a value is filed, or {@link Ranges#NOWHERE}. */
+  public int place(@Nullable Object value) {
+    if (isForRanges || value == null) {
+      return Ranges.place(value);
+    }
+    return (int) Keys.indexValue(label, property, value) & Integer.MAX_VALUE;
+  }
+}

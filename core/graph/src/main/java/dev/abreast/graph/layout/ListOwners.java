@@ -1,0 +1,45 @@
+package dev.abreast.graph.layout;
+
+import java.util.Arrays;
+
+/**
+ * Knows for each {@linkplain EdgeLists#code kind of edge list} whether all the vertices that have
+ * ever had one are of one label. In most graphs they are, and a query that asks for that label then
+ * needn't fetch them. Only the writer notes lists, before it publishes them.
+ */
+public final class ListOwners {
+  private static final int NONE = 0;
+  private static final int SEVERAL = -1;
+
+  /** By code: a label's number plus one, or one of the above. It is replaced, never changed. */
+  private volatile int[] owners = {};
+
+  /** Notes that the vertex with this record has a list. */
+  public void note(int code, Entity vertex) {
+    int owner = vertex.identity().readVarint();
+    int known = ownerOf(code);
+    if (known != owner && known != SEVERAL) {
+      int[] next = Arrays.copyOf(owners, Math.max(owners.length, code + 1));
+      next[code] = known == NONE ? owner : SEVERAL;
+      owners = next;
+    }
+  }
+
+  /** Notes all the lists of a live record, which {@code lists} reads, unless it is an edge's. */
+  public void noteAll(Entity record, EdgeLists lists) {
+    if (record.identity().readVarint() != Edges.IDENTITY_MARK) {
+      for (lists.rewind(record); lists.next(); ) {
+        note(lists.code, record);
+      }
+    }
+  }
+
+  public boolean areAll(int code, Names.Entry label) {
+    return ownerOf(code) == label.number + 1;
+  }
+
+  private int ownerOf(int code) {
+    int[] known = owners;
+    return code < known.length ? known[code] : NONE;
+  }
+}

@@ -1,0 +1,116 @@
+package dev.abreast.graph.layout;
+
+import dev.abreast.graph.memory.Bytes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How ids and property values are stored: a tag of three bits, and a payload that it explains. */
+public final class Values {
+  public static final int TAG_BITS = 3;
+  public static final int TAG_MASK = (1 << TAG_BITS) - 1;
+
+  public static final int NULL = 0;
+  public static final int FALSE = 1;
+  public static final int TRUE = 2;
+
+  /** A zigzag varint. */
+  public static final int INTEGER = 3;
+
+  public static final int DOUBLE = 4;
+
+  /** The length in bytes, and UTF-8. */
+  public static final int STRING = 5;
+
+  /** The length in bytes, and a tag and a payload for each element. */
+  public static final int LIST = 6;
+
+  private Values() {}
+
+  public static void writeInteger(long value, Bytes out) {
+    out.writeVarint(value << 1 ^ value >> 63);
+  }
+
+  public static long readInteger(Bytes in) {
+    long zigzag = in.readVarlong();
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+
+  public static void writeDouble(double value, Bytes out) {
+    out.writeLong(Double.doubleToLongBits(value));
+  }
+
+  public static double readDouble(Bytes in) {
+    return Double.longBitsToDouble(in.readLong());
+  }
+
+  /** Reads the payload of any tag but {@link #NULL}. */
+  public static Object read(int tag, Bytes in) {
+    return switch (tag) {
+      case FALSE -> false;
+      case TRUE -> true;
+      case INTEGER -> Long.valueOf(readInteger(in));
+      case DOUBLE -> Double.valueOf(readDouble(in));
+      case STRING -> in.readString();
+      case LIST -> readList(in);
+      default -> throw new IllegalStateException("no value has the tag " + tag);
+    };
+  }
+
+  private static List<Object> readList(Bytes in) {
+    int length = in.readVarint();
+    int end = in.at + length;
+    List<Object> list = new ArrayList<>();
+    while (in.at < end) {
+      list.add(read(in.readByte(), in));
+    }
+    return Collections.unmodifiableList(list);
+  }
+
+  public static void skip(int tag, Bytes in) {
+    switch (tag) {
+      case INTEGER -> in.readVarlong();
+      case DOUBLE -> in.at += Double.BYTES;
+      case STRING, LIST -> in.skipSized();
+      default -> {}
+    }
+  }
+
+  /** Whether UTF-8 can hold the text, which it can't if that has half of a surrogate pair. */
+  public static boolean isWellFormed(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        if (!Character.isSupplementaryCodePoint(text.codePointAt(i))) {
+          return false;
+        }
+        i++;
+      }
+    }
+    return true;
+  }
+
+  /** Equality as in Cypher, where 5 equals 5.0 and NaN equals nothing. */
+  public static boolean equal(Object stored, @Nullable Object other) {
+    return switch (stored) {
+      case Long integer when other instanceof Double real -> equal(integer, real.doubleValue());
+      case Double real when other instanceof Long integer -> equal(integer, real.doubleValue());
+      case Double real -> other instanceof Double second && real.doubleValue() == second;
+      case List<?> list -> other instanceof List<?> second && equal(list, second);
+      default -> stored.equals(other);
+    };
+  }
+
+  private static boolean equal(Long integer, double real) {
+    return real < 0x1p63 && integer == (long) real && real == integer.doubleValue();
+  }
+
+  private static boolean equal(List<?> stored, List<?> other) {
+    for (int i = 0; i < stored.size() && i < other.size(); i++) {
+      if (!equal(stored.get(i), other.get(i))) {
+        return false;
+      }
+    }
+    return stored.size() == other.size();
+  }
+}

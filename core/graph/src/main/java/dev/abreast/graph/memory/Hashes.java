@@ -1,0 +1,45 @@
+package dev.abreast.graph.memory;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** The 64-bit hash behind keys, look-ups and the digest. Stored formats depend on it. */
+public final class Hashes {
+  /** Two runs of one length, up to this, never share a hash: each step of it can be undone. */
+  public static final int EXACT_BYTES = Long.BYTES;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final long ODD = 0xD6E8FEB86659FD93L;
+
+  private Hashes() {}
+
+  /** Folds {@code value} into {@code hash}. Order matters. */
+  public static long combine(long hash, long value) {
+    return HashCommon.murmurHash3((hash + 1) * GOLDEN_RATIO + value);
+  }
+
+  public static long of(byte[] bytes, int from, int to) {
+    long hash = (long) to - from;
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      hash = Long.rotateLeft((hash ^ (long) LONGS.get(bytes, at)) * GOLDEN_RATIO, 29) * ODD;
+    }
+    return combine(hash, shortRun(bytes, at, to));
+  }
+
+  /** Up to seven bytes, as a little-endian number. */
+  private static long shortRun(byte[] bytes, int from, int to) {
+    if (from + Long.BYTES <= bytes.length) {
+      return (long) LONGS.get(bytes, from) & ((1L << ((to - from) * Byte.SIZE)) - 1);
+    }
+    long run = 0;
+    for (int at = to - 1; at >= from; at--) {
+      run = (run << Byte.SIZE) | (bytes[at] & 0xFF);
+    }
+    return run;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.abreast.graph.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Anonymous memory, straight from the kernel. An {@link Arena} would touch every page that it hands
+ * out, and offers neither huge pages nor a way to give memory back under a reader.
+ */
+@SuppressWarnings("restricted") // Calling the C library is this class's job.
+final class Linux {
+  private static final int READ_AND_WRITE = 0x1 | 0x2;
+  private static final int PRIVATE_ANONYMOUS_NO_RESERVE = 0x2 | 0x20 | 0x4000;
+  private static final int DONT_NEED = 4;
+  private static final int HUGE_PAGES = 14;
+
+  private static final MethodHandle MMAP =
+      function("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+  private static final MethodHandle MUNMAP = function("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle MADVISE =
+      function("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+  private Linux() {}
+
+  /** Zeros that cost nothing until touched, and are unmapped once the segment is collected. */
+  static MemorySegment map(long bytes) {
+    long address = call(MMAP, 0L, bytes, READ_AND_WRITE, PRIVATE_ANONYMOUS_NO_RESERVE, -1, 0L);
+    if (address == -1) {
+      throw new OutOfMemoryError("the system refused " + bytes + " more bytes for the graph");
+    }
+    return MemorySegment.ofAddress(address)
+        .reinterpret(bytes, Arena.ofAuto(), _ -> call(MUNMAP, address, bytes));
+  }
+
+  /** All of the process's memory, with no bounds. */
+  static MemorySegment addressSpace() {
+    return MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  }
+
+  /** A hint, which a kernel without transparent huge pages ignores. */
+  static void preferHugePages(MemorySegment segment) {
+    call(MADVISE, segment.address(), segment.byteSize(), HUGE_PAGES);
+  }
+
+  /** Gives the memory back. It stays mapped, and reads as zeros. */
+  static void discard(MemorySegment segment) {
+    call(MADVISE, segment.address(), segment.byteSize(), DONT_NEED);
+  }
+
+  private static MethodHandle function(String name, MemoryLayout result, MemoryLayout... inputs) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, inputs));
+  }
+
+  private static long call(MethodHandle function, Object... arguments) {
+    try {
+      return ((Number) function.invokeWithArguments(arguments)).longValue();
+    } catch (RuntimeException | Error unchecked) {
+      throw unchecked;
+    } catch (Throwable impossible) {
+      throw new AssertionError("a C function threw", impossible);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package dev.abreast.graph.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.ref.Reference.reachabilityFence;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A graph's off-heap memory, handed out in pages. Only the writer allocates and writes.
+ *
+ * <p>An address stays readable for the life of this object, even after its page is freed. So a
+ * reader may race with the writer, and check afterwards whether what it read can be trusted.
+ */
+@SuppressWarnings("ReachabilityFenceUsage")
+public // An access that throws has touched nothing.
+final class Memory {
+  static final int PAGE_BITS = 16;
+  public static final int PAGE_BYTES = 1 << PAGE_BITS;
+  static final int ADDRESS_BITS = 39;
+
+  private static final int CHUNK_BITS = 26;
+  private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
+  private static final int PAGES_IN_CHUNK = CHUNK_BYTES / PAGE_BYTES;
+
+  /** A graph that fits in this many bytes uses small pages of the kernel's, and so stays small. */
+  private static final int SMALL_GRAPH_BYTES = 16 << 20;
+
+  /** Enough for a busy writer while the system takes its time over the next stretch. */
+  private static final int PREPARED_PAGES = (16 << 20) / PAGE_BYTES;
+
+  private static final int PREPARED_FOR_LOADING_PAGES = 8 * PREPARED_PAGES;
+  private static final int KERNEL_PAGE_BYTES = 4 << 10;
+
+  private static final VarHandle LONGS = JAVA_LONG.varHandle();
+
+  /**
+   * The compiler folds away the checks on a constant segment, which it can't do for each chunk's.
+   */
+  private static final MemorySegment ADDRESS_SPACE = Linux.addressSpace();
+
+  private final List<MemorySegment> chunks = new ArrayList<>();
+
+  /** Where each chunk is mapped. One that isn't yet stands for the first, so no address faults. */
+  private final long[] chunkStarts = new long[1 << (ADDRESS_BITS - CHUNK_BITS)];
+
+  private final BitSet freePages = new BitSet();
+  private int lowestFreePage;
+  private int firstUntouchedPage;
+  private int firstUnpreparedPage = SMALL_GRAPH_BYTES / PAGE_BYTES;
+  private int pagesInUse;
+
+  public Memory() {
+    allocatePages(1); // so that address 0 means "none", and can be read
+    Arrays.fill(chunkStarts, chunkStarts[0]);
+  }
+
+  /** The address of {@code count} adjacent pages, which may hold anything. */
+  long allocatePages(int count) {
+    int first = findRun(count);
+    freePages.clear(first, first + count);
+    firstUntouchedPage = Math.max(firstUntouchedPage, first + count);
+    pagesInUse += count;
+    return (long) first << PAGE_BITS;
+  }
+
+  public long allocateZeroedPage() {
+    long untouched = (long) firstUntouchedPage << PAGE_BITS;
+    long address = allocatePages(1);
+    if (address < untouched) {
+      ADDRESS_SPACE.asSlice(inProcess(address), PAGE_BYTES).fill((byte) 0);
+      reachabilityFence(this);
+    }
+    return address;
+  }
+
+  void freePages(long address, int count) {
+    int first = (int) (address >>> PAGE_BITS);
+    freePages.set(first, first + count);
+    lowestFreePage = Math.min(lowestFreePage, first);
+    pagesInUse -= count;
+  }
+
+  private int findRun(int count) {
+    int first = freePages.nextSetBit(lowestFreePage);
+    lowestFreePage = first < 0 ? chunks.size() * PAGES_IN_CHUNK : first;
+    while (first >= 0 && count > 1) {
+      int chunkEnd = (first / PAGES_IN_CHUNK + 1) * PAGES_IN_CHUNK;
+      int end = Math.min(freePages.nextClearBit(first), chunkEnd);
+      if (end - first >= count) {
+        break;
+      }
+      first = freePages.nextSetBit(end);
+    }
+    return first >= 0 ? first : addChunk();
+  }
+
+  private int addChunk() {
+    if (chunks.size() == chunkStarts.length) {
+      throw new OutOfMemoryError("a graph holds at most " + (1L << ADDRESS_BITS) + " bytes");
+    }
+    MemorySegment chunk = Linux.map(CHUNK_BYTES);
+    Linux.preferHugePages(chunk.asSlice(chunks.isEmpty() ? SMALL_GRAPH_BYTES : 0));
+    int first = chunks.size() * PAGES_IN_CHUNK;
+    chunkStarts[chunks.size()] = chunk.address();
+    chunks.add(chunk);
+    freePages.set(first, first + PAGES_IN_CHUNK);
+    return first;
+  }
+
+  /** Whether the writer is getting close to pages that the system has yet to supply. */
+  public boolean needsPreparing() {
+    return firstUnpreparedPage - firstUntouchedPage < PREPARED_PAGES / 2;
+  }
+
+  /** Loading takes pages faster than one helper can prepare them, so it looks further ahead. */
+  public boolean needsPreparingToLoad() {
+    return firstUnpreparedPage - firstUntouchedPage
+        < Math.min(firstUntouchedPage / 8, PREPARED_FOR_LOADING_PAGES);
+  }
+
+  /**
+   * A task for another thread, which touches the next stretch of pages before the writer gets
+   * there. The first touch of a huge page can take milliseconds.
+   */
+  public Runnable prepare() {
+    int first = firstUnpreparedPage;
+    firstUnpreparedPage = first + PREPARED_PAGES;
+    if (firstUnpreparedPage > chunks.size() * PAGES_IN_CHUNK) {
+      addChunk();
+    }
+    long end = (long) firstUnpreparedPage << PAGE_BITS;
+    return () -> {
+      for (long at = (long) first << PAGE_BITS; at < end; at += KERNEL_PAGE_BYTES) {
+        // Atomic, since the writer may have got there after all.
+        var _ = (long) LONGS.getAndAdd(ADDRESS_SPACE, inProcess(at), 0L);
+      }
+      reachabilityFence(this);
+    };
+  }
+
+  public long bytesInUse() {
+    return (long) pagesInUse << PAGE_BITS;
+  }
+
+  /** Gives all memory back. Every address then reads as zero. */
+  public void discard() {
+    chunks.forEach(Linux::discard);
+  }
+
+  public long getLong(long address) {
+    long value = ADDRESS_SPACE.get(JAVA_LONG_UNALIGNED, inProcess(address));
+    reachabilityFence(this);
+    return value;
+  }
+
+  public void setLong(long address, long value) {
+    ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, inProcess(address), value);
+    reachabilityFence(this);
+  }
+
+  public long getAcquire(long address) {
+    long value = (long) LONGS.getAcquire(ADDRESS_SPACE, inProcess(address));
+    reachabilityFence(this);
+    return value;
+  }
+
+  public void setRelease(long address, long value) {
+    LONGS.setRelease(ADDRESS_SPACE, inProcess(address), value);
+    reachabilityFence(this);
+  }
+
+  /** Appends {@code count} bytes to {@code out}. They must lie in pages allocated together. */
+  public void read(long address, int count, Bytes out) {
+    int start = out.extend(count);
+    MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, inProcess(address), out.data, start, count);
+    reachabilityFence(this);
+  }
+
+  public void write(long address, byte[] source, int from, int count) {
+    MemorySegment.copy(source, from, ADDRESS_SPACE, JAVA_BYTE, inProcess(address), count);
+    reachabilityFence(this);
+  }
+
+  /** Copies between blocks, each of which is aligned and padded to whole longs. */
+  public void copy(long from, long to, int count) {
+    MemorySegment.copy(
+        ADDRESS_SPACE, inProcess(from), ADDRESS_SPACE, inProcess(to), PagedLog.padded(count));
+    reachabilityFence(this);
+  }
+
+  /** The chunks stay mapped only while this object is reachable, hence the callers' fences. */
+  private long inProcess(long address) {
+    return chunkStarts[(int) (address >>> CHUNK_BITS)] + (address & (CHUNK_BYTES - 1));
+  }
+}

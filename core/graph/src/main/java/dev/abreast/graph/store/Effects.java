@@ -1,0 +1,87 @@
+package dev.abreast.graph.store;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.version.Touches;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Update;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares what a revision touched with the revision before, and states the difference as changes.
+ */
+public final class Effects implements Touches.SubjectVisitor {
+  private final Snapshot before;
+  private final Snapshot after;
+  private final IntSet vertices = new IntLinkedOpenHashSet(4);
+  private final LongSet edges = new LongLinkedOpenHashSet(4);
+  private final List<Change> changes = new ArrayList<>();
+
+  private Effects(Snapshot before, Snapshot after) {
+    this.before = before;
+    this.after = after;
+  }
+
+  public static List<Change> of(Store store, long revision) {
+    Effects effects = new Effects(store.history.pin(revision - 1), store.history.pin(revision));
+    store.touches.visitSubjects(revision - 1, revision, effects);
+    effects.vertices.forEach(effects::compareVertex);
+    effects.edges.forEach(effects::compareEdge);
+    return effects.changes;
+  }
+
+  @Override
+  public void vertex(int vertex, int label, long mask, long revision) {
+    vertices.add(vertex);
+  }
+
+  @Override
+  public void edge(long edge, long mask, long revision) {
+    edges.add(edge);
+  }
+
+  private void compareVertex(int vertex) {
+    boolean existed = before.hasVertex(vertex);
+    Map<String, Object> old = before.vertexProperties(vertex);
+    if (after.hasVertex(vertex)) {
+      Update update = difference(old, after.vertexProperties(vertex));
+      if (!existed || !update.set().isEmpty()) {
+        changes.add(new Change.Put(after.vertexId(vertex), update));
+      }
+    } else if (existed) {
+      changes.add(new Change.Delete(before.vertexId(vertex)));
+    }
+  }
+
+  private void compareEdge(long edge) {
+    boolean existed = before.hasEdge(edge);
+    if (after.hasEdge(edge)) {
+      Update update = difference(before.edgeProperties(edge), after.edgeProperties(edge));
+      if (!existed || !update.set().isEmpty()) {
+        changes.add(new Change.Link(after.edgeId(edge), update));
+      }
+    } else if (existed && after.hasVertex(after.from(edge)) && after.hasVertex(after.to(edge))) {
+      EdgeId id = before.edgeId(edge);
+      changes.add(new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
+    }
+  }
+
+  private static Update difference(Map<String, Object> old, Map<String, Object> now) {
+    Map<String, @Nullable Object> set = new TreeMap<>(now);
+    old.forEach((name, value) -> {
+      if (!set.remove(name, value)) {
+        set.putIfAbsent(name, null);
+      }
+    });
+    return Update.setting(set);
+  }
+}

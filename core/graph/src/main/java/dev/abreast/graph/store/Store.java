@@ -1,0 +1,113 @@
+package dev.abreast.graph.store;
+
+import dev.abreast.graph.Checkpoint;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Head;
+import dev.abreast.graph.index.Indexes;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Entities;
+import dev.abreast.graph.layout.ListOwners;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.memory.Allocator;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.HashIndex;
+import dev.abreast.graph.memory.Memory;
+import dev.abreast.graph.version.Cells;
+import dev.abreast.graph.version.History;
+import dev.abreast.graph.version.Horizon;
+import dev.abreast.graph.version.Touches;
+import dev.abreast.graph.version.UndoLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a graph that its writer and its readers share. */
+public final class Store {
+  public static final int MAX_LABELS_OR_TYPES = 1 << 16;
+  static final int MAX_PROPERTY_NAMES = 1 << 20;
+
+  /** Stands for this store in a cache, without keeping it alive. */
+  final Object token = new Object();
+
+  public final Memory memory = new Memory();
+  public final Horizon horizon = new Horizon();
+  public final UndoLog undo = new UndoLog(memory, horizon);
+  private final Allocator allocator = new Allocator(memory);
+
+  /** Vertices, and the {@link Edges} that have a cell. */
+  public final Entities entities;
+
+  /** Nodes of edge lists and of labels' trees, and large {@link Properties}. */
+  public final Cells parts = newCells(Cells.PARTS);
+
+  public final Names labels = new Names(1, "labels", MAX_LABELS_OR_TYPES);
+  public final Names types = new Names(2, "edge types", MAX_LABELS_OR_TYPES);
+  public final Names propertyNames = new Names(3, "property names", MAX_PROPERTY_NAMES);
+
+  public final Touches touches = new Touches(this);
+  public final Indexes indexes = new Indexes(this);
+  public final ListOwners owners = new ListOwners();
+  public final History history;
+
+  /** The checkpoint that an increment would add to, or null. */
+  public volatile Checkpoint.@Nullable Parent parent;
+
+  private final Bytes saved = new Bytes();
+
+  public Store(GraphOptions options, Head head, long expectedEntities) {
+    entities = newEntities(Cells.ENTITIES, expectedEntities);
+    history = new History(this, options, head);
+  }
+
+  public Cells newCells(int table) {
+    return new Cells(memory, allocator, undo, horizon, table);
+  }
+
+  public Entities newEntities(int table, long expectedSize) {
+    return new Entities(newCells(table), new HashIndex(memory, expectedSize), undo);
+  }
+
+  public List<Names> dictionaries() {
+    return List.of(labels, types, propertyNames);
+  }
+
+  /** Cancels every reader, and gives the memory back. */
+  public void close() {
+    horizon.moveTo(Long.MAX_VALUE, Long.MAX_VALUE);
+    memory.discard();
+  }
+
+  public boolean isClosed() {
+    return horizon.revision() == Long.MAX_VALUE;
+  }
+
+  /** Starts a run of writes that are kept or undone together. */
+  public void beginStep() {
+    undo.beginStep();
+    touches.beginStep();
+  }
+
+  public void keepStep() {
+    endStep(true);
+  }
+
+  public void undoStep() {
+    for (long entry = undo.stepStart(); entry < undo.head(); ) {
+      int length = undo.length(entry);
+      undo.readValue(entry, length, saved.clear());
+      (undo.table(entry) == Cells.PARTS ? parts : entities.cells).write(undo.cell(entry), saved);
+      entry = UndoLog.next(entry, length);
+    }
+    touches.undoStep();
+    endStep(false);
+  }
+
+  private void endStep(boolean kept) {
+    entities.endStep(kept);
+    parts.endStep(kept);
+    labels.endStep(kept);
+    types.endStep(kept);
+    propertyNames.endStep(kept);
+    indexes.endStep(kept);
+  }
+}

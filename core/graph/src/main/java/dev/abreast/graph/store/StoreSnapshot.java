@@ -1,0 +1,422 @@
+package dev.abreast.graph.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.graph.layout.EdgeEnds;
+import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.CacheWarmer;
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeWalk;
+import dev.abreast.graph.version.Cells;
+import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Store} as of one position in its undo log. */
+public final class StoreSnapshot implements Snapshot {
+  /** One thread's copies of records. It remembers the last vertex, which is often read again. */
+  private static final class Scratch {
+    final Entity vertex = new Entity();
+    final EdgeLists lists = new EdgeLists(vertex);
+    final Properties properties = new Properties();
+    final TreeWalk walk = new TreeWalk();
+    final EdgeEnds ends = new EdgeEnds();
+    final Bytes identity = new Bytes();
+    final CacheWarmer warmer = new CacheWarmer();
+
+    @Nullable Object token;
+    long position;
+
+    /** The cell that {@link #vertex} is a copy of, or {@link #NONE}. */
+    int cell = NONE;
+  }
+
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+  public final Store store;
+  public final long position;
+  private final long revision;
+  private final long timeMillis;
+
+  public StoreSnapshot(Store store, long revision, long timeMillis, long position) {
+    this.store = store;
+    this.revision = revision;
+    this.timeMillis = timeMillis;
+    this.position = position;
+  }
+
+  /** The writer's view, with the changes of the commit in progress. */
+  public static StoreSnapshot ofWriter(Store store) {
+    return new StoreSnapshot(store, Long.MAX_VALUE, 0, Cells.NEWEST);
+  }
+
+  @Override
+  public long revision() {
+    return revision;
+  }
+
+  @Override
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  @Override
+  public boolean isReadable() {
+    return revision >= store.horizon.revision() && position >= store.horizon.position();
+  }
+
+  @Override
+  public long mask(Name property) {
+    int accepted = store.propertyNames.acceptedSize();
+    Names.Entry known = store.propertyNames.find(property);
+    return known != null && known.number < accepted ? Keys.bit(known.number) : Keys.ALL_PROPERTIES;
+  }
+
+  @Override
+  public List<Name> labels() {
+    return IntStream.range(0, store.labels.acceptedSize())
+        .mapToObj(number -> store.labels.get(number).name)
+        .toList();
+  }
+
+  @Override
+  public int findVertex(Name label, Object id) {
+    Names.Entry known = store.labels.find(label);
+    if (known == null) {
+      return NONE;
+    }
+    Scratch scratch = SCRATCH.get();
+    Bytes identity = scratch.identity.clear().writeVarint(known.number + 1L);
+    if (id instanceof Long number) {
+      Values.writeInteger(number, identity.writeByte(Values.INTEGER));
+    } else if (id instanceof String text && Values.isWellFormed(text)) {
+      identity.writeByte(Values.STRING).writeSized(text.getBytes(UTF_8));
+    } else {
+      return NONE;
+    }
+    scratch.cell = NONE;
+    int cell = store.entities.find(identity, position, scratch.vertex);
+    store.horizon.checkPosition(position);
+    store.horizon.checkRevision(revision);
+    if (cell == 0 || !scratch.vertex.isAlive()) {
+      return NONE;
+    }
+    remember(cell, scratch);
+    return cell;
+  }
+
+  @Override
+  public boolean hasVertex(int vertex) {
+    return load(vertex, SCRATCH.get()).isAlive();
+  }
+
+  @Override
+  public Name label(int vertex) {
+    return store.labels.get(vertexIdentity(vertex).readVarint() - 1).name;
+  }
+
+  @Override
+  public Object id(int vertex) {
+    Bytes identity = vertexIdentity(vertex);
+    identity.readVarint();
+    return Values.read(identity.readByte(), identity);
+  }
+
+  @Override
+  public @Nullable Object vertexProperty(int vertex, Name property) {
+    Names.Entry known = store.propertyNames.find(property);
+    return known == null ? null : propertiesOfVertex(vertex).get(known.number);
+  }
+
+  @Override
+  public Map<String, Object> vertexProperties(int vertex) {
+    return propertiesOfVertex(vertex).toMap(store.propertyNames);
+  }
+
+  @Override
+  public VertexId vertexId(int vertex) {
+    return new VertexId(label(vertex).text(), id(vertex));
+  }
+
+  @Override
+  public Vertex vertex(int vertex) {
+    return new Vertex(vertexId(vertex), vertexProperties(vertex));
+  }
+
+  @Override
+  public boolean hasEdge(long edge) {
+    return seekEdge(edge, SCRATCH.get());
+  }
+
+  @Override
+  public int from(long edge) {
+    return Edges.cell(edge) == 0 ? Edges.packedFrom(edge) : ends(edge).from;
+  }
+
+  @Override
+  public int to(long edge) {
+    return Edges.cell(edge) == 0 ? Edges.packedTo(edge) : ends(edge).to;
+  }
+
+  @Override
+  public Name type(long edge) {
+    return store.types.get(Edges.cell(edge) == 0 ? Edges.packedType(edge) : ends(edge).type).name;
+  }
+
+  @Override
+  public String key(long edge) {
+    return ends(edge).key();
+  }
+
+  @Override
+  public @Nullable Object edgeProperty(long edge, Name property) {
+    Names.Entry known = store.propertyNames.find(property);
+    return known == null ? null : propertiesOfEdge(edge).get(known.number);
+  }
+
+  @Override
+  public Map<String, Object> edgeProperties(long edge) {
+    return propertiesOfEdge(edge).toMap(store.propertyNames);
+  }
+
+  @Override
+  public EdgeId edgeId(long edge) {
+    return new EdgeId(vertexId(from(edge)), type(edge).text(), vertexId(to(edge)), key(edge));
+  }
+
+  @Override
+  public Edge edge(long edge) {
+    return new Edge(edgeId(edge), edgeProperties(edge));
+  }
+
+  @Override
+  public Cursor edges(int vertex, @Nullable Name type, Direction direction, Cursor cursor) {
+    return openEdges(vertex, type, direction, 0, TreeWalk.END, cursor);
+  }
+
+  @Override
+  public Cursor edgesBetween(int from, @Nullable Name type, int to, Cursor cursor) {
+    return openEdges(
+        from, type, Direction.OUT, Node.key(to, 0), Node.key(to, Integer.MAX_VALUE), cursor);
+  }
+
+  private Cursor openEdges(
+      int vertex, @Nullable Name type, Direction direction, long first, long last, Cursor cursor) {
+    Names.Entry known = type == null ? null : store.types.find(type);
+    return type != null && known == null
+        ? cursor.openNothing()
+        : cursor.openEdges(this, vertex, known, direction, first, last);
+  }
+
+  @Override
+  public Cursor vertices(@Nullable Name label, Cursor cursor) {
+    store.horizon.checkRevision(revision);
+    Names.Entry known = label == null ? null : store.labels.find(label);
+    return label != null && known == null ? cursor.openNothing() : cursor.openVertices(this, known);
+  }
+
+  @Override
+  public boolean hasIndex(Name label, Name property) {
+    return index(label, property, false) != null;
+  }
+
+  @Override
+  public Cursor verticesWith(Name label, Name property, Object value, Cursor cursor) {
+    PropertyIndex index = requiredIndex(label, property, false);
+    return cursor.openIndex(this, index, index.place(value), index.place(value), value);
+  }
+
+  @Override
+  public boolean hasRangeIndex(Name label, Name property) {
+    return index(label, property, true) != null;
+  }
+
+  @Override
+  public Cursor verticesWithin(Name label, Name property, int first, int last, Cursor cursor) {
+    return cursor.openIndex(this, requiredIndex(label, property, true), first, last, null);
+  }
+
+  private @Nullable PropertyIndex index(Name label, Name property, boolean isForRanges) {
+    PropertyIndex index = store.indexes.find(label, property, isForRanges);
+    return index != null && index.answersAt(revision) ? index : null;
+  }
+
+  private PropertyIndex requiredIndex(Name label, Name property, boolean isForRanges) {
+    PropertyIndex index = index(label, property, isForRanges);
+    if (index == null) {
+      throw new IllegalStateException(
+          "revision " + revision + " has no index on " + label + "." + property);
+    }
+    return index;
+  }
+
+  @Override
+  public boolean leadsOnlyTo(Name type, Direction direction, Name label) {
+    Names.Entry knownType = store.types.find(type);
+    Names.Entry knownLabel = store.labels.find(label);
+    return knownType != null
+        && knownLabel != null
+        && store.owners.areAll(EdgeLists.code(knownType.number, direction.reverse()), knownLabel);
+  }
+
+  @Override
+  public long estimateDegree(int vertex, @Nullable Name type, Direction direction) {
+    Names.Entry known = type == null ? null : store.types.find(type);
+    if (type != null && known == null) {
+      return 0;
+    }
+    Scratch scratch = SCRATCH.get();
+    long degree = 0;
+    for (EdgeLists lists = scratch.lists.rewind(load(vertex, scratch)); lists.next(); ) {
+      if (lists.code == EdgeLists.code(known == null ? lists.type() : known.number, direction)) {
+        degree +=
+            lists.root == 0
+                ? scratch.vertex.bytes.data[lists.treeAt] & Node.MAX_COUNT
+                : scratch.walk.estimateSize(store.parts, lists.root, position);
+      }
+    }
+    return degree;
+  }
+
+  @Override
+  public long estimateVertices(@Nullable Name label) {
+    return count(store.labels, label);
+  }
+
+  @Override
+  public long estimateEdges(@Nullable Name type) {
+    return count(store.types, type);
+  }
+
+  private static long count(Names names, @Nullable Name name) {
+    if (name == null) {
+      return names.totalCount();
+    }
+    Names.Entry known = names.find(name);
+    return known == null ? 0 : known.count;
+  }
+
+  /** Pulls the vertices of {@code walk}'s leaf, from the current one on, into the cache. */
+  public void prefetchVertices(TreeWalk walk, int shiftInKey) {
+    CacheWarmer warmer = SCRATCH.get().warmer;
+    for (int i = -1; i < walk.keysAhead(); i++) {
+      store.entities.cells.warmSlot((int) (walk.keyAhead(i) >>> shiftInKey), warmer);
+    }
+    warmer.load(store.memory);
+    for (int i = -1; i < walk.keysAhead(); i++) {
+      store.entities.cells.warmValue((int) (walk.keyAhead(i) >>> shiftInKey), warmer);
+    }
+    warmer.load(store.memory);
+  }
+
+  /** A property of the edge that {@code walk} is at, in an outgoing list. */
+  public @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
+    Names.Entry known = store.propertyNames.find(property);
+    return known == null ? null : walk.properties(store.parts, position, scratch).get(known.number);
+  }
+
+  public Entity read(int cell, Entity out) {
+    store.horizon.checkRevision(revision);
+    return store.entities.read(cell, position, out);
+  }
+
+  /**
+   * The identity of a vertex or an edge, given its record here. If that is not alive, it may not
+   * have been made yet, so {@code record} is overwritten with the newest revision's. The writer is
+   * ahead of that revision, and keeps what it has.
+   */
+  public Bytes identity(int cell, Entity record, boolean isEdge) {
+    if (!record.isAlive() && position != Cells.NEWEST) {
+      store.history.pinNewest().read(cell, record);
+    }
+    if (record.bytes.length > 0) {
+      Bytes identity = record.identity();
+      if (isEdge == (identity.data[identity.at] == Edges.IDENTITY_MARK)) {
+        return identity;
+      }
+    }
+    throw store.horizon.compacted("the revision that a handle came from");
+  }
+
+  private Bytes vertexIdentity(int vertex) {
+    Scratch scratch = SCRATCH.get();
+    if (!load(vertex, scratch).isAlive()) {
+      scratch.cell = NONE;
+    }
+    return identity(vertex, scratch.vertex, false);
+  }
+
+  private Entity load(int vertex, Scratch scratch) {
+    @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
+    boolean isSameStore = scratch.token == store.token;
+    if (scratch.cell == vertex && scratch.position == position && isSameStore && vertex != NONE) {
+      store.horizon.checkRevision(revision);
+    } else {
+      scratch.cell = NONE;
+      read(vertex, scratch.vertex);
+      remember(vertex, scratch);
+    }
+    return scratch.vertex;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
+  private void remember(int vertex, Scratch scratch) {
+
+    if (position != Cells.NEWEST) {
+      // Under G1, storing a reference in an old object costs a memory fence, even if it was there.
+      if (scratch.token != store.token) {
+        scratch.token = store.token;
+      }
+      scratch.position = position;
+      scratch.cell = vertex;
+    }
+  }
+
+  private Properties propertiesOfVertex(int vertex) {
+    Scratch scratch = SCRATCH.get();
+    Entity record = load(vertex, scratch);
+    return record.isAlive()
+        ? scratch.properties.open(record.body(), store.parts, position)
+        : scratch.properties.clear();
+  }
+
+  private Properties propertiesOfEdge(long edge) {
+    Scratch scratch = SCRATCH.get();
+    return seekEdge(edge, scratch)
+        ? scratch.walk.properties(store.parts, position, scratch.properties)
+        : scratch.properties.clear();
+  }
+
+  private EdgeEnds ends(long edge) {
+    return SCRATCH.get().ends.read(edge, this);
+  }
+
+  /** Puts the scratch walk on the edge's entry in its outgoing list, if it has one. */
+  private boolean seekEdge(long edge, Scratch scratch) {
+    EdgeEnds ends = scratch.ends.read(edge, this);
+    EdgeLists lists = scratch.lists.rewind(load(ends.from, scratch));
+    if (!lists.seek(EdgeLists.code(ends.type, Direction.OUT))) {
+      return false;
+    }
+    long key = Node.key(ends.to, ends.cell);
+    lists.open(scratch.walk, store.parts, position, key, key);
+    return scratch.walk.next();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.abreast.graph.tree;
+
+import dev.abreast.graph.version.Cells;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Changes B-trees whose {@link Node}s are cells. A tree's root keeps its cell for life, so a change
+ * usually rewrites one leaf and nothing else. Nodes are freed when empty, and never merged.
+ */
+public final class TreeEditor {
+  /** Small, because each change copies its leaf into history. */
+  private static final int MAX_LEAF_BYTES = 248;
+
+  private static final int MAX_INNER_BYTES = 504;
+
+  /** One node on the way from the root to a leaf. */
+  private static final class Level {
+    final Node node = new Node();
+    int cell;
+    int childIndex;
+  }
+
+  private final Cells cells;
+  private final List<Level> path = new ArrayList<>();
+  private final Node right = new Node();
+  private int leafDepth;
+  private long soughtKey;
+  private boolean isLastLeaf;
+
+  public TreeEditor(Cells cells) {
+    this.cells = cells;
+  }
+
+  /** Makes an empty tree that is empty at every earlier revision too, and returns its root. */
+  public int plant() {
+    int root = cells.allocateUnused();
+    cells.write(root, right.clearToLeaf().bytes);
+    return root;
+  }
+
+  public void add(int root, long key) {
+    Node leaf = seek(root, key);
+    int index = leaf.search(key);
+    if (!leaf.holds(index, key)) {
+      leaf.insert(index, key);
+      save();
+    }
+  }
+
+  public void remove(int root, long key) {
+    Node leaf = seek(root, key);
+    int index = leaf.search(key);
+    if (leaf.holds(index, key)) {
+      leaf.remove(index, index + 1);
+      save();
+    }
+  }
+
+  /** A copy of the leaf that {@code key} belongs in. Change one entry, then call {@link #save}. */
+  public Node seek(int root, long key) {
+    soughtKey = key;
+    isLastLeaf = true;
+    int cell = root;
+    for (leafDepth = 0; ; leafDepth++) {
+      if (leafDepth == path.size()) {
+        path.add(new Level());
+      }
+      Level level = path.get(leafDepth);
+      level.cell = cell;
+      Node node = level.node.read(cells, cell, Cells.NEWEST);
+      if (!node.isInner()) {
+        return node;
+      }
+      level.childIndex = node.childIndex(key);
+      isLastLeaf &= level.childIndex == node.count() - 1;
+      cell = node.child(level.childIndex);
+    }
+  }
+
+  /** Stores the leaf from {@link #seek}, and returns whether the tree still has an entry. */
+  public boolean save() {
+    int depth = leafDepth;
+    while (depth > 0 && fixInParent(path.get(depth), path.get(depth - 1))) {
+      depth--;
+    }
+    Level level = path.get(depth);
+    if (depth == 0) {
+      fixRoot(level.node);
+    }
+    cells.write(level.cell, level.node.bytes);
+    return level.node.count() > 0;
+  }
+
+  /** Frees an empty node or splits a full one, and returns whether that changed the parent. */
+  private boolean fixInParent(Level level, Level parent) {
+    if (level.node.count() == 0) {
+      cells.free(level.cell);
+      parent.node.remove(parent.childIndex, parent.childIndex + 1);
+      return true;
+    }
+    if (isFull(level.node)) {
+      int rightCell = split(level.node);
+      cells.write(level.cell, level.node.bytes);
+      parent.node.insertChild(parent.childIndex + 1, right.key(0), rightCell);
+      return true;
+    }
+    return false;
+  }
+
+  private void fixRoot(Node root) {
+    if (isFull(root)) {
+      int rightCell = split(root);
+      int leftCell = cells.allocate();
+      cells.write(leftCell, root.bytes);
+      root.clearToInner().insertChild(0, 0, leftCell);
+      root.insertChild(1, right.key(0), rightCell);
+    }
+    while (root.isInner() && root.count() == 1) {
+      int onlyChild = root.child(0);
+      root.read(cells, onlyChild, Cells.NEWEST);
+      cells.free(onlyChild);
+    }
+  }
+
+  private static boolean isFull(Node node) {
+    return node.count() == Node.MAX_COUNT
+        || node.bytes.length > (node.isInner() ? MAX_INNER_BYTES : MAX_LEAF_BYTES);
+  }
+
+  /** Moves the upper part of {@code node} to {@link #right}, and returns that one's new cell. */
+  private int split(Node node) {
+    int count = node.count();
+    // Keys that arrive in ascending order leave full nodes behind them.
+    boolean appended = isLastLeaf && (node.isInner() || node.key(count - 1) == soughtKey);
+    int kept = appended ? count - 1 : count / 2;
+    right.copy(node.bytes, 0, node.bytes.length).remove(0, kept);
+    node.remove(kept, count);
+    int cell = cells.allocate();
+    cells.write(cell, right.bytes);
+    return cell;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.abreast.graph.version;
+
+import static dev.abreast.graph.Direction.IN;
+import static dev.abreast.graph.Direction.OUT;
+
+import dev.abreast.graph.KeyVisitor;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.memory.PagedLog;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.graph.tree.Node;
+
+/**
+ * What each revision in history touched. A touch is two longs, a subject and a value, and is turned
+ * into {@link Keys} only when somebody asks.
+ */
+public final class Touches {
+  // A subject that is not negative is an edge, and its value a mask. The others hold a vertex in
+  // their low half, and above it either a label, with a mask as value, or a mark that the value is
+  // a key.
+  private static final long VERTEX = Long.MIN_VALUE;
+  private static final int READY_KEY = Store.MAX_LABELS_OR_TYPES;
+  private static final int TOUCH_BYTES = 16;
+  private static final long ANY_LABEL = Keys.label(null);
+
+  /** Receives the vertices and edges that a revision touched. */
+  public interface SubjectVisitor {
+    void vertex(int vertex, int label, long mask, long revision);
+
+    void edge(long edge, long mask, long revision);
+
+    default void key(long key, int vertex, long revision) {}
+  }
+
+  private final Store store;
+  private final PagedLog log;
+  private long stepStart;
+
+  public Touches(Store store) {
+    this.store = store;
+    this.log = new PagedLog(store.memory);
+  }
+
+  public void vertex(int vertex, int label, long mask) {
+    log.append(VERTEX | Node.key(label, vertex));
+    log.append(mask);
+  }
+
+  public void edge(long edge, long mask) {
+    log.append(edge);
+    log.append(mask);
+  }
+
+  /** Touches the {@link Keys#EXISTENCE} of a key. */
+  public void key(long key, int vertex) {
+    vertex(vertex, READY_KEY, key);
+  }
+
+  long head() {
+    return log.head();
+  }
+
+  public void beginStep() {
+    stepStart = log.head();
+  }
+
+  public void undoStep() {
+    log.truncate(stepStart);
+  }
+
+  void dropBefore(long position) {
+    log.dropBefore(position);
+  }
+
+  public void visitSubjects(long after, long upTo, SubjectVisitor visitor) {
+    long position = store.history.touchesEnd(after);
+    store.horizon.checkRevision(after);
+    for (long revision = after + 1; revision <= upTo; revision++) {
+      long end = store.history.touchesEnd(revision);
+      for (; position < end; position += TOUCH_BYTES) {
+        long subject = log.get(position);
+        long value = log.get(position + Long.BYTES);
+        store.horizon.checkRevision(after);
+        int label = Node.high(subject & ~VERTEX);
+        if (subject >= 0) {
+          visitor.edge(subject, value, revision);
+        } else if (label == READY_KEY) {
+          visitor.key(value, (int) subject, revision);
+        } else {
+          visitor.vertex((int) subject, label, value, revision);
+        }
+      }
+    }
+    store.horizon.checkRevision(after);
+  }
+
+  public void visitKeys(long after, StoreSnapshot upTo, KeyVisitor keys) {
+    visitSubjects(
+        after,
+        upTo.revision(),
+        new SubjectVisitor() {
+          @Override
+          public void vertex(int vertex, int label, long mask, long revision) {
+            keys.touched(Keys.vertex(vertex), mask, vertex, revision);
+            keys.touched(Keys.label(store.labels.get(label).name), mask, vertex, revision);
+            keys.touched(ANY_LABEL, mask, vertex, revision);
+          }
+
+          @Override
+          public void edge(long edge, long mask, long revision) {
+            int from = upTo.from(edge);
+            int to = upTo.to(edge);
+            Name type = upTo.type(edge);
+            keys.touched(Keys.edges(from, type, OUT), mask, edge, revision);
+            keys.touched(Keys.edges(from, null, OUT), mask, edge, revision);
+            keys.touched(Keys.edges(to, type, IN), mask, edge, revision);
+            keys.touched(Keys.edges(to, null, IN), mask, edge, revision);
+          }
+
+          @Override
+          public void key(long key, int vertex, long revision) {
+            keys.touched(key, Keys.EXISTENCE, vertex, revision);
+          }
+        });
+  }
+}

@@ -1,0 +1,157 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.link;
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.graph.Graphs.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.graph.index.Indexes;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.VertexId;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** What history keeps, and what it all costs in memory. */
+class HistoryTest {
+  private static final VertexId DEPOT = new VertexId("Depot", 0);
+  private static final GraphOptions NO_HISTORY = new GraphOptions(0, 0);
+
+  @Test
+  void aRevisionStaysForAMinuteAfterItWasLastCurrent() {
+    Graph graph = new Graph();
+    graph.apply(1000, Commit.of(put(DEPOT, "open", true)));
+    graph.apply(500_000, Commit.of(put(DEPOT, "open", false)));
+    Snapshot first = graph.pin(1);
+    graph.apply(560_000, Commit.of());
+    assertThat(Graphs.property(first, DEPOT, "open")).isEqualTo(true);
+
+    graph.apply(560_001, Commit.of());
+    assertThat(graph.oldestRevision()).isEqualTo(2);
+    assertThat(first.isReadable()).isFalse();
+    assertCompacted(() -> Graphs.property(first, DEPOT, "open"));
+    assertCompacted(() -> graph.pin(1));
+    assertCompacted(() -> graph.changes(1, 2, (_, _, _, _) -> {}));
+  }
+
+  @Test
+  void everyVersionOfAHotKeyCanBeReadAndOldOnesGoWhenBytesRunOut() {
+    Graph graph = new Graph(new GraphOptions(60_000, 16 << 20));
+    for (int i = 0; i < 400_000; i++) {
+      graph.apply(0, Commit.of(Graphs.add(DEPOT, "count", 1L)));
+    }
+    assertThat(graph.stats().historyBytes()).isBetween(15L << 20, 16L << 20);
+    assertThat(graph.stats().memoryBytes()).isLessThan(18 << 20);
+    assertThat(graph.stats().historyRevisions()).isGreaterThan(120_000);
+    // A walk along the versions would make this loop take hours.
+    for (long revision = graph.oldestRevision(); revision <= graph.revision(); revision++) {
+      assertThat(Graphs.property(graph.pin(revision), DEPOT, "count")).isEqualTo(revision);
+    }
+  }
+
+  @Test
+  void aFloodOfRefusedCommitsHoldsBoundedMemory() {
+    Graph graph = new Graph(NO_HISTORY);
+    graph.apply(0, Commit.of(put(DEPOT, "text", "x".repeat(1 << 20))));
+    for (int i = 0; i < 300; i++) {
+      graph.apply(0, Commit.of(put(DEPOT, "n", 1L), Graphs.add(DEPOT, "text", 1L)));
+    }
+    assertThat(graph.stats().memoryBytes()).isLessThan(80 << 20);
+    assertThat(Graphs.contents(graph.pin(1)).vertices().get(DEPOT)).containsOnlyKeys("text");
+  }
+
+  @Test
+  void changingOneEdgeOfAHubCopiesOneLeaf() {
+    Graph graph = new Graph();
+    graph.apply(0, Commit.of(put(DEPOT)));
+    applyAll(graph, 0, 300_000, id -> put(truck(id)));
+    applyAll(graph, 0, 300_000, id -> link(DEPOT, "HAS", truck(id * 7919 % 300_000)));
+    long before = graph.stats().historyBytes();
+    graph.apply(0, Commit.of(new Change.Unlink(new EdgePattern(DEPOT, "HAS", truck(1234)))));
+    assertThat(graph.stats().historyBytes() - before).isLessThan(512);
+
+    Snapshot snapshot = graph.pinNewest();
+    int depot = Graphs.find(snapshot, DEPOT);
+    assertThat(Graphs.edges(snapshot.edges(depot, null, Direction.OUT, new Cursor())))
+        .hasSize(299_999);
+    assertThat(snapshot.estimateDegree(depot, Name.of("HAS"), Direction.OUT))
+        .isBetween(100_000L, 900_000L);
+    assertThat(snapshot.estimateDegree(depot, null, Direction.IN)).isZero();
+    assertThat(snapshot.estimateDegree(Graphs.find(snapshot, truck(1)), null, Direction.IN))
+        .isOne();
+  }
+
+  @Test
+  void theSpaceOfDeletedThingsIsUsedAgain() {
+    Graph graph = new Graph(NO_HISTORY);
+    graph.apply(0, Commit.of(put(DEPOT)));
+    long[] bytes = new long[6];
+    for (int round = 0; round < bytes.length; round++) {
+      long first = round * 100_000L;
+      applyAll(graph, first, 100_000, id -> put(truck(id), "plate", "T" + id));
+      applyAll(graph, first, 100_000, id -> link(truck(id), "AT", DEPOT));
+      bytes[round] = graph.stats().memoryBytes();
+      applyAll(graph, first, 100_000, id -> new Change.Delete(truck(id)));
+    }
+    assertThat(bytes[5]).isLessThan(bytes[1] * 11 / 10);
+  }
+
+  @Test
+  void recordsThatAllGrowLeaveNoTrailOfFreeBlocks() {
+    Graph graph = new Graph(NO_HISTORY);
+    graph.apply(0, Commit.of(put(DEPOT)));
+    applyAll(graph, 0, 100_000, id -> put(truck(id)));
+    for (String type : List.of("A", "B", "C", "D", "E", "F", "G", "H")) {
+      applyAll(graph, 0, 100_000, id -> link(truck(id), type, DEPOT));
+    }
+    assertThat(graph.stats().memoryBytes() / graph.stats().edges()).isLessThan(22);
+  }
+
+  @Test
+  void queriesCannotMakeIndexesWithoutBound() {
+    Graph graph = new Graph();
+    Name label = Name.of("Truck");
+    for (int i = 0; i < Indexes.MAX_COUNT; i++) {
+      assertThat(graph.buildIndex(label, Name.of("p" + i))).isTrue();
+    }
+    assertThatThrownBy(() -> graph.buildIndex(label, Name.of("more")))
+        .hasMessageContaining("at most");
+    assertThat(graph.buildIndex(label, Name.of("p0"))).isTrue();
+  }
+
+  @Test
+  void anEmptyGraphIsSmall() {
+    assertThat(new Graph().stats().memoryBytes()).isLessThan(512 << 10);
+  }
+
+  @Test
+  void aClosedGraphCancelsItsReaders() {
+    Graph graph = new Graph();
+    graph.apply(0, Commit.of(put(DEPOT)));
+    Snapshot snapshot = graph.pinNewest();
+    int depot = Graphs.find(snapshot, DEPOT);
+    graph.close();
+    assertCompacted(() -> Graphs.find(snapshot, DEPOT));
+    assertCompacted(() -> snapshot.hasVertex(depot));
+  }
+
+  private static void applyAll(Graph graph, long first, int count, LongFunction<Change> change) {
+    for (long from = first; from < first + count; from += 1000) {
+      graph.apply(
+          0, new Commit(List.of(), LongStream.range(from, from + 1000).mapToObj(change).toList()));
+    }
+  }
+
+  private static void assertCompacted(ThrowingCallable read) {
+    assertThatThrownBy(read)
+        .isInstanceOfSatisfying(
+            AbreastException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.COMPACTED));
+  }
+}

@@ -1,0 +1,206 @@
+package dev.abreast.live;
+
+import dev.abreast.live.console.Subscription;
+import dev.abreast.live.read.ReadGate;
+import dev.abreast.live.read.Reads;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups and reads of one connection. Only its lane's thread may call it.
+ *
+ * <p>Pushes and the results of reads wait until the outlet is writable. The short answers to
+ * requests do not, so the caller should stop taking requests while it isn't.
+ */
+public final class Console {
+  private final Lane lane;
+  private final Outlet outlet;
+  private final Long2ObjectMap<Subscription> groups = new Long2ObjectLinkedOpenHashMap<>(1);
+
+  /** Groups with a cut that waits for the socket. They take turns, so that none starves. */
+  private final ArrayDeque<Subscription> blocked = new ArrayDeque<>(0);
+
+  private @Nullable ReadGate reads;
+  private boolean noticeQueued;
+  private boolean unflushed;
+  private boolean closed;
+
+  Console(Lane lane, Outlet outlet) {
+    this.lane = lane;
+    this.outlet = outlet;
+  }
+
+  /**
+   * Answers a request about groups or reads, or one that the decoder refused. Commits, tokens and
+   * change feeds are the caller's.
+   */
+  public void handle(Request request) {
+    if (!closed) {
+      lane.run(() -> dispatch(request));
+    }
+  }
+
+  /** Tells that the outlet has room again. */
+  public void onWritable() {
+    noticeQueued = false;
+    if (!closed && (!blocked.isEmpty() || reads != null)) {
+      lane.execute(this::unblock);
+    }
+  }
+
+  /**
+   * Tells each group that lags so, now. Call it every second and before each {@code alive}: the
+   * lane's own sweep waits behind its pushes, and other messages would make old data look live.
+   */
+  public void checkLag() {
+    if (!closed && !groups.isEmpty()) {
+      long nodeLagMillis = lane.engine.lagMillis();
+      // A copy, since a send that fails may close the console.
+      lane.run(() -> List.copyOf(groups.values()).forEach(group -> group.checkLag(nodeLagMillis)));
+    }
+  }
+
+  /** Ends every group and read with no message, since the connection is gone. */
+  public void close() {
+    closed = true;
+    List.copyOf(groups.values()).forEach(Subscription::end);
+    if (reads != null) {
+      reads.cancelAll();
+    }
+  }
+
+  /** Whether a group has this id, which the caller must then not give to a change feed. */
+  public boolean hasGroup(long id) {
+    return groups.containsKey(id);
+  }
+
+  private void dispatch(Request request) {
+    long id = request.id();
+    Subscription group = groups.get(id);
+    Reads node = lane.engine.reads;
+    switch (request) {
+      case Request.Modify _ when group != null -> group.modify(request);
+      case Request.Invalid invalid when group != null && invalid.isModify() ->
+          group.modify(request);
+      case Request.Sync sync when group != null -> group.sync(sync.min());
+      case Request.Modify _ -> send(Response.Refused.modify(id, noSuchGroup(id)));
+      case Request.Sync _ -> send(new Response.Refused(id, noSuchGroup(id)));
+      case Request.Invalid invalid -> sendLast(invalid.answer());
+      case Request.Unsubscribe _ -> sendLast(new Response.Unsubscribed(id));
+      case Request.Subscribe _ when group != null ->
+          group.fail(
+              new Failure(
+                  ErrorCode.BAD_REQUEST,
+                  "id: %d was another group's, which has now ended; give each its own"
+                      .formatted(id)));
+      case Request.Subscribe subscribe -> subscribe(subscribe);
+      case Request.Query query -> reads().start(id, (gate, to) -> node.query(query, gate, to));
+      case Request.Explain ask -> reads().start(id, (gate, to) -> node.explain(ask, gate, to));
+      case Request.Auth _, Request.Commit _, Request.Changes _ ->
+          throw new IllegalArgumentException("not a console's request: " + request);
+    }
+  }
+
+  private void subscribe(Request.Subscribe request) {
+    Failure refusal = lane.engine.reasonToRefuseGroups();
+    if (refusal != null) {
+      send(Refusals.answer(lane.engine.context, request.id(), refusal));
+      return;
+    }
+    var group = new Subscription(request.id(), this, lane);
+    groups.put(request.id(), group);
+    lane.add(group);
+    group.open(request);
+  }
+
+  private static Failure noSuchGroup(long id) {
+    return new Failure(ErrorCode.BAD_REQUEST, "id: no group on this connection has the id " + id);
+  }
+
+  private ReadGate reads() {
+    if (reads == null) {
+      reads = new ReadGate(this, lane);
+    }
+    return reads;
+  }
+
+  private void unblock() {
+    if (reads != null) {
+      reads.admit();
+    }
+    while (!blocked.isEmpty() && isWritable()) {
+      Subscription group = blocked.remove();
+      group.blocked = false;
+      group.deliver();
+    }
+  }
+
+  /** Sends an answer that ends the group with its id, if there is one. */
+  public void sendLast(Response answer) {
+    Subscription group = groups.get(answer.id());
+    if (group != null) {
+      group.end();
+    }
+    send(answer);
+  }
+
+  public void block(Subscription group) {
+    if (!group.blocked) {
+      group.blocked = true;
+      blocked.add(group);
+    }
+  }
+
+  public void forget(Subscription group) {
+    groups.remove(group.id);
+    lane.remove(group);
+    if (group.blocked) {
+      blocked.remove(group);
+    }
+  }
+
+  /** A full outlet takes one notice each time that it drains, so notices never crowd out pushes. */
+  public boolean takeRoomForNotice() {
+    if (isWritable()) {
+      return true;
+    }
+    boolean room = !noticeQueued;
+    noticeQueued = true;
+    return room;
+  }
+
+  public boolean isWritable() {
+    return !closed && outlet.isWritable();
+  }
+
+  public void send(Response response) {
+    byte[] json = ResponseJson.encode(response);
+    send(json, json.length);
+  }
+
+  /** Sends a message, which the lane flushes when its task ends. */
+  public void send(byte[] json, int length) {
+    if (!closed) {
+      if (!unflushed) {
+        unflushed = true;
+        lane.flushLater(this);
+      }
+      outlet.send(json, 0, length);
+    }
+  }
+
+  void flush() {
+    unflushed = false;
+    if (!closed) {
+      outlet.flush();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.abreast.live;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.live.budget.MemoryMeter;
+import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.budget.SlowLane;
+import dev.abreast.live.route.WatchIndex;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
+import dev.abreast.view.Planner;
+import dev.abreast.view.ViewLimits;
+import org.jspecify.annotations.Nullable;
+
+/** What all parts of one engine share. Any thread may use any of it. */
+public final class Context {
+  private static final long REQUEST_AGAIN_MILLIS = 500;
+
+  public final LiveOptions options;
+  public final Host host;
+  public final ClusterLink cluster;
+  public final Planner planner;
+  public final SlowLane slowLane;
+  public final MemoryMeter memory;
+  public final RequestMemory requests;
+  public final Counters counters = new Counters();
+  public final WatchIndex watches = new WatchIndex();
+
+  /**
+   * Replaced when the node catches up by checkpoint. Handles mean nothing across that, but its
+   * revision never goes back, so a wait that has ended stays satisfied.
+   */
+  public volatile Graph graph;
+
+  /** The graph that takes over once it is no older than {@link #graph}. */
+  private volatile @Nullable Graph successor;
+
+  private long requestedRevision;
+  private long requestedMillis;
+
+  Context(Graph graph, LiveOptions options, Host host, ClusterLink cluster) {
+    this.graph = graph;
+    this.options = options;
+    this.host = host;
+    this.cluster = cluster;
+    planner =
+        new Planner(
+            new ViewLimits(
+                Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()));
+    slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
+    requests = new RequestMemory(options.memoryBytes() / 4);
+    memory = new MemoryMeter(options.memoryBytes());
+  }
+
+  synchronized void replaceGraph(Graph next) {
+    successor = next;
+    promoteSuccessor();
+  }
+
+  /** Call this whenever the newest graph may have advanced. */
+  void promoteSuccessor() {
+    if (successor != null) {
+      synchronized (this) {
+        Graph next = successor;
+        if (next != null && next.revision() >= graph.revision()) {
+          graph = next;
+          successor = null;
+        }
+      }
+    }
+  }
+
+  /** Whether the graph has been given up for one that is still older. */
+  public boolean isBetweenGraphs() {
+    return successor != null;
+  }
+
+  public Graph readableGraph() {
+    if (isBetweenGraphs()) {
+      throw new AbreastException(
+          ErrorCode.BEHIND, "this node is copying the graph from another; try another node");
+    }
+    return graph;
+  }
+
+  /** Has the cluster commit, unless the graph has this revision or it was just asked for. */
+  public void requestRevision(long revision) {
+    if (graph.revision() < revision && isNewRequest(revision)) {
+      cluster.requestEmptyCommit();
+    }
+  }
+
+  private synchronized boolean isNewRequest(long revision) {
+    long nowMillis = nowMillis();
+    if (revision <= requestedRevision && nowMillis - requestedMillis < REQUEST_AGAIN_MILLIS) {
+      return false;
+    }
+    requestedRevision = revision;
+    requestedMillis = nowMillis;
+    return true;
+  }
+
+  public long nowMillis() {
+    return host.monotonicMillis().getAsLong();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.abreast.live;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The running numbers behind {@link LiveStats}, which says what each one means. */
+public final class Counters {
+  public final AtomicInteger groups = new AtomicInteger();
+  public final AtomicInteger groupsStarting = new AtomicInteger();
+  public final AtomicInteger groupsBehind = new AtomicInteger();
+  public final AtomicInteger views = new AtomicInteger();
+  public final AtomicInteger viewsAway = new AtomicInteger();
+  public final AtomicInteger reads = new AtomicInteger();
+  public final LongAdder watches = new LongAdder();
+  public final LongAdder batches = new LongAdder();
+  public final LongAdder advances = new LongAdder();
+  public final LongAdder slowAdvances = new LongAdder();
+  public final LongAdder snapshots = new LongAdder();
+  public final LongAdder deltas = new LongAdder();
+  public final LongAdder pushedBytes = new LongAdder();
+  public final LongAdder mergedCuts = new LongAdder();
+  public final LongAdder resyncs = new LongAdder();
+  public final LongAdder laggingNotices = new LongAdder();
+  final LongAdder refusals = new LongAdder();
+  final LongAdder tooExpensive = new LongAdder();
+
+  LiveStats read(long memoryBytes) {
+    return new LiveStats(
+        groups.get(),
+        groupsStarting.get(),
+        views.get(),
+        viewsAway.get(),
+        watches.sum(),
+        memoryBytes,
+        reads.get(),
+        batches.sum(),
+        advances.sum(),
+        slowAdvances.sum(),
+        snapshots.sum(),
+        deltas.sum(),
+        pushedBytes.sum(),
+        mergedCuts.sum(),
+        resyncs.sum(),
+        laggingNotices.sum(),
+        refusals.sum(),
+        tooExpensive.sum());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.abreast.live.budget;
+
+import dev.abreast.live.Refusals;
+import dev.abreast.model.AbreastException;
+import dev.abreast.view.operator.Plan;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The estimated memory of all views and running reads. Past the limit the node starts nothing new.
+ * A quarter past it, large views that still grow are stopped too.
+ */
+public final class MemoryMeter {
+  /** Smaller changes are not reported, so that most advances leave the shared total alone. */
+  private static final long STEP_BYTES = 1024;
+
+  private final long limitBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+  private final Map<Plan, Integer> planUsers = new ConcurrentHashMap<>();
+
+  public MemoryMeter(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public long bytes() {
+    return totalBytes.get();
+  }
+
+  public boolean isFull() {
+    return bytes() > limitBytes;
+  }
+
+  /**
+   * Takes note of one holder's size.
+   *
+   * @param chargedBytes what the last call for this holder returned, or 0
+   * @throws AbreastException {@code overloaded} if the holder must stop; its charge is unchanged
+   */
+  public long charge(long chargedBytes, long bytes) {
+    long growth = bytes - chargedBytes;
+    if (Math.abs(growth) < STEP_BYTES) {
+      return chargedBytes;
+    }
+    if (growth > 0 && bytes > limitBytes / 1024 && bytes() + growth - limitBytes > limitBytes / 4) {
+      throw new AbreastException(Refusals.outOfMemory());
+    }
+    totalBytes.addAndGet(growth);
+    return bytes;
+  }
+
+  /** Counts a plan once, for as long as it has users. */
+  public void addUser(Plan plan) {
+    if (planUsers.merge(plan, 1, Integer::sum) == 1) {
+      totalBytes.addAndGet(plan.bytes());
+    }
+  }
+
+  public void removeUser(Plan plan) {
+    if (planUsers.computeIfPresent(plan, (_, users) -> users == 1 ? null : users - 1) == null) {
+      release(plan.bytes());
+    }
+  }
+
+  public void release(long chargedBytes) {
+    totalBytes.addAndGet(-chargedBytes);
+  }
+}

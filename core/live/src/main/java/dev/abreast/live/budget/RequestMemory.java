@@ -1,0 +1,66 @@
+package dev.abreast.live.budget;
+
+import dev.abreast.model.Member;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that the queries and parameters of open groups and reads take, which no limit on their
+ * number bounds. Any thread may call it.
+ */
+public final class RequestMemory {
+  /** Larger requests may not use the last quarter, so that they cannot shut out the others. */
+  private static final long SMALL_BYTES = 64 << 10;
+
+  private static final long OBJECT_BYTES = 32;
+
+  private final long limitBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+
+  public RequestMemory(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public static long weigh(Collection<Member> members) {
+    long bytes = 0;
+    for (Member member : members) {
+      bytes += weighValue(member.query()) + weighValue(member.params());
+    }
+    return bytes;
+  }
+
+  private static long weighValue(@Nullable Object value) {
+    long inside = 0;
+    if (value instanceof String text) {
+      inside = 2L * text.length();
+    } else if (value instanceof Map<?, ?> map) {
+      inside = weighValue(map.keySet()) + weighValue(map.values());
+    } else if (value instanceof Collection<?> elements) {
+      for (Object element : elements) {
+        inside += weighValue(element);
+      }
+    }
+    return OBJECT_BYTES + inside;
+  }
+
+  /** Takes room if there is some. A request that is alone always fits. */
+  public boolean reserve(long bytes) {
+    long room = bytes > SMALL_BYTES ? limitBytes / 4 * 3 : limitBytes;
+    long before = totalBytes.getAndAdd(bytes);
+    if (before > 0 && before + bytes > room) {
+      release(bytes);
+      return false;
+    }
+    return true;
+  }
+
+  public void release(long bytes) {
+    totalBytes.addAndGet(-bytes);
+  }
+
+  public long bytes() {
+    return totalBytes.get();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.abreast.live.budget;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs work that may take long, without letting it crowd out work that doesn't.
+ *
+ * <p>A brief task goes straight to the pool. Long jobs take turns, a slice each, and at most one
+ * for each thread is in the pool's queue. So however many runaway queries there are, a brief task
+ * waits for about one slice.
+ */
+public final class SlowLane implements Executor {
+  private final Executor pool;
+  private final int threads;
+  private final ArrayDeque<BooleanSupplier> longJobs = new ArrayDeque<>();
+  private int turnsInPool;
+
+  public SlowLane(Executor pool, int threads) {
+    this.pool = pool;
+    this.threads = threads;
+  }
+
+  @Override
+  public void execute(Runnable briefTask) {
+    pool.execute(briefTask);
+  }
+
+  /** Calls {@code slice}, on one thread at a time, until it returns true. */
+  public synchronized void grind(BooleanSupplier slice) {
+    longJobs.add(slice);
+    fillPool();
+  }
+
+  public synchronized int longJobs() {
+    return longJobs.size() + turnsInPool;
+  }
+
+  private synchronized void fillPool() {
+    while (turnsInPool < threads && !longJobs.isEmpty()) {
+      BooleanSupplier job = longJobs.remove();
+      turnsInPool++;
+      pool.execute(() -> endTurn(job, job.getAsBoolean()));
+    }
+  }
+
+  private synchronized void endTurn(BooleanSupplier job, boolean finished) {
+    turnsInPool--;
+    if (!finished) {
+      longJobs.add(job);
+    }
+    fillPool();
+  }
+}

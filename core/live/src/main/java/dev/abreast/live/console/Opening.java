@@ -1,0 +1,90 @@
+package dev.abreast.live.console;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.cut.Version;
+import dev.abreast.live.read.Call;
+import dev.abreast.live.read.Evaluation;
+import dev.abreast.live.read.Reads;
+import dev.abreast.model.Freshness;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.view.Result;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a {@code subscribe} as far as its cursor: checks the members, waits until the node is fresh
+ * enough and, on a resume, works out what the console holds by reading at its revision.
+ */
+final class Opening {
+  /** While more groups than this are starting, a resume gets a snapshot, at half the work. */
+  private static final int MOST_STARTING_TO_RECALL = 64;
+
+  /** A member that takes more to recall is sent whole. */
+  private static final long RECALL_WORK = 1_000_000;
+
+  private final Context context;
+  private final Reads reads;
+  private final Request.Subscribe request;
+  private final Call call;
+  private final Consumer<Cursor> opened;
+
+  /** Makes an opening that calls {@code opened} on any thread, unless the call ends first. */
+  Opening(
+      Context context, Reads reads, Request.Subscribe request, Call call, Consumer<Cursor> opened) {
+    this.context = context;
+    this.reads = reads;
+    this.request = request;
+    this.call = call;
+    this.opened = opened;
+  }
+
+  void start() {
+    reads.plan(request.members(), call, this::awaitFresh);
+  }
+
+  private void awaitFresh(Roster roster) {
+    String fingerprint = roster.fingerprint(context.cluster.clusterId());
+    Runnable fresh = () -> resumeOrStart(roster, fingerprint);
+    long waitMillis = request.waitMillis();
+    var named = new Freshness.AtLeast(Math.max(request.min(), request.after()));
+    Runnable reached =
+        request.min() == Protocol.NONE
+            ? () -> reads.awaitFresh(new Freshness.Latest(), waitMillis, roster, call, fresh)
+            : fresh;
+    reads.awaitFresh(named, waitMillis, roster, call, reached);
+  }
+
+  private void resumeOrStart(Roster roster, String fingerprint) {
+    boolean resumes = request.after() != Protocol.NONE && fingerprint.equals(request.fingerprint());
+    Consumer<@Nullable Version @Nullable []> finish =
+        recalled ->
+            opened.accept(
+                new Cursor(request.id(), roster, fingerprint, request.after(), resumes, recalled));
+    if (resumes && context.counters.groupsStarting.get() <= MOST_STARTING_TO_RECALL) {
+      context.slowLane.execute(() -> recall(roster, finish));
+    } else {
+      finish.accept(null);
+    }
+  }
+
+  /** Whatever stops this, such as a revision that has left history, means a snapshot. */
+  private void recall(Roster roster, Consumer<@Nullable Version @Nullable []> finish) {
+    var attempt = new Call(_ -> finish.accept(null), () -> {});
+    attempt.step(() -> {
+      Snapshot held = context.graph.pin(request.after());
+      Consumer<@Nullable Result[]> done = results -> finish.accept(versionsOf(results));
+      new Evaluation(context, roster, held, RECALL_WORK, attempt, done).start();
+    });
+  }
+
+  private static @Nullable Version[] versionsOf(@Nullable Result[] results) {
+    @Nullable Version[] versions = new Version[results.length];
+    for (int slot = 0; slot < results.length; slot++) {
+      Result result = results[slot];
+      versions[slot] = result == null ? null : new Version(result);
+    }
+    return versions;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.abreast.live.console;
+
+import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.ValueJson;
+import dev.abreast.view.Planner;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The members of a group or a read, checked, in the order in which the client gave them. */
+public record Roster(List<Panel> panels) {
+  /** Raise this when a release gives any query another result, so that no resume spans it. */
+  private static final long SEMANTICS = 2;
+
+  private static final int FINGERPRINT_BYTES = 16;
+
+  public Roster {
+    if (panels.size() > Limits.MEMBERS_IN_GROUP) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE,
+          "members: a group has at most %d, not %d"
+              .formatted(Limits.MEMBERS_IN_GROUP, panels.size()));
+    }
+  }
+
+  /**
+   * Parses and checks members.
+   *
+   * @throws AbreastException that names the first faulty one
+   */
+  public static Roster of(Planner planner, Map<String, Member> members) {
+    var panels = new ArrayList<Panel>(members.size());
+    members.forEach((name, member) -> {
+      try {
+        panels.add(new Panel(name, member, planner.key(member)));
+      } catch (RuntimeException e) {
+        throw new AbreastException(Refusals.inMember(name, Refusals.of(e)));
+      }
+    });
+    return new Roster(List.copyOf(panels));
+  }
+
+  public int size() {
+    return panels.size();
+  }
+
+  public Panel panel(int slot) {
+    return panels.get(slot);
+  }
+
+  byte[][] namesAsJson() {
+    return panels.stream().map(panel -> ValueJson.encode(panel.name())).toArray(byte[][]::new);
+  }
+
+  long bytes() {
+    return RequestMemory.weigh(panels.stream().map(Panel::member).toList());
+  }
+
+  public boolean readsClock() {
+    return panels.stream().anyMatch(panel -> panel.key().readsClock());
+  }
+
+  /**
+   * The roster after a modify. Panels that it leaves alone are the same objects.
+   *
+   * @throws AbreastException if the modify does not fit this roster
+   */
+  Roster modified(Roster set, List<String> drop) {
+    var byName = new LinkedHashMap<String, Panel>();
+    panels.forEach(panel -> byName.put(panel.name(), panel));
+    for (String name : drop) {
+      if (!byName.containsKey(name)) {
+        throw new AbreastException(
+            ErrorCode.BAD_REQUEST, "drop: the group has no member \"" + name + "\"");
+      }
+    }
+    drop.forEach(byName::remove);
+    set.panels.forEach(panel -> byName.put(panel.name(), panel));
+    if (byName.isEmpty()) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, "drop: a group needs a member; unsubscribe to end it");
+    }
+    return new Roster(List.copyOf(byName.values()));
+  }
+
+  /** Stands for everything besides the revision that decides the results, in whatever order. */
+  public String fingerprint(String clusterId) {
+    var members = new TreeMap<String, Object>();
+    for (Panel panel : panels) {
+      members.put(
+          panel.name(), List.of(panel.member().query(), sortedMap(panel.member().params())));
+    }
+    byte[] all =
+        ValueJson.encode(List.of(clusterId, SEMANTICS, (long) Limits.ROWS_IN_MEMBER, members));
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(all);
+      return HexFormat.of().formatHex(digest, 0, FINGERPRINT_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+
+  private static Map<String, @Nullable Object> sortedMap(Map<?, ? extends @Nullable Object> map) {
+    var sorted = new TreeMap<String, @Nullable Object>();
+    map.forEach((name, value) -> sorted.put(name.toString(), sorted(value)));
+    return sorted;
+  }
+
+  private static @Nullable Object sorted(@Nullable Object value) {
+    return switch (value) {
+      case Map<?, ?> map -> sortedMap(map);
+      case List<?> list -> list.stream().<@Nullable Object>map(Roster::sorted).toList();
+      case null, default -> value;
+    };
+  }
+}

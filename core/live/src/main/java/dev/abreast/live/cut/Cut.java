@@ -1,0 +1,19 @@
+package dev.abreast.live.cut;
+
+/**
+ * A whole group at one revision. Nobody changes the array.
+ *
+ * @param first the earliest revision since the previous cut at which the group may have changed, or
+ *     {@link #UNCHANGED}
+ * @param versions of the members in order, and then of their parts
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public // Never compared, and a list would cost a cache miss.
+record Cut(long revision, long timeMillis, long first, Version[] versions) {
+  static final long UNCHANGED = Long.MAX_VALUE;
+
+  /** This cut, for a console that never saw {@code skipped}. */
+  Cut after(Cut skipped) {
+    return skipped.first < first ? new Cut(revision, timeMillis, skipped.first, versions) : this;
+  }
+}

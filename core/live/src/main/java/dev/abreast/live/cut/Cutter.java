@@ -1,0 +1,208 @@
+package dev.abreast.live.cut;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.Lane;
+import dev.abreast.live.route.Frontier;
+import dev.abreast.live.route.Router;
+import dev.abreast.live.upkeep.SharedView;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and closes the cuts of groups, and posts them to their lanes. Coordinator only. */
+public final class Cutter {
+  private static final int RUN = 16;
+
+  private final Context context;
+  private final Frontier frontier;
+  private final Consumer<SharedView> await;
+  private final List<Group> toReview = new ArrayList<>();
+  private final List<Lane> lanesWithPost = new ArrayList<>();
+
+  /** Groups that want a revision that the node has not reached. */
+  private final TreeSet<Group> wanting =
+      new TreeSet<>(
+          Comparator.<Group>comparingLong(group -> group.wantedAt)
+              .thenComparingLong(group -> group.serial));
+
+  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
+  private long readAhead;
+
+  /** Makes a cutter that calls {@code await} for each view that a new cut must wait for. */
+  public Cutter(Context context, Frontier frontier, Consumer<SharedView> await) {
+    this.context = context;
+    this.frontier = frontier;
+    this.await = await;
+  }
+
+  /** Has the group looked at in this turn. */
+  public void enqueue(Group group) {
+    if (!group.queued) {
+      group.queued = true;
+      toReview.add(group);
+    }
+  }
+
+  /** Asks for a cut at {@code revision} or later, whether or not the group changes. */
+  public void want(Group group, long revision) {
+    if (revision < group.wantedAt && revision > group.sentRevision()) {
+      wanting.remove(group);
+      group.wantedAt = revision;
+      wanting.add(group);
+    }
+  }
+
+  public void forget(Group group) {
+    wanting.remove(group);
+  }
+
+  public void enqueueWanted() {
+    while (!wanting.isEmpty() && wanting.first().wantedAt <= frontier.revision()) {
+      enqueue(wanting.removeFirst());
+    }
+  }
+
+  /** Tells a view's groups that it is behind, and will be when this turn ends. */
+  public void fellBehind(SharedView view) {
+    for (Group group : view.groups) {
+      if (!group.hasOpenCut()) {
+        enqueue(group);
+      }
+    }
+  }
+
+  /** Gives a view's new standing to the cuts that await it, and to all its groups if it changed. */
+  public void advanced(SharedView view, boolean changed) {
+    if (!changed && !view.awaited) {
+      return;
+    }
+    view.awaited = false;
+    for (Group group : view.groups) {
+      if (!group.hasOpenCut()) {
+        if (changed) {
+          enqueue(group);
+        }
+      } else if (!group.fill(view)) {
+        view.awaited = true;
+      } else if (group.isComplete()) {
+        enqueue(group);
+      }
+    }
+  }
+
+  /**
+   * The group with the oldest cut that awaits this view, which the view must serve next.
+   *
+   * <p>Groups that came at different times would each make a slow view stop at a revision of their
+   * own, for ever. So where cuts differ, they move to the node's revision; but each only once, so
+   * that a group with two slow members still gets both to meet.
+   */
+  public @Nullable Group oldestAwaiting(SharedView view) {
+    if (!view.awaited) {
+      return null;
+    }
+    long least = Long.MAX_VALUE;
+    long most = -1;
+    for (Group group : view.groups) {
+      if (group.awaits(view)) {
+        least = Math.min(least, group.openRevision());
+        most = Math.max(most, group.openRevision());
+      }
+    }
+    Group oldest = null;
+    for (Group group : view.groups) {
+      if (group.awaits(view)) {
+        boolean merge = least < most && !group.moved && group.openRevision() < frontier.revision();
+        if (merge || group.openRevision() < view.admittedAt) {
+          group.moved = true;
+          group.openCut(frontier, await);
+        }
+        if (oldest == null || group.openRevision() < oldest.openRevision()) {
+          oldest = group;
+        }
+      }
+    }
+    return oldest;
+  }
+
+  /** Looks at every group that was enqueued, and says whether there was any. */
+  public boolean review() {
+    boolean any = !toReview.isEmpty();
+    for (int start = 0; start < toReview.size(); start += RUN) {
+      List<Group> run = toReview.subList(start, Math.min(start + RUN, toReview.size()));
+      readAhead(run);
+      for (Group group : run) {
+        group.queued = false;
+        if (!group.closed) {
+          review(group);
+        }
+      }
+    }
+    toReview.clear();
+    return any;
+  }
+
+  /** Brings groups, and then their views, into the processor's cache, as {@link Router} does. */
+  private void readAhead(List<Group> run) {
+    long read = 0;
+    for (Group group : run) {
+      read += group.readAhead();
+    }
+    for (Group group : run) {
+      for (SharedView view : group.views) {
+        read += view.readAhead();
+      }
+    }
+    readAhead = read;
+  }
+
+  private void review(Group group) {
+    Cut cut = null;
+    boolean wasOpen = group.hasOpenCut();
+    long sinceMillis = wasOpen ? group.openedMillis : frontier.turnMillis;
+    if (!wasOpen) {
+      group.noteSameSince(frontier);
+    } else if (group.isComplete()) {
+      cut = close(group, null);
+    } else {
+      return;
+    }
+    group.openCut(frontier, await);
+    if (group.isComplete()) {
+      group.mailbox.caughtUp();
+      cut = close(group, cut);
+    } else if (wasOpen || group.sentRevision() >= 0) {
+      group.mailbox.behindSince(sinceMillis);
+    }
+    if (cut != null && group.mailbox.put(cut, sinceMillis, context.counters)) {
+      post(group.mailbox);
+    }
+  }
+
+  private @Nullable Cut close(Group group, @Nullable Cut earlier) {
+    Cut cut = group.closeCut();
+    if (cut == null) {
+      return earlier;
+    }
+    if (cut.revision() >= group.wantedAt) {
+      wanting.remove(group);
+      group.wantedAt = Group.NEVER;
+    }
+    return earlier == null ? cut : cut.after(earlier);
+  }
+
+  /** Has the mailbox's lane look into it, by the end of this turn. */
+  public void post(Mailbox mailbox) {
+    if (mailbox.lane.post(mailbox)) {
+      lanesWithPost.add(mailbox.lane);
+    }
+  }
+
+  public void wakeLanes() {
+    lanesWithPost.forEach(Lane::sendPost);
+    lanesWithPost.clear();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.abreast.live.cut;
+
+import dev.abreast.live.console.Roster;
+import dev.abreast.live.route.Frontier;
+import dev.abreast.live.upkeep.SharedView;
+import dev.abreast.model.BrokenInvariant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed set of views, and the cut: the one place that decides which versions go out together.
+ * Only the coordinator uses it.
+ *
+ * <p>A cut is opened at the node's revision, and takes at once the version of every view that is
+ * current. It keeps those while the others catch up to that very revision, and closes when no slot
+ * is empty. Each version enters through {@link SharedView#versionAt}, so a cut cannot tear.
+ *
+ * <p>Between two turns of the coordinator, a group with no open cut has only current views.
+ */
+public final class Group {
+  static final long NEVER = Long.MAX_VALUE;
+
+  final long serial;
+  final Roster roster;
+  public final Mailbox mailbox;
+
+  /** The members in order, and then their parts, whose versions the members' advances need. */
+  public final SharedView[] views;
+
+  /** Where each slot is in its view's list of groups. */
+  private final int[] positions;
+
+  /** Copied from the roster, which would cost each cut two cache misses. */
+  private final int members;
+
+  private final boolean readsClock;
+  private @Nullable Version @Nullable [] open;
+  private int emptySlots;
+  private long openRevision;
+  private long openTimeMillis;
+
+  /** The last cut that was sent. */
+  private Version @Nullable [] sent;
+
+  private long sentRevision = -1;
+
+  /** The latest revision at which the group is known to be as last sent, time aside. */
+  private long sameThrough = -1;
+
+  /** One past the last revision before the newest cut at which the group was known. */
+  private long first;
+
+  /** When the open cut took its revision, on the monotonic clock. */
+  long openedMillis;
+
+  /** Whether the open cut has already been moved to a later revision. */
+  boolean moved;
+
+  /** A cut at this revision or later is sent even if nothing changed. */
+  long wantedAt = NEVER;
+
+  /** A cut at this revision or later is sent even if only time changed it. */
+  public long rungAt = NEVER;
+
+  boolean queued;
+  public boolean closed;
+
+  public Group(long serial, Roster roster, Mailbox mailbox, List<SharedView> views) {
+    this.serial = serial;
+    this.roster = roster;
+    this.mailbox = mailbox;
+    members = roster.size();
+    readsClock = roster.readsClock();
+    this.views = views.toArray(SharedView[]::new);
+    positions = new int[views.size()];
+    for (int slot = 0; slot < positions.length; slot++) {
+      positions[slot] = this.views[slot].groups.size();
+      this.views[slot].groups.add(this);
+    }
+  }
+
+  /** Takes this group off the lists of its views. */
+  public void leave() {
+    closed = true;
+    for (int slot = 0; slot < views.length; slot++) {
+      List<Group> groups = views[slot].groups;
+      Group last = groups.removeLast();
+      int position = positions[slot];
+      if (position < groups.size()) {
+        groups.set(position, last);
+        last.reposition(views[slot], groups.size(), position);
+      }
+      positions[slot] = -1;
+    }
+  }
+
+  private void reposition(SharedView view, int from, int to) {
+    for (int slot = 0; slot < views.length; slot++) {
+      if (views[slot] == view && positions[slot] == from) {
+        positions[slot] = to;
+      }
+    }
+  }
+
+  /** Reads from the objects that a cut will use. The result means nothing. */
+  long readAhead() {
+    return (long) views.length + (sent == null ? 0 : sent.length) + mailbox.behindMillis(0);
+  }
+
+  public boolean hasOpenCut() {
+    return open != null;
+  }
+
+  boolean isComplete() {
+    return open != null && emptySlots == 0;
+  }
+
+  public long openRevision() {
+    return openRevision;
+  }
+
+  /** The revision of the last cut that was sent, or -1. */
+  long sentRevision() {
+    return sentRevision;
+  }
+
+  /** Finds where, in the newest batch, the group that was current before it stops being known. */
+  void noteSameSince(Frontier frontier) {
+    long start = frontier.previous.revision();
+    long same = frontier.revision() - 1;
+    for (SharedView view : views) {
+      same = Math.min(same, view.advancedTo > start ? view.knownBefore : view.knownThrough);
+    }
+    sameThrough = Math.max(sameThrough, Math.max(start, same));
+  }
+
+  /** Opens a cut at the node's revision, in place of any that is open. */
+  void openCut(Frontier frontier, Consumer<SharedView> await) {
+    openRevision = frontier.revision();
+    openTimeMillis = frontier.newest.timeMillis();
+    openedMillis = frontier.turnMillis;
+    @Nullable Version[] slots = new Version[views.length];
+    emptySlots = 0;
+    for (int slot = 0; slot < views.length; slot++) {
+      // A view that is behind may yet be known here. Waiting for it keeps a cut open while it is.
+      SharedView view = views[slot];
+      slots[slot] = view.isCurrentWithParts() ? view.versionAt(openRevision, openTimeMillis) : null;
+      if (slots[slot] == null) {
+        emptySlots++;
+        await.accept(view);
+      }
+    }
+    open = slots;
+  }
+
+  boolean awaits(SharedView view) {
+    return open != null && held(view) == null;
+  }
+
+  /** The version of one of its views in the open cut, if it has come. */
+  public @Nullable Version held(SharedView view) {
+    for (int slot = 0; open != null && slot < views.length; slot++) {
+      if (views[slot] == view) {
+        return open[slot];
+      }
+    }
+    return null;
+  }
+
+  /** Takes the view's version for the open cut if it can, and says whether the cut has it now. */
+  boolean fill(SharedView view) {
+    for (int slot = 0; open != null && slot < views.length; slot++) {
+      if (views[slot] == view && open[slot] == null) {
+        open[slot] = view.versionAt(openRevision, openTimeMillis);
+        if (open[slot] == null) {
+          return false;
+        }
+        emptySlots--;
+      }
+    }
+    return true;
+  }
+
+  /** Closes the complete cut, and returns it if the console should have it. */
+  @SuppressWarnings("NullAway") // A complete cut has no null slot, as the loop checks.
+  @Nullable Cut closeCut() {
+    Version[] versions = open;
+    for (Version version : versions) {
+      BrokenInvariant.check(version != null, "a cut was closed without one of its members");
+    }
+    BrokenInvariant.check(openRevision >= sameThrough, "a group's cuts went backwards");
+    open = null;
+    moved = false;
+    first = sameThrough < openRevision ? sameThrough + 1 : first;
+    sameThrough = openRevision;
+    boolean rung = openRevision >= rungAt;
+    rungAt = rung ? NEVER : rungAt;
+    boolean changed = sent == null || !Arrays.equals(versions, 0, members, sent, 0, members);
+    boolean byData = changed && (sent == null || !readsClock || differInData(versions, sent));
+    boolean due = byData || (changed && rung) || openRevision >= wantedAt;
+    if (!due || openRevision == sentRevision) {
+      return null;
+    }
+    long since = sent == null ? 0 : changed ? first : Cut.UNCHANGED;
+    sent = versions;
+    sentRevision = openRevision;
+    return new Cut(openRevision, openTimeMillis, since, versions);
+  }
+
+  private boolean differInData(Version[] versions, Version[] sent) {
+    for (int slot = 0; slot < members; slot++) {
+      if (versions[slot] != sent[slot] && versions[slot].differsInDataFrom(sent[slot])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The name of a member that is this view, or has it as a part. */
+  public String nameOf(SharedView view) {
+    for (int slot = 0; slot < roster.size(); slot++) {
+      if (views[slot] == view || views[slot].parts.contains(view)) {
+        return roster.panel(slot).name();
+      }
+    }
+    throw new BrokenInvariant("a view lists a group that does not hold it");
+  }
+}

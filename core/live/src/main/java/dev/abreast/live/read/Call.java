@@ -1,0 +1,54 @@
+package dev.abreast.live.read;
+
+import dev.abreast.live.Refusals;
+import dev.abreast.model.Failure;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A request whose steps pass from thread to thread. It ends once, and no step runs after that. */
+public final class Call {
+  private final AtomicBoolean ended = new AtomicBoolean();
+  private final Consumer<Failure> refuse;
+  private final Runnable onEnd;
+
+  /**
+   * Makes a call.
+   *
+   * @param refuse answers it with a failure, on any thread
+   * @param onEnd runs when it ends in any way
+   */
+  public Call(Consumer<Failure> refuse, Runnable onEnd) {
+    this.refuse = refuse;
+    this.onEnd = onEnd;
+  }
+
+  /** Runs the next step, and fails the call with whatever that throws. */
+  public void step(Runnable step) {
+    try {
+      if (!hasEnded()) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      fail(Refusals.of(e));
+    }
+  }
+
+  void fail(Failure failure) {
+    if (end()) {
+      refuse.accept(failure);
+    }
+  }
+
+  /** Ends the call with no answer, and says whether this was what ended it. */
+  public boolean end() {
+    boolean first = ended.compareAndSet(false, true);
+    if (first) {
+      onEnd.run();
+    }
+    return first;
+  }
+
+  boolean hasEnded() {
+    return ended.get();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.abreast.live.read;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.console.Roster;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.view.Result;
+import dev.abreast.view.View;
+import dev.abreast.view.eval.Sizes;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates every member of a roster once, at one revision, in slices on the slow lane. */
+public final class Evaluation {
+  /** Past this many long jobs on the slow lane, a read that turns out long is refused. */
+  private static final int MOST_LONG_JOBS = 1024;
+
+  /** A view below this size is taken to be all result, which spares measuring that. */
+  private static final long SMALL_VIEW_BYTES = 1 << 20;
+
+  private final Context context;
+  private final Roster roster;
+  private final Snapshot snapshot;
+  private final long workEach;
+  private final Call call;
+  private final Consumer<@Nullable Result[]> done;
+  private final @Nullable Result[] results;
+  private int slot;
+  private @Nullable View view;
+  private long chargedBytes;
+  private long resultBytes;
+
+  /**
+   * Makes an evaluation.
+   *
+   * @param workEach a member that needs more is given up, and its result is null
+   */
+  public Evaluation(
+      Context context,
+      Roster roster,
+      Snapshot snapshot,
+      long workEach,
+      Call call,
+      Consumer<@Nullable Result[]> done) {
+    this.context = context;
+    this.roster = roster;
+    this.snapshot = snapshot;
+    this.workEach = workEach;
+    this.call = call;
+    this.done = done;
+    results = new Result[roster.size()];
+  }
+
+  /** Does the first slice on this thread, which must be the slow lane's. */
+  public void start() {
+    if (slice()) {
+      return;
+    }
+    if (context.slowLane.longJobs() >= MOST_LONG_JOBS) {
+      call.fail(Refusals.overloaded("this node is running too many long queries"));
+    }
+    context.slowLane.grind(this::slice);
+  }
+
+  private boolean slice() {
+    call.step(this::proceed);
+    boolean ended = call.hasEnded() || slot == results.length;
+    if (ended) {
+      context.memory.release(chargedBytes);
+      call.step(() -> done.accept(results));
+    }
+    return ended;
+  }
+
+  private void proceed() {
+    long budget = context.options.pacing().sliceWork();
+    try {
+      while (slot < results.length && budget > 0) {
+        budget -= proceedWithMember(budget);
+      }
+    } catch (RuntimeException e) {
+      throw new AbreastException(Refusals.inMember(roster.panel(slot).name(), Refusals.of(e)));
+    }
+  }
+
+  /** Returns what it spent of the budget. */
+  private long proceedWithMember(long budget) {
+    View running = view;
+    if (running == null) {
+      running = context.planner.read(roster.panel(slot).key(), snapshot);
+      running.begin(null, snapshot, snapshot.timeMillis(), List.of());
+      view = running;
+    }
+    long workBefore = running.work();
+    boolean ended = running.proceed(budget);
+    chargedBytes =
+        context.memory.charge(
+            chargedBytes, resultBytes + running.memoryBytes() + running.plan().bytes());
+    if (ended) {
+      keep(running);
+    }
+    if (ended || running.work() > workEach) {
+      results[slot++] = ended ? running.result() : null;
+      view = null;
+    }
+    return ended ? running.work() - workBefore : budget;
+  }
+
+  /** Counts the memory of a finished member's rows, which stay until the last member is done. */
+  private void keep(View finished) {
+    Result result = finished.result();
+    long bytes = finished.memoryBytes();
+    resultBytes +=
+        bytes < SMALL_VIEW_BYTES || result.failure() != null
+            ? bytes
+            : Math.min(bytes, Sizes.of(result.rows()));
+    long limit = Math.max(context.options.memoryBytes() / 2, context.options.memberMemoryBytes());
+    if (resultBytes > limit) {
+      throw new AbreastException(
+          ErrorCode.TOO_EXPENSIVE,
+          "the results up to this member need more than %d MiB; read fewer members at once"
+              .formatted(limit >> 20));
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.abreast.live.read;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.model.AbreastException;
+import dev.abreast.view.WantedIndex;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * Builds the property indexes that queries want, one slice of one index at a time, on the slow
+ * lane. Any thread may call it.
+ */
+final class IndexBuilder {
+  private final Context context;
+
+  /** The indexes to build, in turn, each with what waits for it. */
+  private final SequencedMap<WantedIndex, List<Runnable>> wanted = new LinkedHashMap<>();
+
+  IndexBuilder(Context context) {
+    this.context = context;
+  }
+
+  /** Runs {@code next}, here or on the slow lane, once the newest revision has these indexes. */
+  void ensure(List<WantedIndex> indexes, Call call, Runnable next) {
+    if (indexes.isEmpty()) {
+      next.run();
+      return;
+    }
+    WantedIndex index = indexes.getFirst();
+    Runnable rest = () -> call.step(() -> ensure(indexes.subList(1, indexes.size()), call, next));
+    Snapshot newest = context.graph.pinNewest();
+    if (index.isIn(newest)) {
+      rest.run();
+    } else {
+      add(index, rest);
+    }
+  }
+
+  private synchronized void add(WantedIndex index, Runnable next) {
+    boolean idle = wanted.isEmpty();
+    wanted.computeIfAbsent(index, _ -> new ArrayList<>()).add(next);
+    if (idle) {
+      context.slowLane.grind(this::slice);
+    }
+  }
+
+  private boolean slice() {
+    WantedIndex index;
+    synchronized (this) {
+      index = wanted.firstEntry().getKey();
+    }
+    boolean built = build(index);
+    synchronized (this) {
+      Map.Entry<WantedIndex, List<Runnable>> first = wanted.pollFirstEntry();
+      if (built) {
+        first.getValue().forEach(context.slowLane::execute);
+      } else {
+        wanted.putLast(index, first.getValue());
+      }
+      return wanted.isEmpty();
+    }
+  }
+
+  /** An index that the graph refuses counts as built: its views scan instead, and stay exact. */
+  private boolean build(WantedIndex index) {
+    try {
+      return index.buildSlice(context.graph);
+    } catch (AbreastException refused) {
+      return true;
+    }
+  }
+}

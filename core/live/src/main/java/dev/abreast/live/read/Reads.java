@@ -1,0 +1,179 @@
+package dev.abreast.live.read;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.console.Panel;
+import dev.abreast.live.console.Roster;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.view.Result;
+import dev.abreast.view.WantedIndex;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads of a group once, and the steps that a subscription shares with them: checking members, and
+ * waiting until the node is fresh enough. Any thread may call it, and callbacks run on any thread.
+ */
+public final class Reads {
+  /** Reads past this many, waiting or running, are refused. */
+  private static final int MOST_READS = 20_000;
+
+  /** A read that uses the clock is served at a revision no older than this. */
+  private static final long CLOCK_SLACK_MILLIS = 1000;
+
+  private final Context context;
+  private final Waits waits;
+  private final IndexBuilder indexes;
+
+  public Reads(Context context, Waits waits) {
+    this.context = context;
+    this.waits = waits;
+    indexes = new IndexBuilder(context);
+  }
+
+  /**
+   * Answers a query.
+   *
+   * @param gate passes its evaluation on to the slow lane, when the asker has room for the answer
+   */
+  public Call query(Request.Query query, Executor gate, Consumer<Response> answer) {
+    Call call = start(query.id(), query.members(), query.freshness(), answer);
+    // A range index costs every later write, which one read doesn't repay.
+    plan(
+        query.members(),
+        index -> !index.isForRanges(),
+        call,
+        roster -> {
+          Runnable evaluate = () -> call.step(() -> evaluate(query, roster, call, answer));
+          awaitFresh(
+              query.freshness(), query.waitMillis(), roster, call, () -> gate.execute(evaluate));
+        });
+    return call;
+  }
+
+  public Call explain(Request.Explain explain, Executor gate, Consumer<Response> answer) {
+    Call call = start(explain.id(), explain.members(), new Freshness.Latest(), answer);
+    Runnable describe =
+        () -> {
+          var plans = new LinkedHashMap<String, @Nullable Object>();
+          for (Panel panel : Roster.of(context.planner, explain.members()).panels()) {
+            plans.put(
+                panel.name(),
+                context.planner.explain(panel.key(), context.readableGraph().pinNewest()));
+          }
+          if (call.end()) {
+            answer.accept(new Response.Explained(explain.id(), plans));
+          }
+        };
+    call.step(() -> gate.execute(() -> call.step(describe)));
+    return call;
+  }
+
+  /** Checks members, and builds the indexes that they want, on the slow lane. */
+  public void plan(Map<String, Member> members, Call call, Consumer<Roster> next) {
+    plan(members, _ -> true, call, next);
+  }
+
+  private void plan(
+      Map<String, Member> members,
+      Predicate<WantedIndex> isWorthIt,
+      Call call,
+      Consumer<Roster> next) {
+    Runnable plan =
+        () -> {
+          Roster roster = Roster.of(context.planner, members);
+          Snapshot newest = context.readableGraph().pinNewest();
+          List<WantedIndex> wanted =
+              roster.panels().stream()
+                  .flatMap(panel -> context.planner.read(panel.key(), newest).indexes().stream())
+                  .filter(isWorthIt)
+                  .distinct()
+                  .toList();
+          indexes.ensure(wanted, call, () -> next.accept(roster));
+        };
+    call.step(() -> context.slowLane.execute(() -> call.step(plan)));
+  }
+
+  /** Runs {@code next} once the graph has a revision that {@code freshness} accepts. */
+  public void awaitFresh(
+      Freshness freshness, long waitMillis, Roster roster, Call call, Runnable next) {
+    switch (freshness) {
+      case Freshness.AtLeast(long revision) -> waits.until(revision, waitMillis, call, next);
+      case Freshness.Exactly(long revision) -> waits.until(revision, waitMillis, call, next);
+      case Freshness.Latest() -> {
+        long patience = Math.max(waitMillis, Freshness.DEFAULT_WAIT_MILLIS);
+        Runnable then = roster.readsClock() ? () -> awaitClock(patience, call, next) : next;
+        context.cluster.confirm(
+            revision -> waits.until(revision, patience, call, then), call::fail);
+      }
+    }
+  }
+
+  private void awaitClock(long waitMillis, Call call, Runnable next) {
+    var head = context.graph.head();
+    if (context.host.wallMillis().getAsLong() - head.timeMillis() > CLOCK_SLACK_MILLIS) {
+      context.requestRevision(head.revision() + 1);
+      waits.until(head.revision() + 1, waitMillis, call, next);
+    } else {
+      next.run();
+    }
+  }
+
+  private Call start(
+      long id, Map<String, Member> members, Freshness freshness, Consumer<Response> answer) {
+    long bytes = RequestMemory.weigh(members.values());
+    boolean fits = context.requests.reserve(bytes);
+    var call =
+        new Call(
+            failure -> answer.accept(Refusals.answer(context, id, reword(failure, freshness))),
+            () -> {
+              context.counters.reads.decrementAndGet();
+              context.requests.release(fits ? bytes : 0);
+            });
+    if (context.counters.reads.incrementAndGet() > MOST_READS) {
+      call.fail(Refusals.overloaded("this node has too many reads in progress"));
+    } else if (!fits) {
+      call.fail(Refusals.outOfMemory());
+    }
+    return call;
+  }
+
+  /** Only a read that names its revision can be at fault when that revision leaves history. */
+  private static Failure reword(Failure failure, Freshness freshness) {
+    return freshness instanceof Freshness.Exactly ? failure : Refusals.unlessCompacted(failure);
+  }
+
+  private void evaluate(Request.Query query, Roster roster, Call call, Consumer<Response> answer) {
+    Snapshot snapshot =
+        query.freshness() instanceof Freshness.Exactly(long revision)
+            ? context.readableGraph().pin(revision)
+            : context.readableGraph().pinNewest();
+    Consumer<@Nullable Result[]> done =
+        results -> {
+          var members = new LinkedHashMap<String, MemberResult>();
+          for (int slot = 0; slot < results.length; slot++) {
+            Result result = Objects.requireNonNull(results[slot]);
+            members.put(roster.panel(slot).name(), result.toMemberResult());
+          }
+          if (call.end()) {
+            answer.accept(
+                new Response.Result(
+                    query.id(), snapshot.revision(), snapshot.timeMillis(), members));
+          }
+        };
+    new Evaluation(context, roster, snapshot, Long.MAX_VALUE, call, done).start();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.abreast.live.route;
+
+import dev.abreast.live.LiveOptions;
+import dev.abreast.live.upkeep.SharedView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the changes that views have yet to take, within bounds. A view whose inbox would pass them
+ * loses it, and is evaluated from nothing instead. Coordinator only.
+ */
+public final class Inboxes {
+  /** An inbox this small is kept even when the node's total is spent. */
+  private static final int SMALL = 256;
+
+  private final int limitEach;
+  private final long limitInAll;
+  private long inAll;
+
+  public Inboxes(LiveOptions options) {
+    limitEach = options.pacing().inboxChanges();
+    limitInAll = options.memoryBytes() / 16 / Touches.BYTES_EACH;
+  }
+
+  /** Adds a change, or returns false if there is no room for it. */
+  public boolean add(SharedView view, long key, long mask, long detail, long revision) {
+    if (view.inbox == null) {
+      view.inbox = new Touches();
+    }
+    int size = view.inbox.size();
+    if (size >= limitEach || (size >= SMALL && inAll >= limitInAll)) {
+      return false;
+    }
+    view.inbox.add(key, mask, detail, revision);
+    inAll++;
+    return true;
+  }
+
+  /** Adds changes that are no more than one inbox may hold. */
+  public void addAll(SharedView view, Touches changes) {
+    Touches inbox = takeAll(view);
+    put(view, inbox == null ? changes : inbox.addBetween(changes, -1, Long.MAX_VALUE));
+  }
+
+  /** Takes out the changes up to a revision, if there are any. */
+  public @Nullable Touches takeUpTo(SharedView view, long revision) {
+    if (view.inbox != null && view.inbox.oldestRevision() > revision) {
+      return null;
+    }
+    Touches all = takeAll(view);
+    if (all == null || all.newestRevision() <= revision) {
+      return all;
+    }
+    put(view, new Touches().addBetween(all, revision, Long.MAX_VALUE));
+    return new Touches().addBetween(all, -1, revision);
+  }
+
+  public void clear(SharedView view) {
+    var _ = takeAll(view);
+  }
+
+  private @Nullable Touches takeAll(SharedView view) {
+    Touches all = view.inbox;
+    view.inbox = null;
+    inAll -= all == null ? 0 : all.size();
+    return all;
+  }
+
+  private void put(SharedView view, Touches inbox) {
+    view.inbox = inbox;
+    inAll += inbox.size();
+  }
+}

@@ -1,0 +1,174 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Reconciler;
+import dev.abreast.live.route.Touches;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Failure;
+import dev.abreast.view.Result;
+import dev.abreast.view.View;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One view on its way to one revision. It can stop when a budget is spent, and go on later on
+ * another thread.
+ *
+ * <p>If the view's time threshold has passed, it takes two steps: the data, and then the clock.
+ * That tells a change by time alone, which a group hears of only once a second, from one by a
+ * write.
+ */
+public final class Advance {
+  private enum Step {
+    NEW,
+    DATA_ALONE,
+    LAST,
+    ENDED
+  }
+
+  final SharedView shared;
+  final Snapshot to;
+  final List<Result> parts;
+
+  /** Where the view's state holds, or null if it must be evaluated from nothing. */
+  final @Nullable Snapshot from;
+
+  private final Runner runner;
+  private final @Nullable Touches touches;
+  private final List<Result> partsBefore;
+  private final @Nullable Version before;
+  private final boolean hasConsoles;
+  private Step step = Step.NEW;
+  private boolean sameData;
+
+  /** The outcome: a version, a failure, or neither if the view was dropped meanwhile. */
+  @Nullable Version version;
+
+  public @Nullable Failure failure;
+  long thresholdMillis;
+  long work;
+  long memoryBytes;
+
+  /** Changes after {@link #to} that a new watch came too late for. See {@link Reconciler}. */
+  @Nullable Touches missed;
+
+  /** The revision up to which those have been looked for. */
+  public long checkedThrough;
+
+  /** Whether those changes had left history, or were too many to keep. */
+  public boolean lostTrack;
+
+  Advance(
+      SharedView shared,
+      @Nullable Snapshot from,
+      Snapshot to,
+      @Nullable Touches touches,
+      List<Result> parts) {
+    this.shared = shared;
+    this.from = from;
+    this.to = to;
+    this.touches = touches;
+    this.parts = parts;
+    runner = shared.runner;
+    checkedThrough = to.revision();
+    partsBefore = shared.partResults;
+    before = shared.version;
+    hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
+    thresholdMillis = shared.thresholdMillis;
+  }
+
+  int touchCount() {
+    return touches == null ? 0 : touches.size();
+  }
+
+  /** Must be called before any watch is made while revisions after the target are routed. */
+  void recordNewWatches() {
+    if (runner.newWatches == null) {
+      runner.newWatches = new LongArrayList();
+    }
+  }
+
+  /** The keys and masks that were recorded, in turn. */
+  public @Nullable LongArrayList newWatches() {
+    return runner.newWatches;
+  }
+
+  public void forgetNewWatches() {
+    runner.forgetNewWatches();
+  }
+
+  /** Adds to {@link #missed}, unless that holds {@code limit} changes already. */
+  public void miss(long key, long mask, long detail, long revision, int limit) {
+    if (missed == null) {
+      missed = new Touches();
+    }
+    if (missed.size() < limit) {
+      missed.add(key, mask, detail, revision);
+    } else {
+      lostTrack = true;
+    }
+  }
+
+  /** Works for about {@code budget} units, and says whether the advance has ended. */
+  boolean run(long budget) {
+    if (shared.dropped) {
+      return true;
+    }
+    try {
+      View view = runner.view(to);
+      long workBefore = view.work();
+      if (step == Step.NEW) {
+        begin(view);
+      }
+      while (step != Step.ENDED && view.proceed(budget)) {
+        endStep(view);
+      }
+      work += view.work() - workBefore;
+      memoryBytes = runner.account(view);
+      return step == Step.ENDED;
+    } catch (RuntimeException e) {
+      failure = Refusals.of(e);
+      return true;
+    } finally {
+      runner.indexNewWatches();
+    }
+  }
+
+  /** Makes the JSON that consoles will most likely need, to spare their socket threads. */
+  void encodeAhead() {
+    if (version != null && failure == null && hasConsoles) {
+      try {
+        var _ = version.jsonFrom(before);
+      } catch (AbreastException tooLarge) {
+        failure = tooLarge.failure();
+      }
+    }
+  }
+
+  private void begin(View view) {
+    if (touches != null) {
+      touches.tell(view);
+    }
+    boolean twoSteps = from != null && thresholdMillis <= to.timeMillis();
+    view.touchParts(partsBefore);
+    view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
+    step = twoSteps ? Step.DATA_ALONE : Step.LAST;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
+  private void endStep(View view) {
+    Result result = view.result();
+    if (step == Step.DATA_ALONE) {
+      sameData = before != null && result == before.result;
+      view.begin(to, to, to.timeMillis(), parts);
+      step = Step.LAST;
+    } else {
+      version = before == null ? new Version(result) : before.next(result, sameData);
+      thresholdMillis = Math.max(view.nextThresholdMillis(), to.timeMillis() + 1);
+      step = Step.ENDED;
+    }
+  }
+}

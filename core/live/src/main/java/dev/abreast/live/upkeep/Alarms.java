@@ -1,0 +1,101 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.cut.Cutter;
+import dev.abreast.live.cut.Group;
+import dev.abreast.live.route.Frontier;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The views that time alone will change, in the order in which it will. Coordinator only.
+ *
+ * <p>All alarms ring together, at most once a second, so time alone pushes no group more often than
+ * that. A cut made for another reason brings its own members up to its time; the other groups of
+ * such a member hear of that at the next ring.
+ */
+final class Alarms {
+  private static final long PAUSE_MILLIS = 1000;
+
+  private final Context context;
+  private final Frontier frontier;
+  private final Cutter cutter;
+  private final TreeSet<SharedView> byThreshold =
+      new TreeSet<>(
+          Comparator.<SharedView>comparingLong(view -> view.thresholdMillis)
+              .thenComparingInt(view -> view.id));
+  private final Set<SharedView> unannounced = new ObjectLinkedOpenHashSet<>();
+  private long quietUntilMillis;
+
+  Alarms(Context context, Frontier frontier, Cutter cutter) {
+    this.context = context;
+    this.frontier = frontier;
+    this.cutter = cutter;
+    quietUntilMillis = context.nowMillis();
+  }
+
+  /** Takes note of an advance. It alone may change a view's threshold, the key of the set. */
+  void advanced(SharedView view, long thresholdMillis, boolean changedByTime) {
+    if (thresholdMillis != view.thresholdMillis) {
+      byThreshold.remove(view);
+      view.thresholdMillis = thresholdMillis;
+      track(view);
+    }
+    if (changedByTime && !view.rung && !view.groups.isEmpty()) {
+      unannounced.add(view);
+    }
+    view.rung = false;
+  }
+
+  /** Sets or clears a view's alarm, which it needs only while it has a group. */
+  void track(SharedView view) {
+    if (view.groups.isEmpty()) {
+      byThreshold.remove(view);
+      unannounced.remove(view);
+    } else if (view.thresholdMillis != Long.MAX_VALUE) {
+      byThreshold.add(view);
+    }
+  }
+
+  void ringIfDue() {
+    long timeMillis = frontier.newest.timeMillis();
+    if (frontier.turnMillis < quietUntilMillis || (unannounced.isEmpty() && !isDue(timeMillis))) {
+      return;
+    }
+    quietUntilMillis = frontier.turnMillis + PAUSE_MILLIS;
+    unannounced.forEach(this::ring);
+    unannounced.clear();
+    for (SharedView view : byThreshold) {
+      if (view.thresholdMillis > timeMillis) {
+        break;
+      }
+      view.rung = !view.away && !view.awaited;
+      ring(view);
+    }
+  }
+
+  /** Asks for a commit if a threshold has passed on the wall clock, and in no revision. */
+  void commitIfNothingElseDoes() {
+    long wallMillis = context.host.wallMillis().getAsLong();
+    long timeMillis = frontier.newest.timeMillis();
+    boolean quiet = wallMillis - timeMillis >= 2 * LiveEngine.TIMER_MILLIS;
+    boolean mayRingSoon = frontier.turnMillis >= quietUntilMillis - LiveEngine.TIMER_MILLIS;
+    if (quiet && mayRingSoon && isDue(wallMillis) && !isDue(timeMillis)) {
+      context.requestRevision(frontier.revision() + 1);
+    }
+  }
+
+  private boolean isDue(long timeMillis) {
+    return !byThreshold.isEmpty() && byThreshold.first().thresholdMillis <= timeMillis;
+  }
+
+  private void ring(SharedView view) {
+    for (Group group : view.groups) {
+      group.rungAt = Math.min(group.rungAt, frontier.revision());
+      cutter.enqueue(group);
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.ViewCost;
+import dev.abreast.live.console.Panel;
+import dev.abreast.live.console.Roster;
+import dev.abreast.live.cut.Group;
+import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.read.Waits;
+import dev.abreast.live.route.Frontier;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Failure;
+import dev.abreast.view.ViewKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the views and groups, and works on them in turns. A turn takes back the views that other
+ * threads advanced, carries out what lanes asked for, routes all revisions since the last turn as
+ * one batch, and cuts the groups that this concerns. So batches grow by themselves under load, and
+ * a quiet node adds no delay.
+ *
+ * <p>Any thread may call the methods that are not private.
+ */
+public final class Coordinator {
+  /** So that a storm of subscriptions lengthens no turn by much. */
+  private static final int COMMANDS_IN_TURN = 64;
+
+  private static final int EXPIRIES_IN_TICK = 256;
+
+  private final Context context;
+  private final Waits waits;
+  private final Frontier frontier;
+  private final Views views;
+  private final Scheduler scheduler;
+  private final Runnable turn = this::turn;
+  private long groupsOpened;
+
+  /** Each group and view has at most a few entries in these. */
+  private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+
+  private final Queue<List<Advance>> handedBack = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean turnAsked = new AtomicBoolean();
+  private volatile long askedMillis;
+  private volatile boolean tickDue;
+  private volatile long finishedRevision;
+  private volatile long finishedMillis;
+
+  public Coordinator(Context context, Waits waits) {
+    this.context = context;
+    this.waits = waits;
+    frontier = new Frontier(context.graph);
+    views = new Views(context);
+    scheduler = new Scheduler(context, frontier, views, this::handBack, this::fail);
+    finishedMillis = context.nowMillis();
+  }
+
+  public void askForTurn() {
+    if (!turnAsked.get() && turnAsked.compareAndSet(false, true)) {
+      askedMillis = context.nowMillis();
+      context.host.coordinator().execute(turn);
+    }
+  }
+
+  public void tick() {
+    tickDue = true;
+    askForTurn();
+  }
+
+  /** For how long revisions have waited to be routed. */
+  public long stalledMillis() {
+    boolean waiting = context.graph.revision() > finishedRevision;
+    return waiting ? context.nowMillis() - finishedMillis : 0;
+  }
+
+  /** Starts a group. Its first cut is no older than the graph is now. */
+  public void open(Roster roster, Mailbox mailbox) {
+    submit(() -> start(roster, mailbox));
+  }
+
+  public void close(Mailbox mailbox) {
+    submit(() -> end(mailbox.group));
+  }
+
+  /** Asks for a cut at {@code revision} or later, whether or not the group changes. */
+  public void want(Mailbox mailbox, long revision) {
+    submit(() -> {
+      if (mailbox.group != null && !mailbox.group.closed) {
+        scheduler.cutter.want(mailbox.group, revision);
+      }
+    });
+  }
+
+  public void mostExpensive(int count, Consumer<List<ViewCost>> answer) {
+    submit(() -> answer.accept(views.mostExpensive(count)));
+  }
+
+  private void submit(Runnable command) {
+    commands.add(command);
+    askForTurn();
+  }
+
+  private void handBack(List<Advance> advances) {
+    handedBack.add(advances);
+    askForTurn();
+  }
+
+  private void turn() {
+    frontier.turnMillis = askedMillis;
+    turnAsked.set(false);
+    for (List<Advance> advances; (advances = handedBack.poll()) != null; ) {
+      advances.forEach(scheduler::takeBack);
+    }
+    // Commands come before routing, so that a group starts at no older a revision than its lane
+    // saw.
+    Runnable command;
+    for (int i = 0; i < COMMANDS_IN_TURN && (command = commands.poll()) != null; i++) {
+      command.run();
+    }
+    if (route()) {
+      scheduler.cutter.enqueueWanted();
+      scheduler.alarms.ringIfDue();
+      scheduler.work();
+      scheduler.cutter.wakeLanes();
+      waits.release(frontier.revision());
+      finishedRevision = frontier.revision();
+      finishedMillis = frontier.turnMillis;
+    }
+    if (tickDue) {
+      tickDue = false;
+      onTick();
+    }
+    if (!commands.isEmpty()) {
+      askForTurn();
+    }
+  }
+
+  /** Routes the new revisions. It fails only while the graph is being replaced. */
+  private boolean route() {
+    if (context.isBetweenGraphs()) {
+      return false;
+    }
+    Graph graph = context.graph;
+    boolean replaced = graph != frontier.graph;
+    if (!replaced && graph.revision() == frontier.revision()) {
+      return true;
+    }
+    Snapshot newest = pinNewest(graph);
+    if (newest == null) {
+      return false;
+    }
+    long after = frontier.revision();
+    frontier.graph = graph;
+    frontier.previous = frontier.newest;
+    frontier.newest = newest;
+    context.counters.batches.increment();
+    if (replaced || !(views.isEmpty() || scheduler.router.route(graph, after, newest.revision()))) {
+      context.counters.resyncs.add(context.counters.groups.get());
+      scheduler.startOver();
+    }
+    return true;
+  }
+
+  private static @Nullable Snapshot pinNewest(Graph graph) {
+    try {
+      return graph.pinNewest();
+    } catch (AbreastException closed) {
+      return null;
+    }
+  }
+
+  private void onTick() {
+    waits.expire();
+    scheduler.alarms.commitIfNothingElseDoes();
+    boolean needRoom = context.memory.isFull();
+    SharedView view;
+    for (int i = 0; i < EXPIRIES_IN_TICK && (view = views.expired(needRoom)) != null; i++) {
+      drop(view);
+    }
+  }
+
+  private void start(Roster roster, Mailbox mailbox) {
+    var slots = new ArrayList<SharedView>();
+    for (Panel panel : roster.panels()) {
+      slots.add(views.acquire(panel.key(), panel.member()));
+    }
+    for (Panel panel : roster.panels()) {
+      for (ViewKey key : panel.key().parts()) {
+        SharedView part = views.acquire(key, panel.member());
+        if (!slots.contains(part)) {
+          slots.add(part);
+        }
+      }
+    }
+    var group = new Group(groupsOpened++, roster, mailbox, slots);
+    mailbox.group = group;
+    slots.forEach(scheduler.alarms::track);
+    scheduler.cutter.enqueue(group);
+  }
+
+  private void end(@Nullable Group group) {
+    if (group == null || group.closed) {
+      return;
+    }
+    group.leave();
+    scheduler.cutter.forget(group);
+    for (SharedView view : group.views) {
+      scheduler.alarms.track(view);
+      release(view);
+    }
+  }
+
+  private void release(SharedView view) {
+    if (view.dropped || view.isUsed()) {
+      return;
+    }
+    if (view.version == null || view.footing != SharedView.Footing.SOUND) {
+      drop(view);
+    } else {
+      views.linger(view);
+    }
+  }
+
+  private void fail(SharedView view, Failure failure) {
+    while (!view.groups.isEmpty()) {
+      Group group = view.groups.getLast();
+      group.mailbox.fail(Refusals.inMember(group.nameOf(view), failure));
+      scheduler.cutter.post(group.mailbox);
+      end(group);
+    }
+    List.copyOf(view.dependents()).forEach(this::drop);
+    drop(view);
+  }
+
+  private void drop(SharedView view) {
+    if (!view.dropped) {
+      views.remove(view);
+      scheduler.discard(view);
+      view.parts.forEach(this::release);
+    }
+  }
+}

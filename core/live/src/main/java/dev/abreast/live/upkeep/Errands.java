@@ -1,0 +1,112 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.LiveOptions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Sends advances to a pool of threads, a chunk at a time, and hands them back as they end. An
+ * advance that outlasts one slice goes on alone in the slow lane, so it holds up no other.
+ *
+ * <p>The chunks of a small batch pass those of a large one, so a hot commit hardly delays the
+ * groups that it leaves alone. Only so many may pass, so the large batch ends too.
+ *
+ * <p>Only the coordinator calls this.
+ */
+final class Errands {
+  /** Later advances may pass those of a batch until they are this many times its size, less one. */
+  private static final int PATIENCE = 4;
+
+  private record Chunk(long rank, long serial, List<Advance> advances) {}
+
+  private final Context context;
+  private final LiveOptions.Pacing pacing;
+  private final Executor pool;
+  private final Consumer<List<Advance>> handBack;
+  private final AtomicInteger chunksOut = new AtomicInteger();
+  private final Queue<Chunk> waiting =
+      new PriorityBlockingQueue<>(
+          16, Comparator.comparingLong(Chunk::rank).thenComparingLong(Chunk::serial));
+  private long added;
+  private long rank;
+  private List<Advance> chunk = new ArrayList<>();
+
+  /** Makes errands that call {@code handBack} from any thread, at least once for each chunk. */
+  Errands(Context context, Executor pool, Consumer<List<Advance>> handBack) {
+    this.context = context;
+    this.pacing = context.options.pacing();
+    this.pool = pool;
+    this.handBack = handBack;
+  }
+
+  /** Tells about how many advances come next. Without this call, chunks keep their order. */
+  void startBatch(int size) {
+    rank = added + (long) PATIENCE * size;
+  }
+
+  void add(Advance advance) {
+    added++;
+    advance.recordNewWatches();
+    chunk.add(advance);
+    if (chunk.size() == pacing.chunkViews()) {
+      flush();
+    }
+  }
+
+  /** Sends the chunk that is not yet full. */
+  void flush() {
+    if (!chunk.isEmpty()) {
+      waiting.add(new Chunk(rank, added, chunk));
+      chunk = new ArrayList<>();
+      chunksOut.incrementAndGet();
+      pool.execute(() -> run(waiting.remove().advances));
+    }
+  }
+
+  /** How many chunks wait or run. */
+  int chunksOut() {
+    return chunksOut.get();
+  }
+
+  private void run(List<Advance> advances) {
+    var ended = new ArrayList<Advance>(advances.size());
+    long work = 0;
+    for (Advance advance : advances) {
+      if (work >= pacing.sliceWork() && !ended.isEmpty()) {
+        finish(ended);
+        ended = new ArrayList<>();
+        work = 0;
+      }
+      boolean done = advance.run(pacing.sliceWork());
+      work += advance.work;
+      if (done) {
+        ended.add(advance);
+      } else {
+        context.counters.slowAdvances.increment();
+        context.slowLane.grind(() -> slice(advance));
+      }
+    }
+    chunksOut.decrementAndGet();
+    finish(ended);
+  }
+
+  private boolean slice(Advance advance) {
+    boolean done = advance.run(pacing.sliceWork());
+    if (done) {
+      finish(List.of(advance));
+    }
+    return done;
+  }
+
+  private void finish(List<Advance> ended) {
+    ended.forEach(Advance::encodeAhead);
+    handBack.accept(ended);
+  }
+}

@@ -1,0 +1,368 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.cut.Cutter;
+import dev.abreast.live.cut.Group;
+import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Frontier;
+import dev.abreast.live.route.Inboxes;
+import dev.abreast.live.route.Reconciler;
+import dev.abreast.live.route.Router;
+import dev.abreast.live.route.Touches;
+import dev.abreast.live.upkeep.SharedView.Footing;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.view.Result;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for each view that is behind, to which revision it goes next and on which thread.
+ * Coordinator only.
+ *
+ * <p>A cheap view is advanced on the spot. One that was expensive last time, passes its budget, or
+ * comes in a large batch goes to the workers. A view that must be evaluated from nothing waits in
+ * line for the slow lane, and takes its revision only when its turn comes.
+ */
+final class Scheduler {
+  /** What an advance costs besides the work that the view reports. */
+  private static final int WORK_TO_START = 50;
+
+  /** What it costs to tell a group, or a dependent view, that a view has gone away. */
+  private static final int WORK_TO_TELL = 4;
+
+  private static final int MOST_SETBACKS = 3;
+
+  final Router router;
+  final Cutter cutter;
+  final Alarms alarms;
+  private final Context context;
+  private final LiveOptions.Pacing pacing;
+  private final Frontier frontier;
+  private final Views views;
+  private final Inboxes inboxes;
+  private final Reconciler reconciler;
+  private final Errands toWorkers;
+  private final Errands toSlowLane;
+  private final BiConsumer<SharedView, Failure> fail;
+
+  /** Parts go first, so that a dependent view never finds its part merely waiting for its turn. */
+  private final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
+
+  private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
+  private final ArrayDeque<SharedView> line = new ArrayDeque<>();
+  private long workInTurn;
+
+  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
+  private long readAhead;
+
+  /**
+   * Makes a scheduler.
+   *
+   * @param handBack gets, on any thread, the advances for {@link #settle}
+   * @param fail must end the groups of a view, and drop it
+   */
+  Scheduler(
+      Context context,
+      Frontier frontier,
+      Views views,
+      Consumer<List<Advance>> handBack,
+      BiConsumer<SharedView, Failure> fail) {
+    this.context = context;
+    this.frontier = frontier;
+    this.views = views;
+    this.fail = fail;
+    pacing = context.options.pacing();
+    inboxes = new Inboxes(context.options);
+    reconciler = new Reconciler(context, frontier, handBack);
+    router = new Router(context.watches, views, reconciler.recent, this::touch);
+    toWorkers = new Errands(context, context.host.workers(), handBack);
+    toSlowLane = new Errands(context, context.slowLane, handBack);
+    cutter = new Cutter(context, frontier, this::await);
+    alarms = new Alarms(context, frontier, cutter);
+  }
+
+  private void touch(SharedView view, long key, long mask, long detail, long revision) {
+    if (view.footing == Footing.SOUND || view.footing == Footing.ADMITTED) {
+      putBehind(view, revision - 1);
+      if (!inboxes.add(view, key, mask, detail, revision)) {
+        loseFooting(view);
+      }
+    }
+  }
+
+  /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
+  void startOver() {
+    views
+        .all()
+        .forEach(view -> {
+          putBehind(view, frontier.previous.revision());
+          loseFooting(view);
+        });
+  }
+
+  /** Advances views and cuts groups until nothing more can be done in this turn. */
+  void work() {
+    boolean large = (long) queuedViews.size() * WORK_TO_START > pacing.batchWork();
+    workInTurn = large ? pacing.batchWork() : 0;
+    toWorkers.startBatch(queuedViews.size());
+    do {
+      readAhead(queuedViews);
+      for (SharedView view; (view = nextQueued()) != null; ) {
+        view.queued = false;
+        dispatch(view);
+      }
+      toWorkers.flush();
+    } while (admit() || cutter.review());
+    toSlowLane.flush();
+    reconciler.flush();
+  }
+
+  /** Brings what a dispatch uses into the processor's cache, as {@link Router} does. */
+  private void readAhead(Iterable<SharedView> queued) {
+    long read = 0;
+    for (SharedView view : queued) {
+      read += view.groups.size() + (view.runner.newWatches == null ? 0L : 1L);
+    }
+    for (SharedView view : queued) {
+      read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
+    }
+    readAhead = read;
+  }
+
+  /** Takes back a view that another thread has advanced. */
+  void takeBack(Advance advance) {
+    if (!advance.shared.dropped && !reconciler.reconcile(advance)) {
+      return;
+    }
+    advance.shared.away = false;
+    context.counters.viewsAway.decrementAndGet();
+    if (advance.shared.dropped) {
+      discard(advance.shared);
+    } else {
+      settle(advance, true);
+    }
+  }
+
+  /** Frees what a dropped view holds, as soon as no other thread has it. */
+  void discard(SharedView view) {
+    inboxes.clear(view);
+    if (!view.away) {
+      context.slowLane.execute(view.runner::close);
+    }
+  }
+
+  private void await(SharedView view) {
+    view.awaited = true;
+    putBehind(view, frontier.revision());
+  }
+
+  private void putBehind(SharedView view, long knownThrough) {
+    view.fallBehind(knownThrough);
+    if (!view.queued && !view.away) {
+      view.queued = true;
+      (view.isPart() ? queuedParts : queuedViews).add(view);
+    }
+  }
+
+  private void loseFooting(SharedView view) {
+    inboxes.clear(view);
+    view.footing = view.footing == Footing.IN_LINE ? Footing.IN_LINE : Footing.NONE;
+  }
+
+  private @Nullable SharedView nextQueued() {
+    return queuedParts.isEmpty() ? queuedViews.poll() : queuedParts.poll();
+  }
+
+  private void dispatch(SharedView view) {
+    if (view.dropped || view.away || view.isCurrent() || view.footing == Footing.IN_LINE) {
+      return;
+    }
+    if (view.footing == Footing.NONE) {
+      joinLine(view);
+      return;
+    }
+    Advance advance = prepare(view);
+    if (advance == null) {
+      return;
+    }
+    long users = (long) view.groups.size() + view.dependents().size();
+    long budget = pacing.viewWork() + users * WORK_TO_TELL;
+    boolean busy = workInTurn >= pacing.batchWork() + (users - 1) / 64 * pacing.batchWork();
+    if (advance.from == null) {
+      sendAway(advance, toSlowLane);
+    } else if (busy || view.lastWork > budget || advance.touchCount() > budget) {
+      sendAway(advance, toWorkers);
+    } else {
+      runHere(advance, budget);
+    }
+  }
+
+  private void joinLine(SharedView view) {
+    if (!view.isUsed()) {
+      fail.accept(view, Refusals.overloaded("nobody uses this view"));
+      return;
+    }
+    leaveFastPath(view);
+    // A part that is evaluated from nothing may take long. It calls this view when it is done.
+    if (view.parts.stream().allMatch(part -> part.version != null)) {
+      view.footing = Footing.IN_LINE;
+      line.add(view);
+    }
+  }
+
+  /** Gives the next views in line their turn, if the slow lane has room. */
+  private boolean admit() {
+    if (line.isEmpty() || toSlowLane.chunksOut() > context.host.slowLaneThreads()) {
+      return false;
+    }
+    for (int i = 0; i < pacing.chunkViews() && !line.isEmpty(); i++) {
+      SharedView view = line.remove();
+      if (view.dropped) {
+        continue;
+      }
+      if (view.version == null && context.memory.isFull()) {
+        fail.accept(view, Refusals.outOfMemory());
+      } else {
+        view.footing = Footing.ADMITTED;
+        view.admittedAt = frontier.revision();
+        putBehind(view, frontier.revision());
+      }
+    }
+    return true;
+  }
+
+  /** The view's next advance, or null if it must wait for a part or has lost its footing. */
+  private @Nullable Advance prepare(SharedView view) {
+    Group group = cutter.oldestAwaiting(view);
+    long target = group == null ? frontier.revision() : group.openRevision();
+    List<Result> parts = view.parts.isEmpty() ? List.of() : partsAt(view, group);
+    if (parts == null) {
+      return null;
+    }
+    try {
+      Snapshot to = frontier.pinBetween(target, target);
+      Snapshot from =
+          view.footing == Footing.SOUND
+              ? frontier.pinBetween(view.advancedTo, Math.min(view.knownThrough, target))
+              : null;
+      Touches touches = inboxes.takeUpTo(view, target);
+      view.footing = Footing.SOUND;
+      view.partsMoved = !view.areNewest(parts);
+      return new Advance(view, from, to, from == null ? null : touches, parts);
+    } catch (AbreastException compacted) {
+      setBack(view);
+      return null;
+    }
+  }
+
+  /** The results of a view's parts in the group's open cut, or else at the node's revision. */
+  private static @Nullable List<Result> partsAt(SharedView view, @Nullable Group group) {
+    var results = new ArrayList<Result>(view.parts.size());
+    for (SharedView part : view.parts) {
+      Version version = group != null ? group.held(part) : part.isCurrent() ? part.version : null;
+      if (version == null) {
+        return null;
+      }
+      results.add(version.result);
+    }
+    return results;
+  }
+
+  private void runHere(Advance advance, long budget) {
+    if (advance.to.revision() < frontier.revision()) {
+      advance.recordNewWatches();
+    }
+    boolean done = advance.run(budget);
+    workInTurn += advance.work + WORK_TO_START;
+    if (!done) {
+      sendAway(advance, toWorkers);
+    } else if (reconciler.reconcile(advance)) {
+      settle(advance, false);
+    } else {
+      markAway(advance.shared);
+    }
+  }
+
+  private void sendAway(Advance advance, Errands errands) {
+    markAway(advance.shared);
+    errands.add(advance);
+  }
+
+  private void markAway(SharedView view) {
+    view.away = true;
+    context.counters.viewsAway.incrementAndGet();
+    leaveFastPath(view);
+  }
+
+  private void leaveFastPath(SharedView view) {
+    cutter.fellBehind(view);
+    view.dependents().forEach(dependent -> partMoved(view, dependent));
+  }
+
+  private void partMoved(SharedView part, SharedView dependent) {
+    putBehind(dependent, part.knownThrough);
+    dependent.partsMoved = true;
+  }
+
+  private void settle(Advance advance, boolean wasAway) {
+    SharedView view = advance.shared;
+    view.lastWork = advance.from == null ? 0 : advance.work;
+    view.totalWork += advance.work;
+    view.memoryBytes = advance.memoryBytes;
+    view.advances++;
+    context.counters.advances.increment();
+    if (advance.failure == null) {
+      publish(advance, wasAway);
+    } else if (advance.failure.code() == ErrorCode.COMPACTED) {
+      setBack(view);
+    } else {
+      fail.accept(view, advance.failure);
+    }
+  }
+
+  private void publish(Advance advance, boolean wasAway) {
+    SharedView view = advance.shared;
+    Version before = view.version;
+    Version version = advance.version;
+    if (version == null) {
+      throw new BrokenInvariant("an advance ended with no outcome");
+    }
+    boolean changed = before == null || version.differsInDataFrom(before);
+    if (wasAway || before == null) {
+      view.dependents().forEach(dependent -> partMoved(view, dependent));
+    } else if (changed && view.isPart()) {
+      view.forEachConcerned(before, version, dependent -> partMoved(view, dependent));
+    }
+    if (advance.lostTrack) {
+      loseFooting(view);
+    } else if (advance.missed != null && view.footing == Footing.SOUND) {
+      inboxes.addAll(view, advance.missed);
+    }
+    view.take(advance, version, frontier.previous.revision());
+    alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
+    cutter.advanced(view, changed && !view.isPart());
+    if (!view.isCurrent() || view.awaited) {
+      putBehind(view, frontier.revision());
+    }
+  }
+
+  /** A revision that the view needed has left history. */
+  private void setBack(SharedView view) {
+    if (++view.setbacks > MOST_SETBACKS) {
+      fail.accept(view, Refusals.overloaded("it takes longer than this node keeps history"));
+    } else {
+      loseFooting(view);
+      putBehind(view, frontier.revision());
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package dev.abreast.live.upkeep;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.cut.Group;
+import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Touches;
+import dev.abreast.model.Member;
+import dev.abreast.view.Dependents;
+import dev.abreast.view.Result;
+import dev.abreast.view.ViewKey;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the coordinator knows of one view, and who depends on it. It alone uses the fields. */
+public final class SharedView {
+  /** The {@link #knownThrough} of a view that nothing has touched since its last advance. */
+  static final long CURRENT = Long.MAX_VALUE;
+
+  /** What the next advance starts from. */
+  enum Footing {
+    /** The state of the last advance, with every later change in the inbox. */
+    SOUND,
+    /** Nothing: the view is new, or has lost track of the changes. */
+    NONE,
+    /** Nothing, and it is in line for a turn to be evaluated. */
+    IN_LINE,
+    /** Nothing, and its turn came at {@link #admittedAt}. */
+    ADMITTED
+  }
+
+  final int id;
+  final ViewKey key;
+  final Member member;
+  final Runner runner;
+  public final List<SharedView> parts;
+
+  /** The groups that hold this view, once for each of their slots that does. */
+  public final List<Group> groups = new ArrayList<>(1);
+
+  /** The views that have this one as a part, or null if none ever had. */
+  private @Nullable Set<SharedView> dependents;
+
+  /** The same views, arranged so that a change finds those that it concerns. */
+  private @Nullable Dependents<SharedView> byConcern;
+
+  /** The newest version, which holds from {@link #advancedTo} through {@link #knownThrough}. */
+  @Nullable Version version;
+
+  public long advancedTo = -1;
+  public long knownThrough = -1;
+
+  /** The last revision before {@link #advancedTo} at which the view was known. */
+  public long knownBefore = -1;
+
+  /** The time from which the version no longer holds, whatever the data does. */
+  long thresholdMillis = Long.MAX_VALUE;
+
+  /** While it is behind: results of the parts for which the version is exact. */
+  List<Result> partResults = List.of();
+
+  /** Whether a part may have changed, in a way that matters, since the last advance began. */
+  boolean partsMoved;
+
+  /** The changes that no advance has taken yet. */
+  public @Nullable Touches inbox;
+
+  Footing footing = Footing.NONE;
+
+  /** No advance may aim before this revision, since the inbox starts there. */
+  public long admittedAt;
+
+  /** Whether another thread has the runner. */
+  boolean away;
+
+  /** Whether it is on the scheduler's list. */
+  boolean queued;
+
+  /** Whether some cut in progress may lack this view's version. */
+  public boolean awaited;
+
+  /** Whether its groups have already been told of the change that time will make next. */
+  boolean rung;
+
+  /** How many advances in a row ended because their revision left history. */
+  int setbacks;
+
+  long lastWork;
+  long totalWork;
+  long advances;
+  long memoryBytes;
+  long unusedSinceMillis;
+
+  /** The only field that other threads read: it stops an advance that nobody needs. */
+  volatile boolean dropped;
+
+  SharedView(Context context, int id, ViewKey key, Member member, List<SharedView> parts) {
+    this.id = id;
+    this.key = key;
+    this.member = member;
+    this.parts = parts;
+    runner = new Runner(context, key, member, id);
+  }
+
+  /** Reads from both ends of this object. The result means nothing. */
+  public long readAhead() {
+    return knownThrough + (version == null ? 0 : 1);
+  }
+
+  boolean isCurrent() {
+    return knownThrough == CURRENT;
+  }
+
+  /** A part that is touched tells its dependents only once it has changed or gone away. */
+  public boolean isCurrentWithParts() {
+    for (int i = 0; i < parts.size(); i++) {
+      if (!parts.get(i).isCurrent()) {
+        return false;
+      }
+    }
+    return isCurrent();
+  }
+
+  /** The version at a revision that has been routed and has this time, if that is known. */
+  public @Nullable Version versionAt(long revision, long timeMillis) {
+    boolean holds =
+        advancedTo <= revision && revision <= knownThrough && timeMillis < thresholdMillis;
+    return holds ? version : null;
+  }
+
+  /** Notes that the version is not known to hold after a revision. */
+  void fallBehind(long revision) {
+    if (isCurrent() && !parts.isEmpty()) {
+      partResults = parts.stream().map(part -> requireNonNull(part.version).result).toList();
+    }
+    knownThrough = Math.min(knownThrough, revision);
+  }
+
+  /** Whether these results of the parts hold at the node's revision. */
+  @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
+  boolean areNewest(List<Result> results) {
+    for (int i = 0; i < parts.size(); i++) {
+      SharedView part = parts.get(i);
+      if (!part.isCurrent() || requireNonNull(part.version).result != results.get(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Takes the outcome of an advance, once the inbox has all that happened after it.
+   *
+   * @param batchStart where the newest batch began
+   */
+  void take(Advance advance, Version outcome, long batchStart) {
+    // A second advance in one batch must not hide the gap that the first one left.
+    knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
+    advancedTo = advance.to.revision();
+    if (footing != Footing.SOUND || partsMoved) {
+      knownThrough = advancedTo;
+    } else {
+      knownThrough = inbox == null ? CURRENT : inbox.oldestRevision() - 1;
+    }
+    setbacks = 0;
+    // Storing a reference, even the same one, makes the collector visit this object.
+    if (version != outcome) {
+      version = outcome;
+    }
+    if (!parts.isEmpty()) {
+      partResults = isCurrent() ? List.of() : advance.parts;
+    }
+  }
+
+  boolean isPart() {
+    return dependents != null;
+  }
+
+  Set<SharedView> dependents() {
+    return dependents == null ? Set.of() : dependents;
+  }
+
+  void addDependent(SharedView view) {
+    if (dependents == null || byConcern == null) {
+      dependents = new ObjectLinkedOpenHashSet<>();
+      byConcern = new Dependents<>();
+    }
+    dependents.add(view);
+    byConcern.add(view.key, view);
+  }
+
+  void removeDependent(SharedView view) {
+    dependents().remove(view);
+    requireNonNull(byConcern).remove(view.key, view);
+  }
+
+  /** Visits the dependents that may differ between two versions of this part. */
+  void forEachConcerned(Version before, Version after, Consumer<SharedView> visitor) {
+    requireNonNull(byConcern).forEachConcerned(before.result, after.result, visitor);
+  }
+
+  boolean isUsed() {
+    return !groups.isEmpty() || !dependents().isEmpty();
+  }
+}

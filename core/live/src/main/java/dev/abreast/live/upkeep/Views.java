@@ -1,0 +1,128 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.ViewCost;
+import dev.abreast.model.Member;
+import dev.abreast.view.ViewKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's views, one for each distinct key. A view outlives its last user, so that a console
+ * which comes back finds it ready. Only the coordinator calls this.
+ */
+public final class Views {
+  public static final long LINGER_MILLIS = 30_000;
+
+  private final Context context;
+  private final Map<ViewKey, SharedView> byKey = new HashMap<>();
+
+  /**
+   * By the ids in the watch index. An id is reused at once, while its old watches are still being
+   * removed: watches are counted, so that can cause a needless touch and nothing else.
+   */
+  private @Nullable SharedView[] byId = new SharedView[64];
+
+  private int nextId = 1;
+  private final IntArrayList freeIds = new IntArrayList();
+
+  /** Views with no user, the longest unused first. */
+  private final ObjectLinkedOpenHashSet<SharedView> unused = new ObjectLinkedOpenHashSet<>();
+
+  Views(Context context) {
+    this.context = context;
+  }
+
+  boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
+  public @Nullable SharedView byId(int id) {
+    return byId[id];
+  }
+
+  Stream<SharedView> all() {
+    return Arrays.stream(byId).filter(Objects::nonNull);
+  }
+
+  /** The view for a key, made with its parts if need be. The caller must become its user. */
+  SharedView acquire(ViewKey key, Member member) {
+    SharedView view = byKey.get(key);
+    if (view != null) {
+      unused.remove(view);
+      return view;
+    }
+    var parts = new ArrayList<SharedView>();
+    for (ViewKey part : key.parts()) {
+      parts.add(acquire(part, member));
+    }
+    int id = freeIds.isEmpty() ? nextId++ : freeIds.popInt();
+    view = new SharedView(context, id, key, member, List.copyOf(parts));
+    for (SharedView part : parts) {
+      part.addDependent(view);
+    }
+    if (id == byId.length) {
+      byId = Arrays.copyOf(byId, id * 2);
+    }
+    byId[id] = view;
+    byKey.put(key, view);
+    context.counters.views.incrementAndGet();
+    return view;
+  }
+
+  /** Notes that a view lost its last user. */
+  void linger(SharedView view) {
+    if (unused.add(view)) {
+      view.unusedSinceMillis = context.nowMillis();
+    }
+  }
+
+  /** The unused view that should go now, if any. */
+  @Nullable SharedView expired(boolean needRoom) {
+    if (unused.isEmpty()) {
+      return null;
+    }
+    SharedView oldest = unused.first();
+    boolean old = context.nowMillis() - oldest.unusedSinceMillis >= LINGER_MILLIS;
+    return needRoom || old ? oldest : null;
+  }
+
+  /** Forgets a view that has no user. */
+  void remove(SharedView view) {
+    view.dropped = true;
+    unused.remove(view);
+    byKey.remove(view.key);
+    byId[view.id] = null;
+    freeIds.add(view.id);
+    context.counters.views.decrementAndGet();
+    for (SharedView part : view.parts) {
+      part.removeDependent(view);
+    }
+  }
+
+  List<ViewCost> mostExpensive(int count) {
+    Comparator<SharedView> byWork = Comparator.comparingLong(view -> view.totalWork);
+    var top = new PriorityQueue<>(byWork);
+    all()
+        .forEach(view -> {
+          top.add(view);
+          if (top.size() > count) {
+            top.remove();
+          }
+        });
+    return top.stream()
+        .sorted(byWork.reversed())
+        .map(v -> new ViewCost(v.member, v.groups.size(), v.totalWork, v.advances, v.memoryBytes))
+        .toList();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.upkeep.Views;
+import dev.abreast.oracle.RandomCommits;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Every push equals the oracle at its revision, in whatever order the node's threads run. A seed
+ * picks the queries, commits, requests, budgets and schedule. {@code -Dseeds=N} runs more, and
+ * {@code -Dseed=N -Dseeds=1} replays one.
+ */
+final class RandomScheduleTest {
+  private static final int STEPS = 500;
+
+  static LongStream seeds() {
+    return LongStream.iterate(Long.getLong("seed", 0), seed -> seed + 1)
+        .limit(Long.getLong("seeds", 120));
+  }
+
+  static LiveOptions tinyBudgets(Random random) {
+    return TestNode.OPTIONS.withPacing(
+        new LiveOptions.Pacing(
+            1L << random.nextInt(12),
+            1L << random.nextInt(4, 16),
+            1L << random.nextInt(3, 11),
+            random.nextInt(1, 6),
+            1 << random.nextInt(2, 12)));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyPushEqualsTheOracleAndEveryGroupEndsUpToDate(long seed) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var history = new GraphOptions(random.nextInt(4) == 0 ? 500 : 60_000, 1 << 30);
+    try (var node = new TestNode(random, tinyBudgets(random), history)) {
+      var commits = new RandomCommits(seed);
+      var clients = new RandomClients(seed, node::connect);
+      node.apply(commits.population(node.wallMillis));
+      int pace = 1 << random.nextInt(1, 7);
+
+      for (int step = 0; step < STEPS; step++) {
+        disturb(node, commits, clients, random);
+        node.threads.run(random.nextInt(pace));
+      }
+      node.threads.pools().forEach(pool -> pool.paused = false);
+      clients.unstall();
+      node.settle();
+      clients.checkUpToDate(node.history);
+
+      clients.close();
+      node.settle();
+      node.wallMillis += Views.LINGER_MILLIS;
+      node.pass(100);
+      node.wallMillis += Views.LINGER_MILLIS;
+      node.pass(100);
+      LiveStats left = node.engine.stats();
+      assertThat(List.of(left.groups(), left.views(), left.watches(), left.memoryBytes()))
+          .containsOnly(0L);
+      assertThat(List.of(left.groupsStarting(), left.viewsAway(), left.reads())).containsOnly(0L);
+    } catch (AssertionError e) {
+      throw new AssertionError("replay with -Dseed=" + seed + " -Dseeds=1", e);
+    }
+  }
+
+  private static void disturb(
+      TestNode node, RandomCommits commits, RandomClients clients, Random random) {
+    int roll = random.nextInt(200);
+    if (roll < 90) {
+      node.wallMillis += random.nextInt(20);
+      node.apply(commits.next(node.history.newest()));
+    } else if (roll < 150) {
+      clients.act(node.revision());
+    } else if (roll < 175) {
+      node.tick();
+    } else if (roll < 185) {
+      node.commitIfAsked();
+    } else if (roll < 199) {
+      node.threads.pools().forEach(pool -> pool.paused = random.nextInt(8) == 0);
+    } else {
+      node.replaceGraph(
+          random.nextBoolean() ? List.of() : List.of(commits.next(node.history.newest())));
+    }
+  }
+}

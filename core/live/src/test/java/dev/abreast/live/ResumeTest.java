@@ -1,0 +1,108 @@
+package dev.abreast.live;
+
+import static dev.abreast.live.Freight.LOADS;
+import static dev.abreast.live.Freight.TRUCKS;
+import static dev.abreast.live.Freight.truck;
+import static dev.abreast.protocol.Protocol.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.live.Screen.State;
+import dev.abreast.live.console.Roster;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.MemberUpdate;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.Response.Delta;
+import dev.abreast.protocol.Response.Snapshot;
+import dev.abreast.protocol.Response.Subscribed;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ResumeTest {
+  @AutoClose private final TestNode node = new TestNode();
+  private final Screen screen = node.connect();
+  private State held;
+
+  @BeforeEach
+  void watchAndDisconnect() {
+    node.commit(truck(1, 50), truck(2, 60));
+    Screen earlier = node.connect();
+    earlier.subscribe(1, Map.of("trucks", TRUCKS, "loads", LOADS));
+    node.settle();
+    held = earlier.state(1);
+    earlier.close();
+    node.pass(31_000);
+  }
+
+  @Test
+  void aResumeGetsOnlyTheRowsThatItMissed() {
+    node.commit(truck(2, 61));
+    screen.resume(1, held);
+    node.settle();
+
+    Delta delta = (Delta) screen.read().getLast();
+    assertThat(delta.base()).isEqualTo(held.revision());
+    assertThat(delta.members()).containsOnlyKeys("trucks");
+    assertThat(((MemberUpdate.Edit) delta.members().get("trucks")).add()).hasSize(1);
+  }
+
+  @Test
+  void withNothingNewerOnlySubscribedComesAndDeltasFollow() {
+    screen.resume(1, held);
+    node.pass(6000);
+    assertThat(screen.read()).containsExactly(new Subscribed(1));
+
+    node.commit(truck(1, 3));
+    assertThat(screen.readOnly(Delta.class).base()).isEqualTo(held.revision());
+  }
+
+  @Test
+  void anotherFingerprintOnAQuietClusterGetsASnapshotAtANewRevision() {
+    screen.resume(1, new State(held.revision(), 0, "other", held.members(), held.results()));
+    node.settle();
+
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Subscribed.class, Snapshot.class);
+    assertThat(screen.state(1).revision()).isEqualTo(held.revision() + 1);
+  }
+
+  @Test
+  void aRevisionThatLeftHistoryGetsASnapshot() {
+    node.commit(truck(1, 3));
+    node.pass(61_000);
+    node.commit(truck(1, 4));
+    screen.resume(1, held);
+    node.settle();
+
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Subscribed.class, Snapshot.class);
+  }
+
+  @Test
+  void aNodeThatDoesNotReachTheRevisionSaysBehind() {
+    screen.send(new Request.Subscribe(1, held.members(), NONE, 9, held.fingerprint(), 300));
+    node.pass(500);
+
+    assertThat(screen.readOnly(Response.Refused.class).failure().code())
+        .isEqualTo(ErrorCode.BEHIND);
+  }
+
+  @Test
+  void aFingerprintFollowsTheParametersAndNotTheirOrder() {
+    assertThat(fingerprint(List.of("a", "b"), 1L))
+        .isEqualTo(fingerprint(List.of("b", "a"), 1L))
+        .isNotEqualTo(fingerprint(List.of("a", "b"), 1.0))
+        .isNotEqualTo(fingerprint(List.of("a", "b"), "1"));
+  }
+
+  private String fingerprint(List<String> order, Object value) {
+    var params = new LinkedHashMap<String, Object>();
+    order.forEach(name -> params.put(name, value));
+    var members = new LinkedHashMap<String, Member>();
+    order.forEach(name -> members.put(name, new Member("RETURN $a AS a, $b AS b", params)));
+    return Roster.of(node.engine.context.planner, members).fingerprint("test");
+  }
+}

@@ -1,7 +1,0 @@
-package dev.abreast.live;
-
-import dev.abreast.model.Member;
-import dev.abreast.view.ViewKey;
-
-/** A member with its name, and the view that serves it. */
-record Panel(String name, Member member, ViewKey key) {}

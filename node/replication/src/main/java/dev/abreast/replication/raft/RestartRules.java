@@ -1,0 +1,119 @@
+package dev.abreast.replication.raft;
+
+import dev.abreast.replication.peer.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, from two successive rounds of asking every voter, what a starting voter must assume that
+ * it promised before. It is a pure function. {@code testing/spec/restart.pml} checks the rules.
+ *
+ * <p>One round is not enough: while it runs, an entry can move from a voter not yet asked to one
+ * already asked, and the first can then lose it. The same nonces in both rounds show that nobody
+ * restarted in between.
+ */
+final class RestartRules {
+  private RestartRules() {}
+
+  sealed interface Verdict {}
+
+  /**
+   * The voter may take part.
+   *
+   * @param term it must count itself as having voted in this term
+   * @param floor it may back no candidate whose log ends below this
+   */
+  record Admit(long term, Position floor, List<Address> voters, String clusterId)
+      implements Verdict {}
+
+  /** These have yet to answer in both rounds. */
+  record Unheard(List<Address> voters) implements Verdict {}
+
+  /** Everyone has answered, and it takes an operator to go on. */
+  record Stuck(String reason) implements Verdict {}
+
+  /**
+   * Judges two rounds, each of which includes the voter's own standing.
+   *
+   * @param configured the voters that it was started with
+   */
+  static Verdict judge(
+      Address self,
+      List<Address> configured,
+      Map<Address, Standing> first,
+      Map<Address, Standing> second) {
+    // The longest log knows the newest membership. On a tie, the voter's own word counts.
+    Standing highest = Objects.requireNonNull(second.get(self));
+    for (Standing other : second.values()) {
+      if (highest.position().isBelow(other.position())) {
+        highest = other;
+      }
+    }
+    List<Address> voters = highest.voters();
+    // A disk from when this voter was alone would otherwise ask nobody.
+    List<Address> needed = voters.equals(List.of(self)) ? configured : voters;
+    List<Address> unheard = new ArrayList<>();
+    long term = highest.term();
+    for (Address voter : needed) {
+      Standing before = first.get(voter);
+      Standing after = second.get(voter);
+      if (before == null || after == null || before.nonce() != after.nonce()) {
+        unheard.add(voter);
+      } else {
+        term = Math.max(term, after.term());
+      }
+    }
+    if (!unheard.isEmpty()) {
+      return new Unheard(unheard);
+    }
+    List<String> clusters =
+        second.values().stream()
+            .map(Standing::clusterId)
+            .filter(id -> !id.isEmpty())
+            .distinct()
+            .toList();
+    if (clusters.size() > 1) {
+      return new Stuck(
+          "the voters hold the data of different clusters (%s): empty the folders of those that don't belong"
+              .formatted(String.join(", ", clusters)));
+    }
+    Stuck stuck =
+        second.values().stream().anyMatch(Standing::showsHistory)
+            ? lostMajority(voters, second)
+            : disagreement(voters, second);
+    return stuck != null
+        ? stuck
+        : new Admit(
+            term, highest.position(), voters, clusters.isEmpty() ? "" : clusters.getFirst());
+  }
+
+  private static @Nullable Stuck lostMajority(List<Address> voters, Map<Address, Standing> heard) {
+    List<Address> lost =
+        voters.stream().filter(voter -> !Objects.requireNonNull(heard.get(voter)).whole()).toList();
+    if (lost.size() < Peers.majorityOf(voters)) {
+      return null;
+    }
+    return new Stuck(
+        ("a majority of the voters (%s) came back empty or damaged, so acknowledged commits may be"
+                + " lost. Give them their data back, or stop every node and run `abreast recover`"
+                + " on the folder with the most data")
+            .formatted(Peers.list(lost)));
+  }
+
+  /** A new cluster has no log to say who votes, so all must have been told the same. */
+  private static @Nullable Stuck disagreement(List<Address> voters, Map<Address, Standing> heard) {
+    for (Address voter : voters) {
+      List<Address> theirs = Objects.requireNonNull(heard.get(voter)).voters();
+      if (!Set.copyOf(theirs).equals(Set.copyOf(voters))) {
+        return new Stuck(
+            "%s was started with the voters %s, not %s: give every voter the same list"
+                .formatted(voter, Peers.list(theirs), Peers.list(voters)));
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Installs what the build makes outside the checkout, and follows the manual with it. */
+class InstalledTest extends InShell {
+  private static final Path JS = Shell.ROOT.resolve("clients/js");
+
+  private final int pagePort = port + 19;
+  private Path home;
+
+  @BeforeEach
+  void unpack() throws Exception {
+    shell.start("tar", "xzf", Shell.ROOT.resolve("tools/cli/target/abreast-0.2.0.tar.gz")).result();
+    home = shell.folder.resolve("abreast-0.2.0");
+  }
+
+  @Test
+  void theDemoRunsFromTheArchive() throws Exception {
+    String shown =
+        shell.start(home.resolve("bin/abreast"), "demo", "--port", port, "--seconds", 5).result();
+    assertThat(shown)
+        .contains("Control room")
+        .containsPattern(
+            "revision +[\\d,]+  live   loads panel: +(\\d+) loads   trucks panel: +\\1 loads");
+  }
+
+  @Test
+  void theControlRoomWorksInABrowser() throws Exception {
+    requireJavaScriptTools();
+    shell.start(home.resolve("bin/abreast"), "demo", "--port", port).awaitOutput("revision");
+    shell
+        .start(
+            "node",
+            JS.resolve("browser/control-room.js"),
+            "http://127.0.0.1:" + (port + 9),
+            "http://127.0.0.1:" + port)
+        .result();
+  }
+
+  @Test
+  void theJavaExampleRunsOnTheClientJarsAlone() throws Exception {
+    run("abreast cluster --dir data --voters 1").awaitOutput("ready");
+    Document.read("docs/clients.md", port, pagePort).saveFiles(shell.folder);
+    Path java = Path.of(System.getProperty("java.home"), "bin/java");
+    assertThat(shell.start(java, "-cp", home + "/client/*", "Busy.java").result())
+        .contains("busy: [[9]]");
+  }
+
+  @Test
+  void theJavaScriptExampleRunsAndTypeChecksAgainstThePackage() throws Exception {
+    installPackage();
+    run("abreast cluster --dir data --voters 1").awaitOutput("ready");
+    Document.read("docs/clients.md", port, pagePort).saveFiles(shell.folder);
+    assertThat(shell.start("node", "idle.mjs").result()).contains("idle: [{\"truck\":17}]");
+    shell
+        .start(
+            JS.resolve("node_modules/.bin/tsc"),
+            "--noEmit",
+            "--checkJs",
+            "--allowJs",
+            "--strict",
+            "--module",
+            "nodenext",
+            "idle.mjs")
+        .result();
+  }
+
+  @Test
+  void theReadmeLeadsToALiveGroup() throws Exception {
+    follow(Document.read("README.md", port, pagePort));
+  }
+
+  @Test
+  void theTutorialLeadsToALivePage() throws Exception {
+    installPackage();
+    follow(Document.read("docs/tutorial.md", port, pagePort));
+    shell
+        .start(
+            Path.of(System.getProperty("java.home"), "bin/jwebserver"),
+            "-p",
+            pagePort,
+            "-d",
+            shell.folder)
+        .awaitOutput("URL");
+    shell
+        .start(
+            "node",
+            JS.resolve("browser/shows.js"),
+            "http://localhost:" + pagePort,
+            "101: Harbour",
+            "102: Old Town")
+        .result();
+  }
+
+  /** Runs each shell example. A text example is what the one before it must have printed. */
+  private void follow(Document page) throws Exception {
+    page.saveFiles(shell.folder);
+    String printed = "";
+    int checked = 0;
+    for (Document.Example example : page.examples()) {
+      switch ((example.language() + " " + example.mark()).strip()) {
+        case "sh background" -> run(example.text()).awaitOutput("ready");
+        case "sh" -> printed = run(example.text()).result();
+        case "text" -> {
+          assertThat(printed).containsSubsequence(example.text().lines().toList());
+          checked++;
+        }
+        default -> {}
+      }
+    }
+    assertThat(checked).isPositive();
+  }
+
+  private Shell.Program run(String commands) throws Exception {
+    String setUp =
+        "set -e; export PATH='%s/bin':$PATH ABREAST_URL=http://127.0.0.1:%d\n"
+            .formatted(home, port);
+    return shell.start(
+        "bash",
+        "-c",
+        setUp
+            + commands
+                .replace("./abreast", "abreast")
+                .replace("abreast cluster", "abreast cluster --port " + port));
+  }
+
+  private void installPackage() throws Exception {
+    requireJavaScriptTools();
+    Files.writeString(shell.folder.resolve("package.json"), "{}");
+    shell.start("npm", "pack", JS).result();
+    shell.start("npm", "install", "--prefer-offline", "--no-audit", "abreast-0.2.0.tgz").result();
+  }
+
+  private static void requireJavaScriptTools() {
+    assumeTrue(
+        Boolean.getBoolean("abreast.javascript"),
+        "needs Node and Chromium, which ./test looks for");
+  }
+}

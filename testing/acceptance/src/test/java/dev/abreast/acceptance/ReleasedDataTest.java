@@ -1,0 +1,74 @@
+package dev.abreast.acceptance;
+
+import static dev.abreast.acceptance.Wire.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Opens what each released version stored. {@code scripts/keep-released-data} writes a version's
+ * files once, and they are never changed afterwards.
+ */
+class ReleasedDataTest extends InShell {
+  /** A voter's folder knows its own address. */
+  private static final String ADDRESS = "127.0.74.1:7400";
+
+  static List<Path> releases() throws IOException {
+    try (Stream<Path> folders = Files.list(Shell.ROOT.resolve("testing/acceptance/released"))) {
+      return folders.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aDataFolderOpensWholeAndRemembersItsRetries(Path release) throws Exception {
+    shell.start("tar", "xzf", release.resolve("data.tar.gz")).result();
+    shell
+        .abreast("node", "--data", "data", "--listen", ADDRESS, "--voters", ADDRESS)
+        .awaitOutput("serves clients");
+    String node = "--url=" + ADDRESS;
+    assertThat(
+            json(
+                shell
+                    .abreast(
+                        "commit",
+                        node,
+                        "--timeout",
+                        60,
+                        "--json",
+                        "--file",
+                        release.resolve("last-commit.json"))
+                    .result()))
+        .isEqualTo(json(Files.readString(release.resolve("last-outcome.json"))));
+    shell.abreast("export", node, "graph.jsonl").result();
+    assertExportedAll(release);
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aBackupRestoresWhole(Path release) throws Exception {
+    shell.abreast("restore", release.resolve("backup.abreast"), "--data", "data/voter-1").result();
+    shell.cluster(port);
+    shell.abreast("export", url, "graph.jsonl").result();
+    assertExportedAll(release);
+  }
+
+  private void assertExportedAll(Path release) throws IOException {
+    assertThat(changesIn(shell.folder.resolve("graph.jsonl")))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(changesIn(release.resolve("graph.jsonl")));
+  }
+
+  private static List<JsonNode> changesIn(Path export) throws IOException {
+    return Files.readAllLines(export).stream()
+        .flatMap(line -> json(line).path("do").valueStream())
+        .toList();
+  }
+}

@@ -1,0 +1,152 @@
+// Runs the load and the faults, saves the record, and prints a line for each promise.
+import { once } from "node:events";
+import { mkdir, mkdtemp, readdir, rm } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { parseArgs } from "node:util";
+import { COMMITS } from "./checks/commits.js";
+import { FAILURES } from "./checks/failures.js";
+import { GROUPS } from "./checks/groups.js";
+import { PROBES } from "./checks/probes.js";
+import { READS } from "./checks/reads.js";
+import { Cluster, untilReady } from "./cluster.js";
+import { SEED } from "./commits.js";
+import { backUp, recover, restore } from "./copies.js";
+import { History } from "./history.js";
+import { Load } from "./load.js";
+import { calmProbes, heavyRequests } from "./probes.js";
+import { note, readRecord, recordTo } from "./record.js";
+import { json } from "./values.js";
+import { http, post } from "./wire.js";
+
+const CHECKS = { ...COMMITS, ...READS, ...GROUPS, ...FAILURES, ...PROBES };
+
+const { values: options } = parseArgs({
+  options: {
+    url: { type: "string" },
+    "secret-file": { type: "string" },
+    seconds: { type: "string", default: "90" },
+    voters: { type: "string", default: "3" },
+    rate: { type: "string", default: "2500" },
+    consoles: { type: "string", default: "300" },
+    "tls-key": { type: "string" },
+    port: { type: "string", default: "17000" },
+    dir: { type: "string" },
+    abreast: { type: "string", default: fileURLToPath(new URL("../../../abreast", import.meta.url)) },
+    check: { type: "string" },
+    sabotage: { type: "boolean" },
+  },
+});
+
+async function exercise(target) {
+  const cluster = target.urls ? null : await Cluster.start(target);
+  const { urls, token } = target;
+  await untilReady(urls);
+  const seeded = await post(urls[0], "probe", token, "commit", SEED);
+  if (seeded.revision !== 1) throw new Error(`the cluster must be new, but gave ${json(seeded)}`);
+  const { cluster: id } = await http(`${urls[0]}/v1/status`, token);
+  await calmProbes(target);
+  note("loading");
+  const load = new Load(target);
+  await heavyRequests(target);
+  console.error(`${new Date().toISOString()} faults may begin`);
+  let isOver = false;
+  const chores = (async () => {
+    for (let round = 0; !isOver; round++) {
+      await Promise.all([backUp(target), round % 4 === 1 && load.flood(), sleep(10_000)]);
+    }
+  })();
+  await (cluster?.suffer(Number(options.seconds)) ?? sleep(1000 * options.seconds));
+  isOver = true;
+  await untilReady(urls);
+  await Promise.all([sleep(2000).then(() => load.stop()), chores]);
+  const { revision } = await http(`${urls[0]}/v1/status`, token);
+  await cluster?.stop();
+  await Promise.all([
+    target.secretFile && restore(target, id),
+    cluster && recover(target, id, revision),
+  ]);
+}
+
+function describe({ acks, commits, pushes, reads }) {
+  const seconds = new Map();
+  for (const { outcome, settled } of commits.values()) {
+    const second = Math.floor(settled / 1000);
+    if (outcome?.op === "committed") seconds.set(second, (seconds.get(second) ?? 0) + 1);
+  }
+  const median = [...seconds.values()].sort((a, b) => a - b)[seconds.size >> 1];
+  const consoles = new Set(pushes.map((push) => push.connection.who)).size;
+  return `${acks.at(-1).revision} revisions (${median} in the median second with any), ${pushes.length} pushes to ${consoles} consoles, ${reads.length} reads`;
+}
+
+/** Prints each promise's result, and says whether all were kept. */
+function judge(events, mayLackCases) {
+  const history = new History(events);
+  console.log(describe(history));
+  let failures = 0;
+  for (const [name, { promise, cases, breach, plant }] of Object.entries(CHECKS)) {
+    const all = cases(history);
+    const judged = all.map((one) => [one, breach(one, history)]);
+    const breaches = judged.filter(([, why]) => why);
+    const kept = judged.filter(([, why]) => !why).map(([one]) => one);
+    const fires = kept.slice(0, 200).some((one) => breach(plant(one, history), history));
+    const result = breaches.length ? "BREACH" : !all.length ? "unseen" : fires ? "ok" : "BLIND";
+    if (result !== "ok" && !(result === "unseen" && mayLackCases)) failures++;
+    const count = breaches.length ? `${breaches.length}/${all.length}` : `${all.length}`;
+    console.log(`${result.padEnd(6)} ${name.padEnd(11)} ${count.padStart(8)}  ${promise}`);
+    for (const [{ t, connection }, why] of breaches.slice(0, 3)) {
+      const where =
+        connection && `${connection.who} on ${connection.url} (conn ${connection.conn})`;
+      console.log("      ", t ? new Date(t).toISOString() : "", where ?? "", why.slice(0, 700));
+    }
+  }
+  console.log(
+    failures ? `${failures} checks failed` : "no breach, and each check saw its planted bug",
+  );
+  return failures === 0;
+}
+
+/** Holds the port after those that the nodes use, so that two audits never share a node's port. */
+async function reserve(port) {
+  try {
+    await once(createServer().listen(port + 29, "127.0.0.1"), "listening");
+    return port;
+  } catch (error) {
+    if (error.code !== "EADDRINUSE") throw error;
+    return reserve(port + 30);
+  }
+}
+
+async function run() {
+  const dir = options.dir ?? (await mkdtemp(`${tmpdir()}/abreast-audit-`));
+  await mkdir(dir, { recursive: true });
+  if ((await readdir(dir)).length) throw new Error(`${dir} is not empty`);
+  const target = {
+    dir,
+    program: options.abreast,
+    port: await reserve(Number(options.port)),
+    urls: options.url?.split(","),
+    token: process.env.ABREAST_TOKEN,
+    secretFile: options["secret-file"],
+    sabotage: options.sabotage,
+    voters: Number(options.voters),
+    rate: Number(options.rate),
+    consoles: Number(options.consoles),
+    tlsKey: options["tls-key"],
+    certificate:
+      (options["tls-key"] || options.url?.startsWith("https")) && process.env.NODE_EXTRA_CA_CERTS,
+  };
+  const file = `${dir}/record.jsonl.gz`;
+  await recordTo(file, () => exercise(target));
+  const isKept = judge(await readRecord(file), Boolean(options.url));
+  if (isKept && !options.dir) await rm(dir, { recursive: true });
+  else console.log(`the record and the logs are in ${dir}`);
+  return isKept;
+}
+
+const recheck = async (file) => judge(await readRecord(file), true);
+
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+process.exit((await (options.check ? recheck(options.check) : run())) ? 0 : 1);

@@ -1,0 +1,31 @@
+package dev.abreast.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The short form of the fault suite. It needs the built command, so run it with {@code ./test}. */
+class ShortRunTest {
+  @Test
+  void aClusterKeepsItsPromisesThroughEachKindOfFault(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    int exitCode =
+        Faults.execute(
+            "run",
+            "--launcher=" + Path.of("../../tools/cli/target/dist/bin/abreast").toAbsolutePath(),
+            "--dir=" + folder,
+            "--port=16900",
+            "--java-options=-Xmx512m",
+            "--voters=3",
+            "--replicas=1",
+            "--rate=200",
+            "--consoles=50",
+            "--seed=1",
+            "--faults=kill-leader,cut-leader,empty-disk,old-majority,rolling-restart");
+    assertThat(exitCode).as("see the output above, and the logs in %s", folder).isZero();
+    assertThat(Faults.execute("check", folder.resolve("3-voters/record").toString())).isZero();
+  }
+}
