@@ -8,10 +8,8 @@ import java.util.zip.CRC32C;
  * Guards, deadlines and retries are settled, so replaying a block cannot be refused.
  */
 public final class Block {
-  private static final int VERSION = 1;
-
   private static final int CHECKSUM_AT = 0;
-  private static final int VERSION_AT = 4;
+  private static final int LEVEL_AT = 4;
   private static final int FIRST_AT = 8;
   private static final int LAST_AT = 16;
   private static final int TIME_AT = 24;
@@ -23,33 +21,31 @@ public final class Block {
 
   private final byte[] bytes;
   private final ByteBuffer header;
+  private final FeatureLevel level;
 
   private Block(byte[] bytes) {
     this.bytes = bytes;
     this.header = ByteBuffer.wrap(bytes);
+    this.level = FeatureLevel.of(header.getInt(LEVEL_AT));
   }
 
   /**
    * Takes over bytes that came from {@link #bytes}.
    *
-   * @throws IllegalArgumentException if they are damaged, or of another version
+   * @throws IllegalArgumentException if they are damaged, or of a level that this node can't follow
    */
   public static Block of(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES || buffer.getInt(CHECKSUM_AT) != checksum(bytes)) {
       throw new IllegalArgumentException("a block of " + bytes.length + " bytes is damaged");
     }
-    if (buffer.getInt(VERSION_AT) != VERSION) {
-      throw new IllegalArgumentException(
-          "a block has format " + buffer.getInt(VERSION_AT) + ", and this node reads " + VERSION);
-    }
     return new Block(bytes);
   }
 
   /** Fills in the header of {@code bytes}, which lead from one head to the other. */
-  public static Block seal(byte[] bytes, Head before, Head after) {
+  public static Block seal(byte[] bytes, FeatureLevel level, Head before, Head after) {
     ByteBuffer.wrap(bytes)
-        .putInt(VERSION_AT, VERSION)
+        .putInt(LEVEL_AT, level.number())
         .putLong(FIRST_AT, before.revision() + 1)
         .putLong(LAST_AT, after.revision())
         .putLong(TIME_AT, after.timeMillis())
@@ -61,13 +57,18 @@ public final class Block {
 
   private static int checksum(byte[] bytes) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, VERSION_AT, bytes.length - VERSION_AT);
+    crc.update(bytes, LEVEL_AT, bytes.length - LEVEL_AT);
     return (int) crc.getValue();
   }
 
   /** The block itself, not a copy: nobody may change it. */
   public byte[] bytes() {
     return bytes;
+  }
+
+  /** The rules by which it was applied. The level is also the version of its format. */
+  public FeatureLevel level() {
+    return level;
   }
 
   public long firstRevision() {

@@ -38,6 +38,8 @@ public final class Checkpoint implements AutoCloseable {
   private final Store store;
   private final WriterLock lock;
   private final Head head;
+  private final FeatureLevel level;
+  private final Bytes registers;
   private final Bytes header = new Bytes();
   private final List<Cells> tables;
   private final int[] limits;
@@ -65,6 +67,8 @@ public final class Checkpoint implements AutoCloseable {
     this.lock = lock;
     RetryTable retries = writer.retries;
     head = store.history.head();
+    level = store.level;
+    registers = store.registers.encode();
     tables = List.of(store.entities.cells, store.parts, retries.writers.cells);
     limits = tables.stream().mapToInt(Cells::limit).toArray();
     limits[Cells.WRITERS] = withRetries ? limits[Cells.WRITERS] : 1;
@@ -141,13 +145,14 @@ public final class Checkpoint implements AutoCloseable {
    */
   public void writeTo(WritableByteChannel channel) throws IOException {
     try {
-      frames.writeStart(channel, parent != null);
+      frames.writeStart(channel, level, parent != null);
       if (parent != null) {
         header.writeInt(parent.checksum());
       }
       frames.start(Frames.HEADER).write(header);
       write(channel);
-      writeNames(channel);
+      writeInFrames(Frames.NAMES, names, channel);
+      writeInFrames(Frames.REGISTERS, registers, channel);
       writeOutcomes(channel);
       for (int table = 0; table < tables.size(); table++) {
         writeUnchangedCells(table, channel);
@@ -185,10 +190,11 @@ public final class Checkpoint implements AutoCloseable {
     });
   }
 
-  private void writeNames(WritableByteChannel channel) throws IOException {
-    for (int from = 0; from < names.length; from += Frames.TARGET_BYTES) {
-      int to = Math.min(from + Frames.TARGET_BYTES, names.length);
-      frames.start(Frames.NAMES).write(names.data, from, to);
+  private void writeInFrames(int kind, Bytes content, WritableByteChannel channel)
+      throws IOException {
+    for (int from = 0; from < content.length; from += Frames.TARGET_BYTES) {
+      int to = Math.min(from + Frames.TARGET_BYTES, content.length);
+      frames.start(kind).write(content.data, from, to);
       write(channel);
     }
   }

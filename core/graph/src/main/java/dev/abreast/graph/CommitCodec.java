@@ -11,6 +11,8 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.RetryKey;
@@ -28,18 +30,31 @@ import org.jspecify.annotations.Nullable;
  * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call it.
  *
  * <pre>
- * commit  = version flags [deadline] [writer seq hash] size body guards
+ * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards
  * body    = count name...  count (name id)...  count change...
  * guards  = count guard...
  * </pre>
  *
  * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
  * a batch's vertices ahead of time. A {@link Block} holds the bodies as they are.
+ *
+ * <p>A commit that needs a {@link FeatureLevel} above the first has an <b>envelope</b>: an empty
+ * commit whose deadline is minus that level. So it may safely meet a node of any release. At too
+ * low a level only the envelope is read, and it has expired.
  */
 public final class CommitCodec {
   public static final int VERSION = 1;
   public static final int HAS_DEADLINE = 1;
   public static final int HAS_RETRY_KEY = 2;
+  private static final int IS_ENVELOPE = 4;
+
+  private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
+
+  /** The outcome of a commit that needs a higher level than the cluster has. */
+  public static final Failure LEVEL_TOO_LOW =
+      new Failure(
+          ErrorCode.UNSUPPORTED,
+          "this commit uses a feature that the cluster gains once every voter has been upgraded");
 
   // A change starts with one of these, and the flags of its update.
   public static final int PUT = 0;
@@ -64,6 +79,9 @@ public final class CommitCodec {
   private final Bytes names = new Bytes();
   private final Bytes vertices = new Bytes();
   private final Bytes steps = new Bytes(128);
+
+  /** The level that the commit needs. Whatever writes a newer feature raises it. */
+  private FeatureLevel level = FeatureLevel.ONE;
 
   private CommitCodec() {}
 
@@ -90,7 +108,28 @@ public final class CommitCodec {
 
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
   public static boolean hasRetryKey(byte[] commit) {
-    return (commit[1] & HAS_RETRY_KEY) != 0;
+    return (commit[start(commit) + 1] & HAS_RETRY_KEY) != 0;
+  }
+
+  /** The number of the lowest feature level at which an encoded commit can be applied. */
+  public static int levelNeeded(byte[] commit) {
+    return start(commit) == 0 ? 1 : (int) -new Bytes(0).wrap(commit).longAt(2);
+  }
+
+  /** Where an encoded commit starts, after its envelope if it has one. */
+  public static int start(byte[] commit) {
+    return (commit[1] & IS_ENVELOPE) == 0 ? 0 : ENVELOPE_BYTES;
+  }
+
+  /** Makes an encoded commit, which has no envelope yet, need a level above the first. */
+  static byte[] needing(FeatureLevel level, byte[] commit) {
+    return envelope(level).write(commit, 0, commit.length).toArray();
+  }
+
+  private static Bytes envelope(FeatureLevel level) {
+    Bytes envelope = new Bytes().writeByte(VERSION).writeByte(IS_ENVELOPE | HAS_DEADLINE);
+    // A body of three empty lists, and no guards.
+    return envelope.writeLong(-level.number()).writeSized(new byte[3]).writeVarint(0);
   }
 
   private byte[] write(Commit commit) {
@@ -109,7 +148,7 @@ public final class CommitCodec {
     Bytes header = header(commit, content).writeVarint(bodyLength);
     byte[] encoded = Arrays.copyOf(header.data, header.length + content.length);
     System.arraycopy(content.data, 0, encoded, header.length, content.length);
-    return encoded;
+    return level == FeatureLevel.ONE ? encoded : needing(level, encoded);
   }
 
   /** The hash leaves out the deadline, which a client may extend when it tries again. */

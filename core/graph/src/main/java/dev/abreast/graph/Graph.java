@@ -28,8 +28,13 @@ public final class Graph implements AutoCloseable {
     this(GraphOptions.DEFAULT);
   }
 
+  /** An empty graph at the newest feature level. */
   public Graph(GraphOptions options) {
-    store = new Store(options, Head.EMPTY, 0);
+    this(options, FeatureLevel.NEWEST);
+  }
+
+  public Graph(GraphOptions options, FeatureLevel level) {
+    store = new Store(options, Head.EMPTY, level, 0);
     writer = new Writer(store, new RetryTable(store, 0, 0), 0);
   }
 
@@ -58,6 +63,16 @@ public final class Graph implements AutoCloseable {
       loader.store.close();
       throw failure;
     }
+  }
+
+  /** The rules in force. A replica learns of a new level from the first block that has it. */
+  public FeatureLevel level() {
+    return store.level;
+  }
+
+  /** Applies later entries at this level, unless the graph is past it. It makes no revision. */
+  public void raiseLevel(FeatureLevel level) {
+    lock.run(() -> openWriter().raiseLevel(level));
   }
 
   /**

@@ -121,7 +121,8 @@ class CommitTest {
     Block second = block(graph, Graphs.add(LOAD, "a", 1L));
     Graph diverged = new Graph();
     block(diverged, put(LOAD, "a", 5L));
-    Block following = Block.seal(second.bytes().clone(), diverged.head(), second.head());
+    Block following =
+        Block.seal(second.bytes().clone(), FeatureLevel.NEWEST, diverged.head(), second.head());
     assertThatThrownBy(() -> diverged.replay(following)).hasMessageContaining("led to");
     assertThat(Graphs.property(diverged.pinNewest(), LOAD, "a")).isEqualTo(5L);
   }

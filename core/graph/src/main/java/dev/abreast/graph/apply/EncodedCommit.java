@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Names;
@@ -26,6 +27,9 @@ final class EncodedCommit {
   static final int HASHED = -3;
 
   final Bytes in = new Bytes(0);
+
+  /** Whether it needs a higher level than the graph's. Only its envelope is open then. */
+  boolean awaitsLevel;
 
   long deadlineMillis;
   boolean hasRetryKey;
@@ -64,8 +68,9 @@ final class EncodedCommit {
   /** For each name: that dictionary's {@link Names#kind}, or 0. */
   private int[] nameKinds = new int[0];
 
-  void open(byte[] commit) {
-    in.wrap(commit);
+  void open(byte[] commit, FeatureLevel level) {
+    awaitsLevel = CommitCodec.levelNeeded(commit) > level.number();
+    in.wrap(commit).seek(awaitsLevel ? 0 : CommitCodec.start(commit));
     BrokenInvariant.check(
         in.readByte() == CommitCodec.VERSION, "the log holds a commit of another version");
     int flags = in.readByte();

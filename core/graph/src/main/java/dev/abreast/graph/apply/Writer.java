@@ -2,6 +2,8 @@ package dev.abreast.graph.apply;
 
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
@@ -60,6 +62,12 @@ public final class Writer {
     return clockMillis;
   }
 
+  public void raiseLevel(FeatureLevel level) {
+    if (!store.level.atLeast(level)) {
+      store.level = level;
+    }
+  }
+
   public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
     Head before = store.history.head();
     clockMillis = Math.max(clockMillis, leaderTimeMillis);
@@ -69,7 +77,7 @@ public final class Writer {
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
       int count = 0;
       for (; hasRoom(count) && rest.hasNext(); count++) {
-        window[count].open(rest.next());
+        window[count].open(rest.next(), store.level);
         rehearse(window[count]);
       }
       prefetcher.run();
@@ -83,7 +91,7 @@ public final class Writer {
     }
     Head after = new Head(revision, clockMillis, digest);
     publish(after);
-    return new Applied(outcomes, Block.seal(block.toArray(), before, after));
+    return new Applied(outcomes, Block.seal(block.toArray(), store.level, before, after));
   }
 
   public void replay(Block next) {
@@ -92,6 +100,11 @@ public final class Writer {
       throw new BrokenInvariant(
           next + ", after digest " + next.previousDigest() + ", does not follow " + before);
     }
+    if (revision == 0) {
+      // An empty replica can't know where its cluster began.
+      store.level = next.level();
+    }
+    raiseLevel(next.level());
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
@@ -127,6 +140,9 @@ public final class Writer {
   }
 
   private Outcome answer(EncodedCommit commit) {
+    if (commit.awaitsLevel) {
+      return CommitCodec.LEVEL_TOO_LOW;
+    }
     if (!commit.hasRetryKey) {
       return decide(commit);
     }

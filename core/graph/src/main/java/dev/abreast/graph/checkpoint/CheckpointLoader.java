@@ -29,6 +29,7 @@ public final class CheckpointLoader {
   private final Entity entity = new Entity();
   private final EdgeLists lists = new EdgeLists(entity);
   private final Bytes names = new Bytes();
+  private final Bytes registers = new Bytes();
 
   public final Store store;
   private final RetryTable retries;
@@ -53,7 +54,7 @@ public final class CheckpointLoader {
     long ageMillis = header.readLong();
     long leaderTimeMillis = header.readLong();
     ownEmptyCommits = header.readLong();
-    store = new Store(options, head, header.intAt(header.at));
+    store = new Store(options, head, frames.level(), header.intAt(header.at));
     retries = new RetryTable(store, ageMillis, leaderTimeMillis);
     tables = List.of(store.entities.cells, store.parts, retries.writers.cells);
     for (Cells cells : tables) {
@@ -75,6 +76,7 @@ public final class CheckpointLoader {
       }
     }
     loadNames();
+    store.registers.load(registers);
     index(store.entities);
     index(retries.writers);
     retries.indexOutcomes();
@@ -94,7 +96,7 @@ public final class CheckpointLoader {
     return header;
   }
 
-  /** Every increment has all the names and outcomes, so only the newest one's count. */
+  /** Every increment has all the names, registers and outcomes, so only the newest one's count. */
   private void loadFrames(boolean isNewest, Executor helpers) throws IOException {
     while (true) {
       if (store.memory.needsPreparingToLoad()) {
@@ -105,6 +107,7 @@ public final class CheckpointLoader {
       int end = isNewest ? frame.length : frame.at;
       switch (kind) {
         case Frames.NAMES -> names.write(frame.data, frame.at, end);
+        case Frames.REGISTERS -> registers.write(frame.data, frame.at, end);
         case Frames.OUTCOMES -> retries.outcomes.append(frame.data, frame.at, end);
         case Frames.CELLS -> loadCells(frame);
         case Frames.END -> {

@@ -1,5 +1,6 @@
 package dev.abreast.graph.checkpoint;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
 import java.io.EOFException;
@@ -30,6 +31,9 @@ public final class Frames {
 
   public static final int END = 5;
 
+  /** The next bytes of the registers, from feature level 2 on. */
+  public static final int REGISTERS = 6;
+
   /** A frame is closed once it has this many bytes. */
   public static final int TARGET_BYTES = 1 << 20;
 
@@ -38,18 +42,22 @@ public final class Frames {
   /** "Abreast", and a byte that no text has. */
   private static final long MARK = 0x00_74_73_61_65_72_62_41L;
 
-  /** Covers the layout of records and the hash function too, since cells are copied as they are. */
-  private static final int WHOLE_VERSION = 1;
-
-  private static final int INCREMENT_VERSION = 2;
+  /**
+   * Each feature level has two versions: an odd one for a whole checkpoint, and the next for an
+   * increment. They cover the layout of records too, since cells are copied as they are.
+   */
+  private static final int NEWEST_VERSION = 2 * FeatureLevel.NEWEST.number();
 
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   private final CRC32C checksum = new CRC32C();
   private final Bytes frame = new Bytes();
 
-  public void writeStart(WritableByteChannel channel, boolean isIncrement) throws IOException {
-    frame.clear().writeLong(MARK).writeInt(isIncrement ? INCREMENT_VERSION : WHOLE_VERSION);
+  private FeatureLevel level = FeatureLevel.ONE;
+
+  public void writeStart(WritableByteChannel channel, FeatureLevel level, boolean isIncrement)
+      throws IOException {
+    frame.clear().writeLong(MARK).writeInt(2 * level.number() - (isIncrement ? 0 : 1));
     send(channel);
   }
 
@@ -73,12 +81,18 @@ public final class Frames {
       throw new IOException("this is not an Abreast checkpoint or backup");
     }
     int version = frame.readInt();
-    if (version != WHOLE_VERSION && version != INCREMENT_VERSION) {
+    if (version < 1 || version > NEWEST_VERSION) {
       throw new IOException(
-          "the checkpoint has format %d, and this version reads %d and %d"
-              .formatted(version, WHOLE_VERSION, INCREMENT_VERSION));
+          "the checkpoint has format %d, and this version reads up to %d: upgrade it"
+              .formatted(version, NEWEST_VERSION));
     }
-    return version == INCREMENT_VERSION;
+    level = FeatureLevel.of((version + 1) / 2);
+    return version % 2 == 0;
+  }
+
+  /** The level of the envelope being read. */
+  public FeatureLevel level() {
+    return level;
   }
 
   /** Covers all the envelope's frames so far. */

@@ -1,6 +1,7 @@
 package dev.abreast.graph.store;
 
 import dev.abreast.graph.Checkpoint;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.index.Indexes;
@@ -47,14 +48,19 @@ public final class Store {
   public final Touches touches = new Touches(this);
   public final Indexes indexes = new Indexes(this);
   public final ListOwners owners = new ListOwners();
+  public final Registers registers = new Registers();
   public final History history;
+
+  /** The rules in force. The writer raises it between log entries, and any thread may read it. */
+  public volatile FeatureLevel level;
 
   /** The checkpoint that an increment would add to, or null. */
   public volatile Checkpoint.@Nullable Parent parent;
 
   private final Bytes saved = new Bytes();
 
-  public Store(GraphOptions options, Head head, long expectedEntities) {
+  public Store(GraphOptions options, Head head, FeatureLevel level, long expectedEntities) {
+    this.level = level;
     entities = newEntities(Cells.ENTITIES, expectedEntities);
     history = new History(this, options, head);
   }

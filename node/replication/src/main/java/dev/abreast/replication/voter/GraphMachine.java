@@ -1,6 +1,7 @@
 package dev.abreast.replication.voter;
 
 import dev.abreast.graph.Applied;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.raft.Proposal;
@@ -26,7 +27,7 @@ final class GraphMachine implements StateMachine {
   GraphMachine(GraphOptions options, Voter.Listener listener) {
     this.options = options;
     this.listener = listener;
-    stored = new StoredGraph(new Graph(options));
+    stored = new StoredGraph(new Graph(options, FeatureLevel.ONE));
   }
 
   @Override

@@ -1,0 +1,42 @@
+package dev.abreast.graph;
+
+/**
+ * The rules by which the log is applied. Every log entry, block and checkpoint names its level, so
+ * nodes of different releases never disagree, and old entries replay as they first ran. Whatever
+ * changes an outcome, a digest or a stored layout needs a new level. A graph's level only rises,
+ * and only between log entries.
+ */
+@SuppressWarnings("EnumOrdinal") // The order is the meaning.
+public enum FeatureLevel {
+  /** The rules up to release 0.2.0. */
+  ONE,
+
+  /** The rules from release 0.3.0. */
+  TWO;
+
+  /** The highest level that this release can follow. */
+  public static final FeatureLevel NEWEST = TWO;
+
+  /**
+   * The level with this {@link #number}.
+   *
+   * @throws IllegalArgumentException if this release can't follow it
+   */
+  public static FeatureLevel of(int number) {
+    if (number < 1 || number > NEWEST.number()) {
+      throw new IllegalArgumentException(
+          "the cluster is at feature level %d, and this node follows only up to %d: upgrade it"
+              .formatted(number, NEWEST.number()));
+    }
+    return values()[number - 1];
+  }
+
+  /** The level as formats and operators spell it, from 1. */
+  public int number() {
+    return ordinal() + 1;
+  }
+
+  public boolean atLeast(FeatureLevel other) {
+    return compareTo(other) >= 0;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.abreast.graph.store;
+
+import dev.abreast.graph.memory.Bytes;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Replicated state that is not part of the graph, as one array of bytes for each {@link Register}.
+ * Every checkpoint from feature level 2 on holds all of it. Only the graph's writer sets a
+ * register, and any thread may read one. A refused commit does not take a write back.
+ */
+@SuppressWarnings("EnumOrdinal") // Register documents its order as part of the format.
+public final class Registers {
+  private static final byte[] EMPTY = {};
+
+  /**
+   * This is a stored format: only append. A register whose layout changes becomes a new one, with a
+   * new feature level.
+   */
+  public enum Register {
+    /** The graph's limit, in bytes. */
+    LIMIT
+  }
+
+  private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);
+
+  /** The register's bytes, which nobody may change. They are empty until it is set. */
+  public byte[] get(Register register) {
+    return values.getOrDefault(register, EMPTY);
+  }
+
+  /** Takes over {@code value}. */
+  public void set(Register register, byte[] value) {
+    Map<Register, byte[]> changed = new EnumMap<>(values);
+    changed.put(register, value);
+    values = changed;
+  }
+
+  /** For each register that is set: its number, its length and its bytes. */
+  public Bytes encode() {
+    Bytes out = new Bytes();
+    values.forEach((register, value) -> out.writeVarint(register.ordinal()).writeSized(value));
+    return out;
+  }
+
+  /** Reads what {@link #encode} wrote. */
+  public void load(Bytes in) throws IOException {
+    while (in.hasMore()) {
+      int number = in.readVarint();
+      if (number >= Register.values().length) {
+        throw new IOException("a newer version of Abreast wrote register " + number);
+      }
+      int from = in.skipSized();
+      set(Register.values()[number], Arrays.copyOfRange(in.data, from, in.at));
+    }
+  }
+}
