@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.checkpoint.Frames;
+import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.PagedLog;
@@ -45,6 +46,7 @@ public final class Checkpoint implements AutoCloseable {
   private final int[] limits;
   private final Bytes names = new Bytes();
   private final Frames frames = new Frames();
+  private final Bytes value = new Bytes();
 
   private final long position;
   private final PagedLog.Hold undoHold;
@@ -212,14 +214,12 @@ public final class Checkpoint implements AutoCloseable {
 
   private void writeUnchangedCells(int table, WritableByteChannel channel) throws IOException {
     Cells cells = tables.get(table);
-    Bytes value = new Bytes();
     for (int cell = 1; cell < limits[table]; ) {
       Bytes frame = frames.start(Frames.CELLS);
       for (; cell < limits[table] && frame.length < Frames.TARGET_BYTES; cell++) {
         if ((parent == null || cells.changedSince(cell, parent.position()))
-            && cells.readIfUnchanged(cell, position, value.clear())
-            && (parent != null || value.length > 0)) {
-          startCell(table, cell, value.length, frame).write(value);
+            && cells.readIfUnchanged(cell, position, value.clear())) {
+          writeCell(table, cell, frame);
         }
       }
       write(channel);
@@ -243,9 +243,10 @@ public final class Checkpoint implements AutoCloseable {
         int length = undo.length(undoRead);
         long previous = undo.previous(undoRead);
         check(undoHold);
-        boolean isNeeded = parent == null ? length > 0 : previous >= parent.position();
+        boolean isNeeded = parent == null || previous >= parent.position();
         if (previous < position && isNeeded && table < limits.length && cell < limits[table]) {
-          undo.readValue(undoRead, length, startCell(table, cell, length, frame));
+          undo.readValue(undoRead, length, value.clear());
+          writeCell(table, cell, frame);
         }
         undoRead = UndoLog.next(undoRead, length);
       }
@@ -255,8 +256,14 @@ public final class Checkpoint implements AutoCloseable {
     }
   }
 
-  private static Bytes startCell(int table, int cell, int length, Bytes frame) {
-    return frame.writeVarint((long) cell << 2 | table).writeVarint(length);
+  /** Adds {@link #value} to the frame. A deleted entity counts as empty, so no file has its id. */
+  private void writeCell(int table, int cell, Bytes frame) {
+    if (table == Cells.ENTITIES && value.length > 0 && !Entity.isAlive(value.data[0])) {
+      value.clear();
+    }
+    if (parent != null || value.length > 0) {
+      frame.writeVarint((long) cell << 2 | table).writeVarint(value.length).write(value);
+    }
   }
 
   private void write(WritableByteChannel channel) throws IOException {

@@ -1,11 +1,17 @@
 package dev.abreast.graph;
 
 import static dev.abreast.graph.GraphOptions.DEFAULT;
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.model.Update.NONE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.RandomCommits;
 import java.io.ByteArrayInputStream;
@@ -48,6 +54,19 @@ class CheckpointTest {
       assertThat(copy.revision()).isEqualTo(4);
       assertThat(copy.stats().ownEmptyCommits()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void aCheckpointHoldsNothingOfWhatWasDeleted() {
+    Graph recent = new Graph();
+    VertexId gone = new VertexId("User", "secret-id");
+    VertexId back = new VertexId("User", "secret-again");
+    EdgeId edge = new EdgeId(gone, "KNOWS", back, "secret-key");
+    recent.apply(0, Commit.of(put(gone, "a", "secret"), put(back), new Change.Link(edge, NONE)));
+    recent.apply(0, Commit.of(new Change.Delete(gone), new Change.Delete(back)));
+    Checkpoint checkpoint = recent.checkpoint(false);
+    recent.apply(0, Commit.of(put(back)));
+    assertThat(new String(Graphs.bytes(checkpoint), ISO_8859_1)).doesNotContain("secret");
   }
 
   @Test

@@ -83,6 +83,22 @@ class CommitTest {
     assertThat(graph.effectsOf(1)).containsExactly(put(LOAD), put(truck(1)));
   }
 
+  /** Among this many, some vertices' hashes are those of edges. */
+  @Test
+  void aVertexMayShareItsHashWithAKeyedEdge() {
+    graph.apply(0, Commit.of(put(LOAD)));
+    for (int first = 0; first < 400_000; first += 1000) {
+      List<Change> changes = new ArrayList<>();
+      for (int id = first; id < first + 1000; id++) {
+        changes.add(put(truck(id)));
+        changes.add(new Change.Link(new EdgeId(truck(id), "ON", LOAD, "k" + id), Update.NONE));
+      }
+      graph.apply(0, new Commit(List.of(), changes));
+    }
+    assertThat(graph.stats().edges()).isEqualTo(400_000);
+    graph.close();
+  }
+
   @Test
   void timeNeverGoesBackwards() {
     graph.apply(2000, Commit.of());

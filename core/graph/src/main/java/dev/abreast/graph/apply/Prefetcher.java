@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One change is a chain of cache misses: the index, a slot, a record, and then a slot and a node
  * for each level of a tree. Here many such chains advance together, one link a round, so that their
- * misses overlap. It changes nothing, and may guess wrong.
+ * misses overlap. It changes nothing, and may guess wrong: a hash can lead to any entity, even an
+ * edge.
  */
 final class Prefetcher {
   /** How many changes are rehearsed together. What they read fits the second-level cache. */
@@ -187,9 +188,8 @@ final class Prefetcher {
         return false;
       }
       node.read(store.parts, descent.node, Cells.NEWEST);
-    } else if (!lists
-        .rewind(store.entities.read(descent.near, Cells.NEWEST, record))
-        .seek(descent.list)) {
+    } else if (!store.entities.read(descent.near, Cells.NEWEST, record).isVertex()
+        || !lists.rewind(record).seek(descent.list)) {
       return false;
     } else if (lists.root != 0) {
       descent.node = lists.root;

@@ -24,6 +24,11 @@ public final class Entity {
     return (firstOfRecord & 1) != 0;
   }
 
+  /** Whether this record of a graph's entities is a live vertex's. */
+  public boolean isVertex() {
+    return isAlive() && identity().readByte() != Edges.IDENTITY_MARK;
+  }
+
   boolean isDeleted() {
     return bytes.length > 0 && !isAlive(bytes.data[0]);
   }

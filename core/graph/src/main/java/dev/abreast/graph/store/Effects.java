@@ -36,6 +36,8 @@ public final class Effects implements Touches.SubjectVisitor {
     store.touches.visitSubjects(revision - 1, revision, effects);
     effects.vertices.forEach(effects::compareVertex);
     effects.edges.forEach(effects::compareEdge);
+    // A handle from the revision before means something else once that has left history.
+    store.horizon.checkRevision(revision - 1);
     return effects.changes;
   }
 
