@@ -19,6 +19,10 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-oracle</artifactId>
       <scope>test</scope>

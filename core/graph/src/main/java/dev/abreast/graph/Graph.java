@@ -206,6 +206,11 @@ public final class Graph implements AutoCloseable {
     }
   }
 
+  /** About how many bytes the newest data need. At one revision, it is the same on every node. */
+  public long logicalBytes() {
+    return store.size.keptBytes();
+  }
+
   /** Sizes as of about now. It never waits, so they may be from the middle of a commit. */
   public GraphStats stats() {
     return new GraphStats(

@@ -2,6 +2,7 @@ package dev.abreast.graph;
 
 import static dev.abreast.graph.memory.Hashes.combine;
 
+import dev.abreast.graph.memory.Scale;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ public final class Keys {
 
   /** In the middle, as hash tables take a key's high or low bits. */
   private static final long OF_EDGES = 1L << 31;
+
+  private static final int SHRUNK_BITS = 5;
 
   private enum Kind {
     VERTEX,
@@ -98,6 +101,7 @@ public final class Keys {
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
   private static long key(Kind kind, long subject, @Nullable Name name) {
     long hash = combine((name == null ? 0 : name.hash()) + kind.ordinal(), subject);
+    hash = Scale.hash(hash, SHRUNK_BITS);
     return kind == Kind.OUT_EDGES || kind == Kind.IN_EDGES ? hash | OF_EDGES : hash & ~OF_EDGES;
   }
 
@@ -122,7 +126,7 @@ public final class Keys {
         }
         yield hash;
       }
-      case null, default -> 0;
+      case null, default -> 0; // No stored value equals it.
     };
   }
 }

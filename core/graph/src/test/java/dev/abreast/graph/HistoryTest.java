@@ -13,6 +13,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.VertexId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -101,6 +102,36 @@ class HistoryTest {
       applyAll(graph, first, 100_000, id -> new Change.Delete(truck(id)));
     }
     assertThat(bytes[5]).isLessThan(bytes[1] * 11 / 10);
+  }
+
+  @Test
+  void deletionsDoNotPileUpHoweverManyACommitMakes() {
+    for (int stride : List.of(0, 20_000)) {
+      Graph graph = new Graph(NO_HISTORY);
+      long[] bytes = new long[30];
+      for (int round = 0; round < bytes.length; round++) {
+        List<Change> changes = new ArrayList<>();
+        for (long id = round * (long) stride; changes.size() < 40_000; id++) {
+          changes.addAll(List.of(put(truck(id)), new Change.Delete(truck(id - stride))));
+        }
+        graph.apply(0, new Commit(List.of(), changes));
+        bytes[round] = graph.stats().memoryBytes();
+      }
+      assertThat(bytes[29]).isLessThan(bytes[5] + (1 << 20));
+      graph.close();
+    }
+  }
+
+  @Test
+  void theLogicalSizeFallsWithDeletesAtOnce() {
+    Graph graph = new Graph();
+    graph.apply(0, Commit.of(put(DEPOT), put(truck(0), "plate", ""), link(DEPOT, "AT", DEPOT)));
+    long before = graph.logicalBytes();
+    applyAll(graph, 1, 1000, id -> put(truck(id), "plate", "x".repeat(500)));
+    applyAll(graph, 1, 1000, id -> link(truck(id), "AT", DEPOT));
+    assertThat(graph.logicalBytes() - before).isBetween(500_000L, 600_000L);
+    applyAll(graph, 1, 1000, id -> new Change.Delete(truck(id)));
+    assertThat(graph.logicalBytes()).isEqualTo(before);
   }
 
   @Test

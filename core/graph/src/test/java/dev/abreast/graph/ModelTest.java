@@ -84,6 +84,7 @@ class ModelTest {
       }
       for (Graph graph : List.of(voter, replica, restarted)) {
         assertThat(graph.head()).isEqualTo(voter.head());
+        assertThat(graph.logicalBytes()).isEqualTo(voter.logicalBytes());
         if (random.nextInt(8) == 0) {
           graph.buildIndex(LABEL, INDEXED.get(random.nextInt(INDEXED.size())));
         }

@@ -5,6 +5,7 @@ import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
@@ -13,7 +14,7 @@ import dev.abreast.graph.version.Cells;
 /** Changes one entry in one of a vertex's {@link EdgeLists}: seek it, change it, and save. */
 final class EdgeListEditor {
   /** A list that outgrows this moves to cells, and its changes then leave the vertex alone. */
-  private static final int MAX_BYTES_IN_RECORD = 48;
+  private static final int MAX_BYTES_IN_RECORD = Scale.of(48, 12);
 
   private final Store store;
   private final TreeEditor tree;

@@ -16,6 +16,8 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.store.LogicalSize;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of a commit, all or none. Voters and replicas run the same code. */
 final class Editor {
-  private static final int MAX_BYTES_IN_VERTEX = 256;
-  private static final int MAX_BYTES_IN_EDGE = 63;
+  private static final int MAX_BYTES_IN_VERTEX = Scale.of(256, 12);
+  private static final int MAX_BYTES_IN_EDGE = Scale.of(63, 12);
 
   private final Store store;
   private final Finder finder;
@@ -133,6 +135,7 @@ final class Editor {
     commit.handles[place] = vertex;
     members.add(label.members, Node.key(vertex, 0));
     store.labels.count(label, 1);
+    store.size.add(LogicalSize.ofVertex(identity.length));
     store.touches.key(Keys.vertexId(label.name, commit.id(place)), vertex);
     return vertex;
   }
@@ -152,6 +155,7 @@ final class Editor {
     old.open(record.body(), store.parts, Cells.NEWEST);
     Names.Entry label = touchVertex(vertex, Keys.EXISTENCE | properties.clear(old));
     properties.store(old, MAX_BYTES_IN_VERTEX);
+    store.size.add(-LogicalSize.ofVertex(record.identityLength()));
     store.entities.delete(vertex, record);
     commit.handles[place] = NONE;
     members.remove(label.members, Node.key(vertex, 0));
@@ -224,6 +228,7 @@ final class Editor {
       store.entities.write(cell, record);
     }
     store.types.count(type, 1);
+    store.size.add(LogicalSize.ofEdge(type.number, pattern.keyBytes()));
   }
 
   private void unlink(EncodedCommit commit) {
@@ -263,6 +268,7 @@ final class Editor {
       store.entities.delete(ends.cell, store.entities.read(ends.cell, Cells.NEWEST, record));
     }
     store.types.count(store.types.get(ends.type), -1);
+    store.size.add(-LogicalSize.ofEdge(ends.type, ends.keyBytes()));
   }
 
   private void addEffect(long mask) {

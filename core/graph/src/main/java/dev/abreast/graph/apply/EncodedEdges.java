@@ -35,6 +35,10 @@ final class EncodedEdges {
     return keyTextAt == keyEnd;
   }
 
+  int keyBytes() {
+    return keyEnd - keyTextAt;
+  }
+
   String key(EncodedCommit commit) {
     return new String(commit.in.data, keyTextAt, keyEnd - keyTextAt, UTF_8);
   }

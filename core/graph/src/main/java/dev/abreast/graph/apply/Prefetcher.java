@@ -11,6 +11,8 @@ import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
+import dev.abreast.graph.memory.KeyedHash;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.version.Cells;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Prefetcher {
   /** How many changes are rehearsed together. What they read fits the second-level cache. */
-  static final int CHANGES_AT_ONCE = 128;
+  static final int CHANGES_AT_ONCE = Scale.of(128, 3);
 
   private static final int MAX_DESCENTS = 8 * CHANGES_AT_ONCE;
   private static final int MAX_FAR_ENDS = 4;
@@ -143,7 +145,7 @@ final class Prefetcher {
       Names.Entry label = commit.find(commit.label(near), store.labels);
       commit.guesses[near] = label == null ? 0 : EncodedCommit.HASHED;
       if (label != null) {
-        commit.hashes[near] = (int) commit.identity(near, label, identity).hash();
+        commit.hashes[near] = KeyedHash.of(commit.identity(near, label, identity));
         store.entities.index.warm(commit.hashes[near], warmer);
       }
     }

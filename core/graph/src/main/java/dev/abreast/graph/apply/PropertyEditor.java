@@ -81,6 +81,7 @@ final class PropertyEditor {
 
   /** Stores the result in place of {@code old}, and returns the field that its owner must hold. */
   Bytes store(Properties old, int maxBytesInField) {
+    store.size.add(result.length - old.length());
     field.clear();
     if (result.length > maxBytesInField) {
       int cell = old.cell() != 0 ? old.cell() : store.parts.allocate();

@@ -78,6 +78,7 @@ public final class CheckpointLoader {
     loadNames();
     store.registers.load(registers);
     index(store.entities);
+    Census.take(store);
     index(retries.writers);
     retries.indexOutcomes();
     for (Cells cells : tables) {

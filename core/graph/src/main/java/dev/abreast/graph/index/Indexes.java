@@ -4,7 +4,9 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
+import dev.abreast.graph.tree.Node;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
@@ -20,20 +22,24 @@ public final class Indexes {
   /** Each costs memory, and time on every commit that writes its property, until a restart. */
   public static final int MAX_COUNT = 256;
 
-  private record Move(
-      PropertyIndex index, int vertex, @Nullable Object from, @Nullable Object to) {}
+  // A move is three longs: the index's number over the vertex, and the marks of both values.
+  private static final int FROM_AT = 8;
+  private static final int TO_AT = 16;
+  private static final int MOVE_BYTES = 24;
 
   private final Store store;
   private final Map<Name, List<PropertyIndex>> byLabel = new ConcurrentHashMap<>();
-  private final List<Move> movesInStep = new ArrayList<>();
-  private int count;
+  private final List<PropertyIndex> byNumber = new ArrayList<>();
+  private final PagedLog moves;
+  private long stepStart;
 
   public Indexes(Store store) {
     this.store = store;
+    moves = new PagedLog(store.memory);
   }
 
   public int count() {
-    return count;
+    return byNumber.size();
   }
 
   public @Nullable PropertyIndex find(Name label, Name property, boolean isForRanges) {
@@ -49,13 +55,13 @@ public final class Indexes {
   public PropertyIndex findOrStart(Name label, Name property, boolean isForRanges) {
     PropertyIndex index = find(label, property, isForRanges);
     if (index == null) {
-      if (count == MAX_COUNT) {
+      if (count() == MAX_COUNT) {
         throw new AbreastException(
             ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
       }
-      index = new PropertyIndex(store, label, property, isForRanges);
+      index = new PropertyIndex(store, count(), label, property, isForRanges);
       byLabel.put(label, Stream.concat(of(label).stream(), Stream.of(index)).toList());
-      count++;
+      byNumber.add(index);
     }
     return index;
   }
@@ -70,20 +76,29 @@ public final class Indexes {
         Object from = before.get(property.number);
         Object to = after.get(property.number);
         if (!Objects.equals(from, to)) {
-          movesInStep.add(new Move(index, vertex, from, to));
+          moves.append(Node.key(index.number, vertex));
+          moves.append(index.mark(from));
+          moves.append(index.mark(to));
         }
       }
     }
   }
 
   public void endStep(boolean kept) {
-    for (int i = 0; kept && i < movesInStep.size(); i++) {
-      Move move = movesInStep.get(i);
-      move.index().move(move.vertex(), move.from(), move.to());
-      move.index().touch(move.vertex(), move.from(), move.to());
-      move.index().touch(move.vertex(), move.to(), move.from());
+    if (stepStart == moves.head()) {
+      return;
     }
-    movesInStep.clear();
+    for (long at = stepStart; kept && at < moves.head(); at += MOVE_BYTES) {
+      PropertyIndex index = byNumber.get(Node.high(moves.get(at)));
+      int vertex = (int) moves.get(at);
+      long from = moves.get(at + FROM_AT);
+      long to = moves.get(at + TO_AT);
+      index.move(vertex, from, to);
+      index.touch(vertex, from, to);
+      index.touch(vertex, to, from);
+    }
+    stepStart = moves.head();
+    moves.dropBefore(stepStart);
   }
 
   private List<PropertyIndex> of(Name label) {

@@ -4,6 +4,7 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Ranges;
 import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.Node;
@@ -21,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  * there before. Nobody reads it until the scan ends, so until then it keeps no history.
  */
 public final class PropertyIndex {
-  private static final int VERTICES_IN_SLICE = 256;
+  private static final int VERTICES_IN_SLICE = Scale.of(256, 3);
 
+  /** The {@link #mark} of a value that is not filed. No key of a vertex is this. */
+  private static final long UNFILED = Ranges.NOWHERE;
+
+  final int number;
   final Name label;
   public final Name property;
   final boolean isForRanges;
@@ -34,7 +39,8 @@ public final class PropertyIndex {
   private long nextToScan;
   private volatile long builtAtRevision = Long.MAX_VALUE;
 
-  PropertyIndex(Store store, Name label, Name property, boolean isForRanges) {
+  PropertyIndex(Store store, int number, Name label, Name property, boolean isForRanges) {
+    this.number = number;
     this.store = store;
     this.label = label;
     this.property = property;
@@ -65,7 +71,7 @@ public final class PropertyIndex {
           return false;
         }
         int vertex = Node.high(members.key());
-        move(vertex, null, newest.vertexProperty(vertex, property));
+        move(vertex, UNFILED, mark(newest.vertexProperty(vertex, property)));
       }
     }
     cells.keepHistory(true);
@@ -73,10 +79,10 @@ public final class PropertyIndex {
     return true;
   }
 
-  /** Follows a change of a vertex's value, where null is none. */
-  void move(int vertex, @Nullable Object from, @Nullable Object to) {
-    int left = place(from);
-    int entered = place(to);
+  /** Follows a change of a vertex's value from one {@link #mark} to another. */
+  void move(int vertex, long from, long to) {
+    int left = placeOf(from);
+    int entered = placeOf(to);
     if (left != entered && left != Ranges.NOWHERE) {
       tree.remove(root, Node.key(left, vertex));
     }
@@ -87,12 +93,16 @@ public final class PropertyIndex {
   }
 
   /** Touches the keys of one end of a move. */
-  void touch(int vertex, @Nullable Object value, @Nullable Object otherValue) {
+  void touch(int vertex, long mark, long otherMark) {
     if (isForRanges) {
       Ranges.keysApart(
-          label, property, place(value), place(otherValue), key -> store.touches.key(key, vertex));
-    } else if (value != null) {
-      store.touches.key(Keys.indexValue(label, property, value), vertex);
+          label,
+          property,
+          placeOf(mark),
+          placeOf(otherMark),
+          key -> store.touches.key(key, vertex));
+    } else if (mark != UNFILED) {
+      store.touches.key(mark, vertex);
     }
   }
 
@@ -103,9 +113,17 @@ public final class PropertyIndex {
 
   /** The high half of the key under which a value is filed, or {@link Ranges#NOWHERE}. */
   public int place(@Nullable Object value) {
-    if (isForRanges || value == null) {
-      return Ranges.place(value);
-    }
-    return (int) Keys.indexValue(label, property, value) & Integer.MAX_VALUE;
+    return placeOf(mark(value));
+  }
+
+  /** All that the index needs to know of a value: its key, or for ranges its place. */
+  long mark(@Nullable Object value) {
+    return isForRanges || value == null
+        ? Ranges.place(value)
+        : Keys.indexValue(label, property, value);
+  }
+
+  private static int placeOf(long mark) {
+    return mark == UNFILED ? Ranges.NOWHERE : (int) mark & Integer.MAX_VALUE;
   }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Scale;
 
 /**
  * Edge handles. Most edges have no record of their own: their handle is their type and both ends,
@@ -15,13 +16,16 @@ public final class Edges {
   /** In the place of the type, marks an edge that has a cell. */
   private static final int HAS_CELL = 127;
 
+  private static final int PACKED_TYPES = Scale.of(HAS_CELL, 2);
+  private static final int PACKED_VERTICES = Scale.of(1 << VERTEX_BITS, 1 << 4);
+
   /** Starts an edge's identity. A vertex's starts with its label's number plus one. */
   public static final int IDENTITY_MARK = 0;
 
   private Edges() {}
 
   public static boolean canPack(int from, int type, int to) {
-    return type < HAS_CELL && (from | to) <= MAX_PACKED_VERTEX;
+    return type < PACKED_TYPES && (from | to) < PACKED_VERTICES;
   }
 
   public static long pack(int from, int type, int to) {

@@ -2,9 +2,12 @@ package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.HashIndex;
+import dev.abreast.graph.memory.KeyedHash;
+import dev.abreast.graph.memory.Memory;
+import dev.abreast.graph.memory.PagedLog;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.graph.version.UndoLog;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -16,7 +19,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 public final class Entities {
   /** Bounds the work that a mass deletion adds to any one later block. */
-  private static final int MAX_RELEASES_AT_ONCE = 4096;
+  private static final int SPARE_RELEASES = Scale.of(4096, 2);
+
+  // A deletion is two longs: a position that it came before, and the cell.
+  private static final int DELETION_BYTES = 2 * Long.BYTES;
 
   public final Cells cells;
   public final HashIndex index;
@@ -26,12 +32,16 @@ public final class Entities {
   /** Hash and cell of each entity that this step has added to the index. */
   private final LongArrayList addedInStep = new LongArrayList();
 
-  /** Pairs of a position and a cell that was deleted before it, oldest first. */
-  private final LongArrayFIFOQueue deletions = new LongArrayFIFOQueue();
+  /** Oldest first. The last write to each deleted entity's cell has an entry. */
+  private final PagedLog deletions;
+
+  private long firstDeletion;
+  private long deletionsSinceRelease;
 
   private final Entity released = new Entity();
 
-  public Entities(Cells cells, HashIndex index, UndoLog undo) {
+  public Entities(Cells cells, HashIndex index, UndoLog undo, Memory memory) {
+    deletions = new PagedLog(memory);
     this.cells = cells;
     this.index = index;
     this.undo = undo;
@@ -40,7 +50,7 @@ public final class Entities {
   /** The cell with this identity, whose record is left in {@code out}, alive or not; or 0. */
   public int find(Bytes identity, long position, Entity out) {
     return index.find(
-        (int) identity.hash(), cell -> read(cell, position, out).hasIdentity(identity));
+        KeyedHash.of(identity), cell -> read(cell, position, out).hasIdentity(identity));
   }
 
   public Entity read(int cell, long position, Entity out) {
@@ -50,7 +60,7 @@ public final class Entities {
 
   /** A cell for an identity that {@link #find} doesn't know. The caller writes its record. */
   public int add(Bytes identity) {
-    int hash = (int) identity.hash();
+    int hash = KeyedHash.of(identity);
     int cell = cells.allocate();
     index.add(hash, cell);
     addedInStep.add((long) hash << Integer.SIZE | cell);
@@ -74,27 +84,41 @@ public final class Entities {
     cells.free(cell);
   }
 
-  /** Frees the cells of entities that are deleted at {@code oldestPosition} and ever since. */
-  public void releaseDeleted(long oldestPosition) {
-    for (int budget = MAX_RELEASES_AT_ONCE;
-        budget > 0 && !deletions.isEmpty() && deletions.firstLong() <= oldestPosition;
-        budget--) {
-      deletions.dequeueLong();
-      int cell = (int) deletions.dequeueLong();
-      if (!read(cell, Cells.NEWEST, released).isDeleted()) {
-        continue;
-      }
-      if (cells.changedSince(cell, oldestPosition)) {
-        queueForRelease(cell);
-      } else {
-        release(cell, released);
-      }
+  /** Gives a cell back the record that a refused commit had overwritten. */
+  public void restore(int cell, Bytes record) {
+    cells.write(cell, record);
+    if (record.length > 0 && !Entity.isAlive(record.data[0])) {
+      queueForRelease(cell);
     }
   }
 
+  /**
+   * Frees cells of entities that are deleted at {@code oldestPosition} and ever since: as many as
+   * were deleted since the last call and some more, so that they cannot pile up.
+   */
+  public void releaseDeleted(long oldestPosition) {
+    long budget = SPARE_RELEASES + 2 * deletionsSinceRelease;
+    deletionsSinceRelease = 0;
+    for (; budget > 0 && hasDeletionBefore(oldestPosition); budget--) {
+      int cell = (int) deletions.get(firstDeletion + Long.BYTES);
+      firstDeletion += DELETION_BYTES;
+      if (!cells.changedSince(cell, oldestPosition)
+          && read(cell, Cells.NEWEST, released).isDeleted()) {
+        release(cell, released);
+      }
+    }
+    deletions.dropBefore(firstDeletion);
+  }
+
+  /** Whether {@link #releaseDeleted} has work to do. */
+  public boolean hasDeletionBefore(long oldestPosition) {
+    return firstDeletion < deletions.head() && deletions.get(firstDeletion) <= oldestPosition;
+  }
+
   private void queueForRelease(int cell) {
-    deletions.enqueue(undo.head());
-    deletions.enqueue(cell);
+    deletions.append(undo.head());
+    deletions.append(cell);
+    deletionsSinceRelease++;
   }
 
   /** Ends a step whose writes are kept, or else have been undone. */

@@ -1,7 +1,7 @@
 package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
 import java.util.Arrays;
 
 /**
@@ -44,9 +44,13 @@ public final class Entity {
     return bytes;
   }
 
+  public int identityLength() {
+    return bytes.seek(0).readVarint() >>> 1;
+  }
+
   /** The bytes, about to read the body. */
   public Bytes body() {
-    int identityLength = bytes.seek(0).readVarint() >>> 1;
+    int identityLength = identityLength();
     return bytes.seek(bytes.at + identityLength);
   }
 
@@ -57,9 +61,9 @@ public final class Entity {
             bytes.data, bytes.at, bytes.at + identity.length, identity.data, 0, identity.length);
   }
 
-  /** Equal to {@link Bytes#hash} of the identity, cut to an int. */
+  /** The {@link KeyedHash} of the identity. */
   public int identityHash() {
     int end = body().at;
-    return (int) Hashes.of(bytes.data, identity().at, end);
+    return KeyedHash.of(bytes.data, identity().at, end);
   }
 }

@@ -71,6 +71,11 @@ public final class Properties {
     return end;
   }
 
+  /** How many bytes they take together. */
+  public int length() {
+    return end - start;
+  }
+
   /** The cell that holds them, or 0 if they are in their field. */
   public int cell() {
     return cell;

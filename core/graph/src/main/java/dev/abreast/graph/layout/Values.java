@@ -1,6 +1,7 @@
 package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.BrokenInvariant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,9 @@ public final class Values {
 
   /** The length in bytes, and a tag and a payload for each element. */
   public static final int LIST = 6;
+
+  /** Kept for kinds of value to come: the payload's first byte will tell which. */
+  public static final int ESCAPE = 7;
 
   private Values() {}
 
@@ -54,7 +58,7 @@ public final class Values {
       case DOUBLE -> Double.valueOf(readDouble(in));
       case STRING -> in.readString();
       case LIST -> readList(in);
-      default -> throw new IllegalStateException("no value has the tag " + tag);
+      default -> throw unknown(tag);
     };
   }
 
@@ -73,8 +77,13 @@ public final class Values {
       case INTEGER -> in.readVarlong();
       case DOUBLE -> in.at += Double.BYTES;
       case STRING, LIST -> in.skipSized();
-      default -> {}
+      case NULL, FALSE, TRUE -> {}
+      default -> throw unknown(tag);
     }
+  }
+
+  private static BrokenInvariant unknown(int tag) {
+    return new BrokenInvariant("no value has the tag " + tag);
   }
 
   /** Whether UTF-8 can hold the text, which it can't if that has half of a surrogate pair. */

@@ -5,7 +5,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** The 64-bit hash behind keys, look-ups and the digest. Stored formats depend on it. */
+/**
+ * The 64-bit hash behind keys and the digest. Stored formats depend on it. Anybody can find inputs
+ * that collide, so tables use {@link KeyedHash}.
+ */
 public final class Hashes {
   /** Two runs of one length, up to this, never share a hash: each step of it can be undone. */
   public static final int EXACT_BYTES = Long.BYTES;

@@ -45,6 +45,7 @@ public final class Store {
   public final Names types = new Names(2, "edge types", MAX_LABELS_OR_TYPES);
   public final Names propertyNames = new Names(3, "property names", MAX_PROPERTY_NAMES);
 
+  public final LogicalSize size = new LogicalSize();
   public final Touches touches = new Touches(this);
   public final Indexes indexes = new Indexes(this);
   public final ListOwners owners = new ListOwners();
@@ -70,7 +71,7 @@ public final class Store {
   }
 
   public Entities newEntities(int table, long expectedSize) {
-    return new Entities(newCells(table), new HashIndex(memory, expectedSize), undo);
+    return new Entities(newCells(table), new HashIndex(memory, expectedSize), undo, memory);
   }
 
   public List<Names> dictionaries() {
@@ -101,7 +102,11 @@ public final class Store {
     for (long entry = undo.stepStart(); entry < undo.head(); ) {
       int length = undo.length(entry);
       undo.readValue(entry, length, saved.clear());
-      (undo.table(entry) == Cells.PARTS ? parts : entities.cells).write(undo.cell(entry), saved);
+      if (undo.table(entry) == Cells.PARTS) {
+        parts.write(undo.cell(entry), saved);
+      } else {
+        entities.restore(undo.cell(entry), saved);
+      }
       entry = UndoLog.next(entry, length);
     }
     touches.undoStep();
@@ -114,6 +119,7 @@ public final class Store {
     labels.endStep(kept);
     types.endStep(kept);
     propertyNames.endStep(kept);
+    size.endStep(kept);
     indexes.endStep(kept);
   }
 }

@@ -1,5 +1,6 @@
 package dev.abreast.graph.tree;
 
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.version.Cells;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,9 +11,9 @@ import java.util.List;
  */
 public final class TreeEditor {
   /** Small, because each change copies its leaf into history. */
-  private static final int MAX_LEAF_BYTES = 248;
+  private static final int MAX_LEAF_BYTES = Scale.of(248, 40);
 
-  private static final int MAX_INNER_BYTES = 504;
+  private static final int MAX_INNER_BYTES = Scale.of(504, 50);
 
   /** One node on the way from the root to a leaf. */
   private static final class Level {

@@ -4,6 +4,7 @@ import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.memory.PagedLog;
+import dev.abreast.graph.memory.Scale;
 
 /**
  * What each cell held before it was overwritten. A position in this log stands for a state of all
@@ -30,7 +31,7 @@ public final class UndoLog {
    * An entry further back than this is only pointed to, with rank 0, as building on it would cost
    * the writer a cache miss. History has room for only a few hundred such gaps in one list.
    */
-  private static final long NEAR_BYTES = 2 << 20;
+  private static final long NEAR_BYTES = Scale.of(2 << 20, 4096);
 
   private final Memory memory;
   private final Bytes straddling = new Bytes();
