@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * requests do not, so the caller should stop taking requests while it isn't.
  */
 public final class Console {
+  private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
+
   private final Lane lane;
   private final Outlet outlet;
   private final Long2ObjectMap<Subscription> groups = new Long2ObjectLinkedOpenHashMap<>(1);
@@ -62,10 +64,27 @@ public final class Console {
    */
   public void checkLag() {
     if (!closed && !groups.isEmpty()) {
-      long nodeLagMillis = lane.engine.lagMillis();
       // A copy, since a send that fails may close the console.
-      lane.run(() -> List.copyOf(groups.values()).forEach(group -> group.checkLag(nodeLagMillis)));
+      lane.run(() -> List.copyOf(groups.values()).forEach(Subscription::checkLag));
     }
+  }
+
+  /**
+   * Breaks a silence. While pushes wait for the outlet, most notices do too, and {@code alive}
+   * would tell the client that its groups have caught up. So then one notice goes in its place.
+   */
+  public void keepAlive() {
+    lane.run(() -> {
+      if (isWritable()
+          || List.copyOf(groups.values()).stream().noneMatch(Subscription::repeatNotice)) {
+        send(ALIVE, ALIVE.length);
+      }
+    });
+  }
+
+  /** How late anything is that this console is sent now, through the node or the connection. */
+  public long lagMillis() {
+    return Math.max(lane.nodeLagMillis(), outlet.delayMillis());
   }
 
   /** Ends every group and read with no message, since the connection is gone. */

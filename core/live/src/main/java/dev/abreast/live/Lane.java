@@ -28,6 +28,7 @@ public final class Lane {
   private static final int SWEEP_PARTS = 5;
 
   private static final int SAMPLE_EVERY = 16;
+  private static final long UNKNOWN = -1;
 
   public final LiveEngine engine;
   public final PushWriter writer = new PushWriter();
@@ -42,6 +43,7 @@ public final class Lane {
   private int sweeps;
   private int deliveries;
   private long taskMillis;
+  private long nodeLagMillis;
 
   @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
   private long readAhead;
@@ -67,6 +69,7 @@ public final class Lane {
   /** Runs a task now, and flushes what it sent. */
   void run(Runnable task) {
     taskMillis = engine.context.nowMillis();
+    nodeLagMillis = UNKNOWN;
     task.run();
     for (Console console; (console = unflushed.poll()) != null; ) {
       console.flush();
@@ -76,6 +79,14 @@ public final class Lane {
   /** When the running task began, which spares a reading of the clock for each push. */
   public long nowMillis() {
     return taskMillis;
+  }
+
+  /** How far the whole node is behind the cluster, read at most once in a task. */
+  long nodeLagMillis() {
+    if (nodeLagMillis == UNKNOWN) {
+      nodeLagMillis = engine.lagMillis();
+    }
+    return nodeLagMillis;
   }
 
   void flushLater(Console console) {
@@ -143,12 +154,11 @@ public final class Lane {
       all.forEach(group -> group.fail(Refusals.unavailable()));
       return;
     }
-    long lagMillis = engine.lagMillis();
     long revision = engine.context.graph.revision();
     sweeps = (sweeps + 1) % SWEEP_PARTS;
     // A copy, since a send that fails may close its console.
     for (Subscription group : groups.get(sweeps).toArray(Subscription[]::new)) {
-      group.sweep(taskMillis, lagMillis, revision);
+      group.sweep(revision);
     }
   }
 }

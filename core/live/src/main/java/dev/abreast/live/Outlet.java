@@ -5,6 +5,11 @@ public interface Outlet {
   /** Whether more may be sent. After false, {@link Console#onWritable} tells when that changes. */
   boolean isWritable();
 
+  /** How long messages are known to be taking to reach the client, or 0. */
+  default long delayMillis() {
+    return 0;
+  }
+
   /** Queues one whole JSON message. The bytes are reused as soon as this returns. */
   void send(byte[] bytes, int offset, int length);
 

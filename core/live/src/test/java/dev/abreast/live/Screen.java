@@ -2,6 +2,7 @@ package dev.abreast.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
@@ -46,6 +47,7 @@ final class Screen implements Outlet {
   private final List<Response> unread = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private volatile boolean writable = true;
+  volatile long delayMillis;
 
   Screen(Lane lane, Executor laneThread) {
     console = lane.open(this);
@@ -91,6 +93,10 @@ final class Screen implements Outlet {
     laneThread.execute(console::checkLag);
   }
 
+  void onSilence() {
+    laneThread.execute(console::keepAlive);
+  }
+
   void close() {
     laneThread.execute(console::close);
   }
@@ -127,6 +133,11 @@ final class Screen implements Outlet {
   }
 
   @Override
+  public long delayMillis() {
+    return delayMillis;
+  }
+
+  @Override
   public boolean isWritable() {
     return writable;
   }
@@ -155,8 +166,10 @@ final class Screen implements Outlet {
       }
       case Response.Refused refused when refused.isModify() -> {
         if (group != null) {
-          group.unanswered.remove(
-              group.unanswered.stream().filter(Screen::isFaulty).findFirst().orElseThrow());
+          boolean isFaulty = isFaulty(group.unanswered.remove());
+          assertThat(isFaulty || refused.failure().code() == ErrorCode.OVERLOADED)
+              .as("%s refuses a sound modify", refused)
+              .isTrue();
         }
       }
       case Response.Refused _, Response.Unsubscribed _ -> groups.remove(response.id());

@@ -133,6 +133,49 @@ final class WatchTest {
   }
 
   @Test
+  void aModifyWhoseMemberCannotBeSentFailsAloneAndTheNextTakesEffect() {
+    var lookalike = new Member("RETURN {`$int`: '1'} AS map");
+    screen.send(new Request.Modify(7, Map.of("faulty", lookalike), List.of()));
+    screen.send(new Request.Modify(7, Map.of("other", fuelOf(2)), List.of()));
+    node.settle();
+
+    List<Response> answers = screen.read();
+    assertThat(answers).hasExactlyElementsOfTypes(Refused.class, Delta.class);
+    assertThat(((Refused) answers.getFirst()).isModify()).isTrue();
+    assertThat(((Delta) answers.getLast()).version()).isEqualTo(1);
+  }
+
+  @Test
+  void theOldMembersArePushedWhileAModifyIsEvaluated() {
+    screen.send(new Request.Modify(7, Map.of("other", fuelOf(2)), List.of()));
+    while (node.engine.stats().viewsAway() == 0) {
+      node.threads.step();
+    }
+    node.slowLane.paused = true;
+    node.commit(truck(1, 2));
+    assertThat(screen.readOnly(Delta.class).version()).isEqualTo(NONE);
+
+    node.slowLane.paused = false;
+    node.settle();
+    assertThat(screen.readOnly(Delta.class).members()).containsOnlyKeys("other");
+  }
+
+  @Test
+  void aGroupOnASlowConnectionHearsOfItBeforeItsPushAndIsNotToldAlive() {
+    screen.delayMillis = 1500;
+    node.commit(truck(1, 2));
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
+
+    screen.setWritable(false);
+    screen.onSilence();
+    screen.readOnly(Response.Lagging.class);
+
+    screen.delayMillis = 0;
+    screen.onSilence();
+    screen.readOnly(Response.Alive.class);
+  }
+
+  @Test
   void aBadQueryIsRefusedByItsMembersName() {
     screen.subscribe(8, Map.of("fine", TRUCKS, "typo", BROKEN));
     node.settle();

@@ -1,6 +1,7 @@
 package dev.abreast.protocol;
 
 import dev.abreast.model.ErrorCode;
+import java.util.List;
 
 /** The constants that both sides of a connection agree on. */
 public final class Protocol {
@@ -15,6 +16,20 @@ public final class Protocol {
 
   /** The WebSocket close code of a node that drains: the client should move at once. */
   public static final int GOING_AWAY = 1001;
+
+  /** What this release's nodes can do that 0.2.0's can't, as {@code hello} names it. */
+  public static final List<String> FEATURES = List.of("parts");
+
+  /** The parameter of the WebSocket's URL by which a client asks for long messages in parts. */
+  public static final String PARTS_PARAMETER = "parts";
+
+  /** The most that one part holds, after its first character. */
+  public static final int PART_BYTES = 8 << 10;
+
+  /** The first character of every part of a message but the last. */
+  public static final char MORE_PARTS = '+';
+
+  public static final char LAST_PART = '.';
 
   private Protocol() {}
 

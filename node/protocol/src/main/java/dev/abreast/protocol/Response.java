@@ -28,9 +28,22 @@ public sealed interface Response {
    * The first message on a connection.
    *
    * @param nodes URLs of other nodes that have room, best first
+   * @param features additions to the protocol that the node has
+   * @param timeMillis the node's clock, or {@link Protocol#NONE}
    */
-  record Hello(int protocol, String cluster, String node, long revision, List<String> nodes)
-      implements Response {}
+  record Hello(
+      int protocol,
+      String cluster,
+      String node,
+      long revision,
+      List<String> nodes,
+      List<String> features,
+      long timeMillis)
+      implements Response {
+    public Hello(int protocol, String cluster, String node, long revision, List<String> nodes) {
+      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE);
+    }
+  }
 
   /** Breaks a silence, to show that the connection works. */
   record Alive() implements Response {}

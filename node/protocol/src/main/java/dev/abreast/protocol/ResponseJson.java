@@ -109,7 +109,11 @@ public final class ResponseJson {
         out.writeStringProperty("cluster", hello.cluster());
         out.writeStringProperty("node", hello.node());
         out.writeNumberProperty("revision", hello.revision());
+        JsonOutput.optional(out, "time", hello.timeMillis());
         hints(out, hello.nodes());
+        if (!hello.features().isEmpty()) {
+          JsonOutput.field(out, "features", hello.features());
+        }
       }
       case Response.Committed committed -> stamp(out, committed.revision(), committed.timeMillis());
       case Response.Result result -> {

@@ -38,6 +38,7 @@ final class ResponseReader {
   private @Nullable String cluster;
   private @Nullable String node;
   private List<String> nodes = List.of();
+  private List<String> features = List.of();
   private long revision = Protocol.NONE;
   private long base = Protocol.NONE;
   private long first = Protocol.NONE;
@@ -81,6 +82,7 @@ final class ResponseReader {
       case "protocol" -> protocol = MemberJson.position(in);
       case "cluster" -> cluster = in.string();
       case "node" -> node = in.string();
+      case "features" -> features = in.list(JsonInput::string);
       case "nodes" -> nodes = in.list(JsonInput::string);
       case "revision" -> revision = in.natural();
       case "base" -> base = in.natural();
@@ -112,7 +114,13 @@ final class ResponseReader {
       case BODY -> build(code != null ? "error" : members != null ? "result" : "committed");
       case "hello" ->
           new Response.Hello(
-              protocol, required(cluster, "cluster"), required(node, "node"), revision(), nodes);
+              protocol,
+              required(cluster, "cluster"),
+              required(node, "node"),
+              revision(),
+              nodes,
+              features,
+              timeMillis);
       case "alive" -> new Response.Alive();
       case "committed" -> new Response.Committed(id, revision(), timeMillis);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());

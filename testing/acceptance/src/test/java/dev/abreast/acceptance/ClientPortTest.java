@@ -4,12 +4,10 @@ import static dev.abreast.acceptance.Wire.http;
 import static dev.abreast.acceptance.Wire.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.model.Limits;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.http.WebSocketHandshakeException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -192,8 +190,10 @@ class ClientPortTest {
     assertThat(http(VOTER, "/v1/commit", "{\"do\":[]}", "Origin", stranger).statusCode())
         .isEqualTo(403);
     assertThat(http(VOTER, "/v1/status", null, "Origin", "null").statusCode()).isEqualTo(403);
-    assertThatThrownBy(() -> new Wire(VOTER, "Origin", stranger))
-        .hasCauseInstanceOf(WebSocketHandshakeException.class);
+    try (Wire page = new Wire(VOTER, "Origin", stranger)) {
+      assertThat(page.expect("error").path("code").asString()).isEqualTo("forbidden");
+      assertThat(page.expect("closed").path("status").asInt()).isEqualTo(1008);
+    }
     assertThat(raw("GET /v1/status HTTP/1.1\r\nHost: rebound.example\r\nConnection: close\r\n\r\n"))
         .startsWith("HTTP/1.1 403");
 

@@ -32,7 +32,7 @@ class CrowdTest extends InShell {
   private static final int CLIENTS = 80;
   private static final String NOTES =
       "\"members\":{\"m\":{\"query\":\"MATCH (n:Note) RETURN n.text AS text\"}}";
-  private static final String HANDSHAKE =
+  static final String HANDSHAKE =
       """
       GET /v1/ws HTTP/1.1\r
       Host: localhost\r
@@ -222,7 +222,7 @@ class CrowdTest extends InShell {
   }
 
   /** Reads until the text ends in one of these, or the connection does. */
-  private static String readThrough(Socket socket, String... ends) throws IOException {
+  static String readThrough(Socket socket, String... ends) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     while (List.of(ends).stream().noneMatch(text.toString(UTF_8)::endsWith)) {
       int next = socket.getInputStream().read();

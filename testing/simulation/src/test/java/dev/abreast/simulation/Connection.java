@@ -133,7 +133,7 @@ final class Connection implements Link.Listener, Outlet {
     if (!closed) {
       console.checkLag();
       if (!spoke && !full) {
-        answer(new Response.Alive());
+        console.keepAlive();
       }
       spoke = false;
       node.process.schedule(ALIVE_NANOS, () -> thread.execute(this::keepAlive));

@@ -8,7 +8,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.PushWriter;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a console holds of one group, and the push that takes it from there to a cut. */
@@ -75,17 +75,34 @@ final class Cursor {
     return !inStep;
   }
 
+  /** Whether a modify waits for the push that carries it out. */
+  boolean isModified() {
+    return modified;
+  }
+
+  /**
+   * Work that any thread may do, which throws {@code too_large} unless the members that a modify
+   * would send whole fit one push.
+   */
+  Runnable sizeCheck(Roster next, Cut cut) {
+    @Nullable Version[] held = null;
+    if (versions != null) {
+      held = new Version[next.size()];
+      for (int slot = 0; slot < next.size(); slot++) {
+        held[slot] = roster.slotOf(next.panel(slot)) < 0 ? null : cut.versions()[slot];
+      }
+    }
+    var base = held;
+    return () -> encode(next, next.namesAsJson(), base, cut, new byte[next.size()][]);
+  }
+
   /** Accepts a modify, which the next push carries out. */
-  @SuppressWarnings("ReferenceEquality") // A member that is set again goes whole, even if equal.
   void modify(Roster next, String nextFingerprint) {
     if (versions != null) {
       @Nullable Version[] kept = new Version[next.size()];
       for (int slot = 0; slot < next.size(); slot++) {
-        for (int old = 0; old < roster.size(); old++) {
-          if (roster.panel(old) == next.panel(slot)) {
-            kept[slot] = versions[old];
-          }
-        }
+        int old = roster.slotOf(next.panel(slot));
+        kept[slot] = old < 0 ? null : versions[old];
       }
       versions = kept;
     }
@@ -118,30 +135,39 @@ final class Cursor {
     return rows;
   }
 
-  /** Work that any thread may do, after which the push for a cut has no whole member to encode. */
-  Runnable encoder(Cut cut) {
-    Roster members = roster;
-    int[] slots =
-        IntStream.range(0, names.length)
-            .filter(slot -> versions == null || versions[slot] == null)
-            .toArray();
+  /**
+   * Makes the JSON of each member for the push of a cut, if that is newer.
+   *
+   * @param bodies room for one entry a member
+   * @throws AbreastException {@code too_large} if they would pass the limit of a push
+   */
+  void encode(Cut cut, byte[][] bodies) {
+    if (cut.revision() > revision) {
+      encode(roster, names, versions, cut, bodies);
+    }
+  }
+
+  /** The same, as work that any thread may do. */
+  Supplier<byte[][]> encoder(Cut cut) {
+    var copy = new Cursor(id, roster, fingerprint, revision, inStep, versions);
     return () -> {
-      long bytes = 0;
-      for (int i = 0; i < slots.length && bytes <= Limits.PUSH_BYTES; i++) {
-        bytes += encode(members, slots[i], cut.versions()[slots[i]], null).length;
-      }
+      byte[][] bodies = new byte[copy.names.length][];
+      copy.encode(cut, bodies);
+      return bodies;
     };
   }
 
   /**
    * Writes the push for a newer cut, and moves there.
    *
-   * @param bodies room for one entry a member
+   * @param bodies what {@link #encode} made for this cut
    * @return the length of the push in the writer
-   * @throws AbreastException {@code too_large} if it would pass the limit of a push
    */
   int advance(Cut cut, PushWriter writer, byte[][] bodies) {
-    boolean anyMember = encodeMembers(cut, bodies);
+    boolean anyMember = false;
+    for (int slot = 0; slot < names.length; slot++) {
+      anyMember |= bodies[slot].length > 0;
+    }
     long first = Protocol.NONE;
     if (revision != Protocol.NONE && (anyMember || modified)) {
       first = inStep ? Math.clamp(cut.first(), revision + 1, cut.revision()) : revision + 1;
@@ -166,12 +192,17 @@ final class Cursor {
     return writer.end();
   }
 
-  private boolean encodeMembers(Cut cut, byte[][] bodies) {
+  private static void encode(
+      Roster roster,
+      byte[][] names,
+      @Nullable Version @Nullable [] versions,
+      Cut cut,
+      byte[][] bodies) {
     long bytes = 0;
     for (int slot = 0; slot < names.length; slot++) {
       Version now = cut.versions()[slot];
       Version held = versions == null ? null : versions[slot];
-      bodies[slot] = now == held ? Version.UNCHANGED : encode(roster, slot, now, held);
+      bodies[slot] = now == held ? Version.UNCHANGED : member(roster, slot, now, held);
       if (bodies[slot].length > 0) {
         bytes += bodies[slot].length + names[slot].length + 2;
         if (bytes + HEADER_BYTES > Limits.PUSH_BYTES) {
@@ -182,10 +213,9 @@ final class Cursor {
         }
       }
     }
-    return bytes > 0;
   }
 
-  private static byte[] encode(Roster roster, int slot, Version now, @Nullable Version held) {
+  private static byte[] member(Roster roster, int slot, Version now, @Nullable Version held) {
     try {
       return now.jsonFrom(held);
     } catch (RuntimeException e) {

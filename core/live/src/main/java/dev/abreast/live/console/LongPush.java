@@ -1,11 +1,12 @@
 package dev.abreast.live.console;
 
 import dev.abreast.live.cut.Cut;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cut that waits while the slow lane encodes its whole members, which would hold up every other
- * console of its lane. Newer cuts wait behind it, or a member that keeps changing would never be
- * sent. The lane's thread owns it.
+ * A cut that waits while the slow lane encodes its members, which would hold up every other console
+ * of its lane. Newer cuts wait behind it, or a member that keeps changing would never be sent. The
+ * lane's thread owns it.
  */
 final class LongPush {
   final Cut cut;
@@ -13,7 +14,8 @@ final class LongPush {
   /** When the node learnt of the revisions in the cut. */
   final long dueSinceMillis;
 
-  boolean encoded;
+  /** The JSON of each member, once it is made. */
+  byte @Nullable [][] bodies;
 
   LongPush(Cut cut, long dueSinceMillis) {
     this.cut = cut;

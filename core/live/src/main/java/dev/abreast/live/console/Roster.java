@@ -59,6 +59,17 @@ public record Roster(List<Panel> panels) {
     return panels.get(slot);
   }
 
+  /** Where this very panel is, or -1. A member that is set again is another panel. */
+  @SuppressWarnings("ReferenceEquality")
+  int slotOf(Panel panel) {
+    for (int slot = 0; slot < panels.size(); slot++) {
+      if (panels.get(slot) == panel) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
   byte[][] namesAsJson() {
     return panels.stream().map(panel -> ValueJson.encode(panel.name())).toArray(byte[][]::new);
   }

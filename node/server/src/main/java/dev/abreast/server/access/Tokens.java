@@ -40,6 +40,9 @@ public final class Tokens {
 
   private static final long MISTAKEN_EXP_TO = 4_102_444_800_000L;
 
+  /** A backend's clock may be ahead of the node's. There is no leeway on {@code exp}. */
+  private static final int NOT_BEFORE_LEEWAY_SECONDS = 60;
+
   private final Secret secret;
   private final InstantSource clock;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -54,7 +57,8 @@ public final class Tokens {
             return Date.from(clock.instant());
           }
         };
-    claims.setMaxClockSkew(0);
+    claims.setMaxClockSkew(NOT_BEFORE_LEEWAY_SECONDS);
+    processor.setJWSTypeVerifier((_, _) -> {});
     processor.setJWTClaimsSetVerifier(claims);
     processor.setJWTClaimsSetAwareJWSKeySelector((header, claimed, _) -> keysFor(header, claimed));
   }
@@ -96,10 +100,13 @@ public final class Tokens {
     }
   }
 
-  private static long expiresMillis(JWTClaimsSet claims) throws BadJOSEException {
+  private long expiresMillis(JWTClaimsSet claims) throws BadJOSEException {
     long millis = claims.getExpirationTime().getTime();
     if (millis / 1000 >= MISTAKEN_EXP_FROM && millis / 1000 < MISTAKEN_EXP_TO) {
       throw new BadJOSEException("its exp is in milliseconds, and must be in seconds");
+    }
+    if (millis <= clock.millis()) {
+      throw new BadJOSEException("Expired JWT");
     }
     return millis;
   }

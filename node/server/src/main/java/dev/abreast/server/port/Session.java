@@ -28,7 +28,6 @@ final class Session {
   private static final long MAX_OPEN_COMMIT_BYTES = 16 << 20;
   private static final long AUTH_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FULL_RETRY_MILLIS = 1000;
-  private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
   private static final Failure NO_TOKEN =
       new Failure(ErrorCode.UNAUTHORIZED, "send {\"op\":\"auth\",\"token\":\"...\"} first");
 
@@ -72,13 +71,6 @@ final class Session {
     this.thread = thread;
     console = thread.lane().open(outlet);
     feeds = new ChangeFeeds(outlet, backend, thread);
-  }
-
-  /** Greets a client whose handshake gave it a grant. Any other must send {@code auth} first. */
-  void start(@Nullable Grant fromHandshake) {
-    if (fromHandshake != null) {
-      accept(fromHandshake);
-    }
   }
 
   /** Any thread may call this. */
@@ -164,34 +156,39 @@ final class Session {
     }
   }
 
-  private void accept(Grant accepted) {
+  /** Takes the grant of a handshake or of a token. The first is answered by the greeting. */
+  void accept(Grant accepted) {
     boolean greeted = grant != null;
     grant = accepted;
     if (greeted) {
       return;
     }
     socket.trust();
-    Traffic traffic = backend.traffic();
-    if (traffic.isDraining() || traffic.isFull()) {
-      traffic.connectionRefused();
-      Failure failure =
-          traffic.isDraining()
-              ? new Failure(ErrorCode.UNAVAILABLE, backend.nodeName() + " is stopping")
-              : new Failure(
-                      ErrorCode.OVERLOADED,
-                      backend.nodeName() + " has no room for another connection")
-                  .retryAfter(FULL_RETRY_MILLIS);
-      send(
-          ResponseJson.encode(
-              new Response.Refused(Protocol.NO_ID, failure, null, backend.replication().hints())));
-      socket.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
-      return;
-    }
     long revision = backend.replication().status().revision();
     List<String> others = backend.replication().hints();
     send(
         ResponseJson.encode(
-            new Response.Hello(Protocol.VERSION, cluster, backend.nodeName(), revision, others)));
+            new Response.Hello(
+                Protocol.VERSION,
+                cluster,
+                backend.nodeName(),
+                revision,
+                others,
+                Protocol.FEATURES,
+                System.currentTimeMillis())));
+    Traffic traffic = backend.traffic();
+    if (traffic.isDraining()) {
+      traffic.connectionRefused();
+      leave();
+    } else if (traffic.isFull()) {
+      traffic.connectionRefused();
+      Failure failure =
+          new Failure(
+                  ErrorCode.OVERLOADED, backend.nodeName() + " has no room for another connection")
+              .retryAfter(FULL_RETRY_MILLIS);
+      send(ResponseJson.encode(new Response.Refused(Protocol.NO_ID, failure, null, others)));
+      socket.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
+    }
   }
 
   /** Called at least once a second. */
@@ -205,8 +202,7 @@ final class Session {
     } else if (!endIfExpired(Protocol.NO_ID)) {
       console.checkLag();
       if (silent) {
-        outlet.send(ALIVE, 0, ALIVE.length);
-        outlet.flush();
+        console.keepAlive();
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
+import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -16,6 +17,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -35,7 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Session.Socket {
@@ -74,7 +76,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       Backend backend,
       SocketThread thread,
       Intake intake) {
-    Optional<Grant> grant = backend.gate().admit(request.headers());
+    Consumer<Session> opening = opening(request, backend);
     if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
       throw new WebSocketHandshakeException("another version");
     }
@@ -89,10 +91,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     ChannelPipeline pipeline = http.pipeline();
     pipeline.remove(IdleStateHandler.class);
     pipeline.remove(http.handler());
+    boolean inParts =
+        new QueryStringDecoder(request.uri()).parameters().containsKey(Protocol.PARTS_PARAMETER);
     var connection =
         new SocketConnection(
             Objects.requireNonNull(pipeline.context(WebSocketFrameEncoder.class)),
             cluster,
+            inParts,
             backend,
             thread,
             intake);
@@ -100,9 +105,21 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     thread.sockets().add(connection);
     backend.traffic().addConsoles(1);
     // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
-    thread.execute(() -> {
-      connection.start(grant.orElse(null));
-    });
+    thread.execute(() -> connection.start(opening));
+  }
+
+  /** A page can't see why a handshake failed, so it is refused by a message instead. */
+  private static Consumer<Session> opening(FullHttpRequest request, Backend backend) {
+    try {
+      Optional<Grant> grant = backend.gate().admit(request.headers());
+      return session -> grant.ifPresent(session::accept);
+    } catch (AbreastException refused) {
+      if (refused.failure().code() != ErrorCode.FORBIDDEN
+          || !request.headers().contains(HttpHeaderNames.ORIGIN)) {
+        throw refused;
+      }
+      return session -> session.fail(refused.failure(), WebSocketCloseStatus.POLICY_VIOLATION);
+    }
   }
 
   /** Ends a connection that sent on without waiting for the answer to its handshake. */
@@ -114,6 +131,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   private SocketConnection(
       ChannelHandlerContext encoder,
       String cluster,
+      boolean inParts,
       Backend backend,
       SocketThread thread,
       Intake intake) {
@@ -124,7 +142,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     timerSlot = thread.silences().add(this::onTimer);
     outlet =
         new SocketOutlet(
-            encoder, thread.silences(), timerSlot, backend.traffic().answers, this::onNoRoom);
+            encoder,
+            thread.silences(),
+            timerSlot,
+            backend.traffic().answers,
+            inParts,
+            this::onNoRoom);
     session = new Session(this, outlet, cluster, backend, thread);
   }
 
@@ -139,8 +162,21 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     } else {
       intake.requestRead();
     }
-    waiting.add(frame);
-    resume();
+    if (frame instanceof PongWebSocketFrame) {
+      onPong(frame);
+    } else {
+      waiting.add(frame);
+      resume();
+    }
+  }
+
+  /** Requests are read whatever the receipts say, since the next pong is behind them. */
+  private void onPong(WebSocketFrame pong) {
+    boolean madeRoom = outlet.onPong(pong.content());
+    pong.release();
+    if (madeRoom) {
+      session.onWritable();
+    }
   }
 
   @Override
@@ -239,9 +275,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     }
   }
 
-  private void start(@Nullable Grant grant) {
+  private void start(Consumer<Session> opening) {
     intake.onLongRequest(session::refuseStranger);
-    session.start(grant);
+    opening.accept(session);
     busy = false;
     resume();
   }
@@ -259,7 +295,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       case PingWebSocketFrame ping -> {
         var _ = channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
       }
-      case PongWebSocketFrame _ -> {}
       default -> decode(frame.content());
     }
   }

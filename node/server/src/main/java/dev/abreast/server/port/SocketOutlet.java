@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.live.Outlet;
+import dev.abreast.protocol.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketOutlet implements Outlet {
   private static final int FINAL_TEXT_FRAME = 0x81;
-  private static final int MAX_HEADER_BYTES = 10;
+  private static final int PING_FRAME = 0x89;
+
+  /** Room for a frame's header and a ping. */
+  private static final int FRAMING_BYTES = 12 + Receipts.PING_BYTES;
+
   private static final int GATHER_BYTES = 16 << 10;
 
   private final Channel channel;
@@ -21,6 +26,8 @@ final class SocketOutlet implements Outlet {
   private final int timerSlot;
   private final Allowance allowance;
   private final Runnable onNoRoom;
+  private final boolean inParts;
+  private final Receipts receipts = new Receipts(System.nanoTime());
   private @Nullable ByteBuf gathered;
   private boolean unflushed;
   private boolean ended;
@@ -28,6 +35,7 @@ final class SocketOutlet implements Outlet {
   /**
    * Writes from {@code encoder}'s place in the pipeline, which passes that frame encoder by.
    *
+   * @param inParts whether the client takes long messages in parts
    * @param onNoRoom must end this outlet, since a large message has been dropped
    */
   SocketOutlet(
@@ -35,18 +43,32 @@ final class SocketOutlet implements Outlet {
       Silences silences,
       int timerSlot,
       Allowance allowance,
+      boolean inParts,
       Runnable onNoRoom) {
     this.channel = encoder.channel();
     this.encoder = encoder;
     this.silences = silences;
     this.timerSlot = timerSlot;
     this.allowance = allowance;
+    this.inParts = inParts;
     this.onNoRoom = onNoRoom;
   }
 
   @Override
   public boolean isWritable() {
-    return !ended && channel.isWritable();
+    return !ended && receipts.hasRoom() && channel.isWritable();
+  }
+
+  @Override
+  public long delayMillis() {
+    return receipts.isAwaiting() ? receipts.delayMillis(System.nanoTime()) : 0;
+  }
+
+  /** Says whether the pong has made room. */
+  boolean onPong(ByteBuf payload) {
+    boolean hadRoom = receipts.hasRoom();
+    receipts.onPong(payload, System.nanoTime());
+    return !hadRoom && receipts.hasRoom();
   }
 
   @Override
@@ -74,21 +96,54 @@ final class SocketOutlet implements Outlet {
   }
 
   private ByteBuf gather(byte[] bytes, int offset, int length) {
+    boolean split = inParts && length > Protocol.PART_BYTES;
     ByteBuf frames = gathered;
     if (frames == null) {
-      frames = gathered = channel.alloc().ioBuffer(MAX_HEADER_BYTES + length);
-    }
-    // RFC 6455, section 5.2. A server's frames are not masked.
-    frames.writeByte(FINAL_TEXT_FRAME);
-    if (length < 126) {
-      frames.writeByte(length);
-    } else if (length < 65_536) {
-      frames.writeByte(126).writeShort(length);
-    } else {
-      frames.writeByte(127).writeLong(length);
+      int framing =
+          split ? FRAMING_BYTES * (2 + length / (Protocol.PART_BYTES / 2)) : FRAMING_BYTES;
+      frames = gathered = channel.alloc().ioBuffer(framing + length);
     }
     unflushed = true;
-    return frames.writeBytes(bytes, offset, length);
+    if (split) {
+      writeParts(frames, bytes, offset, offset + length);
+    } else {
+      writeHeader(frames, length).writeBytes(bytes, offset, length);
+      count(frames, length);
+    }
+    return frames;
+  }
+
+  /** A browser shows nothing of a message until it is whole, and would take that for silence. */
+  private void writeParts(ByteBuf frames, byte[] bytes, int from, int to) {
+    for (int start = from, end; start < to; start = end) {
+      end = Math.min(to, start + Protocol.PART_BYTES);
+      // Each part is text, so it can't end within a character.
+      while (end < to && (bytes[end] & 0xc0) == 0x80) {
+        end--;
+      }
+      writeHeader(frames, 1 + end - start)
+          .writeByte(end < to ? Protocol.MORE_PARTS : Protocol.LAST_PART)
+          .writeBytes(bytes, start, end - start);
+      count(frames, end - start);
+    }
+  }
+
+  /** RFC 6455, section 5.2. A server's frames are not masked. */
+  private static ByteBuf writeHeader(ByteBuf frames, int length) {
+    frames.writeByte(FINAL_TEXT_FRAME);
+    if (length < 126) {
+      return frames.writeByte(length);
+    }
+    return length < 65_536
+        ? frames.writeByte(126).writeShort(length)
+        : frames.writeByte(127).writeLong(length);
+  }
+
+  private void count(ByteBuf frames, int length) {
+    if (receipts.sent(length)) {
+      frames.writeByte(PING_FRAME).writeByte(Receipts.PING_BYTES);
+      receipts.writePing(frames, System.nanoTime());
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.abreast.server.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
@@ -45,6 +46,24 @@ class TokensTest {
                 .role())
         .isEqualTo(Role.READ);
     assertRefused(signedWithReadKey(Map.of("role", "admin", "sub", "ann", "exp", 2000)));
+  }
+
+  @Test
+  void aBackendsClockMayBeAheadButNoTokenOutlivesItsExpiry() throws Exception {
+    var _ =
+        tokens.verify(
+            signedWithReadKey(Map.of("role", "read", "sub", "a", "exp", 2000, "nbf", 1059)));
+    assertRefused(signedWithReadKey(Map.of("role", "read", "sub", "a", "exp", 2000, "nbf", 1061)));
+    assertRefused(signedWithReadKey(Map.of("role", "read", "sub", "a", "exp", 999)));
+  }
+
+  @Test
+  void anAccessTokenMayNameItsType() throws Exception {
+    var header = new JWSHeader.Builder(JWSAlgorithm.HS256).type(new JOSEObjectType("at+jwt"));
+    var claims = JWTClaimsSet.parse(Map.of("role", "read", "sub", "ann", "exp", 2000));
+    var token = new SignedJWT(header.build(), claims);
+    token.sign(new MACSigner(tokens.signingKey(Role.READ)));
+    assertThat(tokens.verify(token.serialize()).role()).isEqualTo(Role.READ);
   }
 
   @Test

@@ -1,0 +1,164 @@
+package dev.abreast.live.console;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.Lane;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.cut.Cut;
+import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.read.Call;
+import dev.abreast.model.Failure;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The modifies of one subscription, which are answered in order. Its lane's thread owns it.
+ *
+ * <p>A group on the coordinator never changes its members, so a modify is tried as a second group
+ * beside the one that the console has. It is accepted once that group has a cut whose new members
+ * fit a push. Until then the old group goes on, and any failure is the modify's alone.
+ */
+final class Modifies {
+  /** Modifies past this many unanswered ones end the group as overloaded. */
+  private static final int MOST = 1024;
+
+  /** The group that a modify would make. */
+  record Trial(Roster roster, String fingerprint, Mailbox mailbox) {}
+
+  private final Subscription subscription;
+  private final Lane lane;
+  private final Context context;
+
+  /** Each is a {@link Request.Modify}, or a {@link Request.Invalid} that was meant as one. */
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+
+  /** The modify in progress, and the memory that its members hold. */
+  private @Nullable Call call;
+
+  private long setBytes;
+  private @Nullable Trial trial;
+  private boolean measuring;
+
+  Modifies(Subscription subscription, Lane lane) {
+    this.subscription = subscription;
+    this.lane = lane;
+    context = lane.engine.context;
+  }
+
+  void add(Request request) {
+    if (waiting.size() == MOST) {
+      subscription.fail(Refusals.overloaded("this group has too many modifies in progress"));
+      return;
+    }
+    boolean fits = !(request instanceof Request.Modify m) || subscription.reserve(weigh(m));
+    waiting.add(
+        fits ? request : new Request.Invalid(request.id(), "modify", Refusals.outOfMemory()));
+    startNext();
+  }
+
+  /**
+   * Starts the next modify, if the group has opened and the one before has had its push or its
+   * refusal. A refusal doesn't say which modify it means, so the order must.
+   */
+  void startNext() {
+    Cursor at;
+    while (call == null
+        && !waiting.isEmpty()
+        && (at = subscription.cursor()) != null
+        && !at.isModified()) {
+      Request request = waiting.remove();
+      if (request instanceof Request.Modify modify) {
+        plan(modify, at.roster());
+      } else if (request instanceof Request.Invalid invalid) {
+        subscription.console.send(invalid.answer());
+      }
+    }
+  }
+
+  private static long weigh(Request.Modify modify) {
+    return RequestMemory.weigh(modify.set().values());
+  }
+
+  private void plan(Request.Modify modify, Roster old) {
+    setBytes = weigh(modify);
+    call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
+    lane.engine.reads.plan(
+        modify.set(),
+        call,
+        set -> {
+          Roster next = old.modified(set, modify.drop());
+          String fingerprint = next.fingerprint(context.cluster.clusterId());
+          subscription.onLane(() -> tryOut(next, fingerprint));
+        });
+  }
+
+  private void tryOut(Roster next, String fingerprint) {
+    trial = new Trial(next, fingerprint, new Mailbox(lane, subscription, context.nowMillis()));
+    lane.engine.coordinator.open(next, trial.mailbox);
+  }
+
+  /** Looks whether the next may start, or the group on trial has failed or has its first cut. */
+  void poll(Cursor at) {
+    startNext();
+    Trial tried = trial;
+    Call running = call;
+    if (tried == null || running == null || measuring) {
+      return;
+    }
+    Failure failure = tried.mailbox.failure();
+    if (failure != null) {
+      refuse(failure);
+      return;
+    }
+    Cut cut = tried.mailbox.take();
+    if (cut != null) {
+      measuring = true;
+      Runnable check = at.sizeCheck(tried.roster, cut);
+      Roster old = at.roster();
+      Runnable measure =
+          () -> {
+            check.run();
+            long growthBytes = tried.roster.bytes() - old.bytes();
+            subscription.onLane(() -> accept(tried, cut, growthBytes));
+          };
+      context.slowLane.execute(() -> running.step(measure));
+    }
+  }
+
+  private void accept(Trial tried, Cut cut, long growthBytes) {
+    Failure failure = tried.mailbox.failure();
+    if (failure != null) {
+      refuse(failure);
+      return;
+    }
+    finish(setBytes - growthBytes);
+    subscription.moveTo(tried, cut);
+  }
+
+  private void refuse(Failure failure) {
+    close();
+    finish(setBytes);
+    subscription.console.send(
+        Response.Refused.modify(subscription.id, Refusals.unlessCompacted(failure)));
+    startNext();
+  }
+
+  private void finish(long freedBytes) {
+    subscription.release(freedBytes);
+    call = null;
+    trial = null;
+    measuring = false;
+  }
+
+  /** Stops the modify in progress, with no answer. */
+  void close() {
+    if (call != null) {
+      var _ = call.end();
+    }
+    if (trial != null) {
+      lane.engine.coordinator.close(trial.mailbox);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.abreast.live.console;
+
+import dev.abreast.live.Console;
+import dev.abreast.live.Lane;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.protocol.Response;
+
+/**
+ * Tells the console of one group that lags, about once a second. A group makes one when it first
+ * lags. Its lane's thread owns it.
+ */
+final class Notices {
+  /** A group that is further behind than this lags. */
+  static final long LAGGING_MILLIS = 1000;
+
+  /**
+   * Notices must not crowd out pushes, but news of this much lag goes however full the outlet is.
+   */
+  private static final long URGENT_MILLIS = 3000;
+
+  private static final long GAP_MILLIS = LAGGING_MILLIS - LiveEngine.TIMER_MILLIS;
+
+  private final long id;
+  private final Console console;
+  private final Lane lane;
+  private long toldMillis;
+
+  /** Whether the console has had a notice, and nothing since that could make the group live. */
+  private boolean knowsOfLag;
+
+  Notices(long id, Console console, Lane lane) {
+    this.id = id;
+    this.console = console;
+    this.lane = lane;
+    toldMillis = lane.nowMillis() - GAP_MILLIS;
+  }
+
+  void tellIfDue(long lagMillis) {
+    if (lane.nowMillis() - toldMillis >= GAP_MILLIS
+        && (console.takeRoomForNotice() || (!knowsOfLag && lagMillis > URGENT_MILLIS))) {
+      tell(lagMillis);
+    }
+  }
+
+  void tell(long lagMillis) {
+    toldMillis = lane.nowMillis();
+    knowsOfLag = true;
+    lane.engine.context.counters.laggingNotices.increment();
+    console.send(new Response.Lagging(id, lagMillis));
+  }
+
+  /** The group has had a push or has caught up, so its console may take it for live. */
+  void mayLookLive() {
+    knowsOfLag = false;
+  }
+}
