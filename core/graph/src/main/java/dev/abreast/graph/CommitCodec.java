@@ -15,6 +15,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
@@ -30,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call it.
  *
  * <pre>
- * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards
+ * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards trailer
  * body    = count name...  count (name id)...  count change...
  * guards  = count guard...
+ * trailer = [follows] [origin number]
  * </pre>
  *
  * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
@@ -40,13 +42,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit that needs a {@link FeatureLevel} above the first has an <b>envelope</b>: an empty
  * commit whose deadline is minus that level. So it may safely meet a node of any release. At too
- * low a level only the envelope is read, and it has expired.
+ * low a level only the envelope is read, and it has expired. The first level never reads the
+ * trailer.
  */
 public final class CommitCodec {
   public static final int VERSION = 1;
   public static final int HAS_DEADLINE = 1;
   public static final int HAS_RETRY_KEY = 2;
   private static final int IS_ENVELOPE = 4;
+  public static final int HAS_FOLLOWS = 8;
+  public static final int HAS_ORIGIN = 16;
 
   private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
 
@@ -111,6 +116,31 @@ public final class CommitCodec {
     return (commit[start(commit) + 1] & HAS_RETRY_KEY) != 0;
   }
 
+  /**
+   * A copy of an encoded commit that says where it entered the cluster. The log refuses it after a
+   * commit of the same origin with a higher number.
+   *
+   * @param number from 1
+   */
+  public static byte[] withOrigin(byte[] commit, long origin, long number) {
+    Bytes out = new Bytes(0).wrap(Arrays.copyOf(commit, commit.length + 2 * Long.BYTES));
+    out.data[start(commit) + 1] |= (byte) HAS_ORIGIN;
+    out.setLong(commit.length, origin);
+    out.setLong(commit.length + Long.BYTES, number);
+    return out.data;
+  }
+
+  /**
+   * A commit's outcome, in its own terms if a leader of release 0.2.0 answered for its envelope.
+   */
+  public static Outcome explain(byte[] commit, Outcome outcome) {
+    return outcome instanceof Failure failure
+            && failure.code() == ErrorCode.EXPIRED
+            && failure.message().startsWith("the deadline was " + -levelNeeded(commit) + ",")
+        ? LEVEL_TOO_LOW
+        : outcome;
+  }
+
   /** The number of the lowest feature level at which an encoded commit can be applied. */
   public static int levelNeeded(byte[] commit) {
     return start(commit) == 0 ? 1 : (int) -new Bytes(0).wrap(commit).longAt(2);
@@ -146,12 +176,20 @@ public final class CommitCodec {
     content.write(steps);
 
     Bytes header = header(commit, content).writeVarint(bodyLength);
+    RetryKey key = commit.retryKey();
+    if (key != null && key.follows() != RetryKey.UNORDERED) {
+      header.data[1] |= (byte) HAS_FOLLOWS;
+      content.writeLong(key.follows());
+    }
     byte[] encoded = Arrays.copyOf(header.data, header.length + content.length);
     System.arraycopy(content.data, 0, encoded, header.length, content.length);
     return level == FeatureLevel.ONE ? encoded : needing(level, encoded);
   }
 
-  /** The hash leaves out the deadline, which a client may extend when it tries again. */
+  /**
+   * The hash leaves out the deadline and the trailer, which a client may change when it tries
+   * again.
+   */
   private static Bytes header(Commit commit, Bytes content) {
     RetryKey key = commit.retryKey();
     boolean hasDeadline = commit.deadlineMillis() != Commit.NO_DEADLINE;

@@ -79,9 +79,21 @@ public final class Graph implements AutoCloseable {
    * Applies one log entry, on a voter. The result depends only on the entries so far.
    *
    * @param commits each from {@link CommitCodec#encode}
+   * @param beforePublishing runs once the outcomes are settled, and before anyone can see one
    */
+  public Applied apply(Stamp stamp, List<byte[]> commits, Runnable beforePublishing) {
+    return lock.get(() -> openWriter().apply(stamp, commits, beforePublishing));
+  }
+
+  /** Applies a log entry that leaves the level and the limit as they are. */
   public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
-    return lock.get(() -> openWriter().apply(leaderTimeMillis, commits));
+    return apply(
+        new Stamp(level(), leaderTimeMillis, leaderTimeMillis, limitBytes()), commits, () -> {});
+  }
+
+  /** The size past which the graph may not grow, or {@link Stamp#NO_LIMIT}. Only voters know it. */
+  public long limitBytes() {
+    return writer.limit.bytes();
   }
 
   /** Applies a log entry of one commit. */
@@ -193,7 +205,10 @@ public final class Graph implements AutoCloseable {
    *     backup does not
    */
   public Checkpoint checkpoint(boolean withRetries) {
-    return lock.get(() -> new Checkpoint(store, writer, lock, withRetries));
+    return lock.get(() -> {
+      writer.saveRegisters();
+      return new Checkpoint(store, writer, lock, withRetries);
+    });
   }
 
   /**

@@ -96,6 +96,20 @@ class RetryTest {
   }
 
   @Test
+  void neitherAClockThatFlipsNorAChangeOfLeaderAgesTheTable() {
+    Outcome first = apply(trip("w", 1));
+    for (int i = 0; i < 1000; i++) {
+      long steadyMillis = ((long) (i / 10 % 2) << 50) + i;
+      long timeMillis = now + i % 2 * 10_000L;
+      graph.apply(
+          new Stamp(FeatureLevel.TWO, timeMillis, steadyMillis, Stamp.NO_LIMIT),
+          List.of(),
+          () -> {});
+    }
+    assertThat(apply(trip("w", 1))).isEqualTo(first);
+  }
+
+  @Test
   void theTableIsCheckedBeforeTheDeadline() {
     Commit commit = new Commit(List.of(), List.of(), new RetryKey("w", 1), now);
     Outcome first = apply(commit);

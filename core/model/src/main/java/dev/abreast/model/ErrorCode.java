@@ -13,6 +13,8 @@ public enum ErrorCode {
   GUARD_FAILED,
   MISSING_VERTEX,
   BAD_VALUE,
+  GRAPH_FULL,
+  OUT_OF_ORDER,
   OVERLOADED,
   UNAVAILABLE,
   BEHIND,
@@ -35,6 +37,10 @@ public enum ErrorCode {
 
   /** Whether the same request may succeed later, here or on another node. */
   public boolean isTransient() {
-    return this == OVERLOADED || this == UNAVAILABLE || this == BEHIND || this == UNKNOWN_OUTCOME;
+    return this == OVERLOADED
+        || this == UNAVAILABLE
+        || this == BEHIND
+        || this == UNKNOWN_OUTCOME
+        || this == OUT_OF_ORDER;
   }
 }

@@ -19,9 +19,13 @@ final class CommitWriter {
   private CommitWriter() {}
 
   static void fields(JsonGenerator out, Commit commit) {
-    if (commit.retryKey() instanceof RetryKey(String writer, long seq)) {
-      out.writeStringProperty("writer", writer);
-      JsonOutput.field(out, "seq", seq);
+    RetryKey key = commit.retryKey();
+    if (key != null) {
+      out.writeStringProperty("writer", key.writer());
+      JsonOutput.field(out, "seq", key.seq());
+      if (key.follows() != RetryKey.UNORDERED) {
+        JsonOutput.field(out, "follows", key.follows());
+      }
     }
     if (commit.deadlineMillis() != Commit.NO_DEADLINE) {
       JsonOutput.field(out, "deadline", commit.deadlineMillis());

@@ -18,7 +18,7 @@ public final class Protocol {
   public static final int GOING_AWAY = 1001;
 
   /** What this release's nodes can do that 0.2.0's can't, as {@code hello} names it. */
-  public static final List<String> FEATURES = List.of("parts");
+  public static final List<String> FEATURES = List.of("parts", "follows");
 
   /** The parameter of the WebSocket's URL by which a client asks for long messages in parts. */
   public static final String PARTS_PARAMETER = "parts";
@@ -39,13 +39,14 @@ public final class Protocol {
       case BAD_REQUEST, BAD_QUERY, UNSUPPORTED -> 400;
       case UNAUTHORIZED -> 401;
       case FORBIDDEN -> 403;
-      case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, SEQ_REUSED, WRONG_CLUSTER -> 409;
+      case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, SEQ_REUSED, WRONG_CLUSTER, OUT_OF_ORDER -> 409;
       case EXPIRED, COMPACTED, OUTCOME_FORGOTTEN -> 410;
       case TOO_LARGE -> 413;
       case TOO_EXPENSIVE, QUERY_FAILED, TOO_MANY_ROWS -> 422;
       case OVERLOADED -> 429;
       case UNAVAILABLE, BEHIND -> 503;
       case UNKNOWN_OUTCOME -> 504;
+      case GRAPH_FULL -> 507;
     };
   }
 }

@@ -24,7 +24,7 @@ final class RequestReader {
       "commit, query, subscribe, sync, modify, unsubscribe, changes, explain and auth";
   private static final Map<String, List<String>> FIELDS =
       Map.of(
-          "commit", List.of("do", "if", "writer", "seq", "deadline"),
+          "commit", List.of("do", "if", "writer", "seq", "follows", "deadline"),
           "query", List.of("members", "min", "at", "wait_ms"),
           "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms"),
           "sync", List.of("min"),
@@ -43,6 +43,7 @@ final class RequestReader {
   private List<Change> changes = List.of();
   private @Nullable String writer;
   private long seq;
+  private long follows = RetryKey.UNORDERED;
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
   private List<String> drop = List.of();
@@ -108,6 +109,7 @@ final class RequestReader {
       case "do" -> changes = CommitReader.changes(in);
       case "writer" -> writer = in.name();
       case "seq" -> seq = in.natural();
+      case "follows" -> follows = in.natural();
       case "deadline" -> deadlineMillis = in.natural();
       case "members", "set" -> members = members(in);
       case "drop" -> drop = in.list(JsonInput::name);
@@ -170,11 +172,14 @@ final class RequestReader {
     if (guards.isEmpty()) {
       require("do");
     }
-    if (writer != null || given.contains("seq")) {
+    if (writer != null || given.contains("seq") || given.contains("follows")) {
       require("writer");
       require("seq");
     }
-    RetryKey key = writer == null ? null : new RetryKey(writer, seq);
+    if (follows >= seq) {
+      throw bad("\"follows\" must be below \"seq\"");
+    }
+    RetryKey key = writer == null ? null : new RetryKey(writer, seq, follows);
     return new Commit(guards, changes, key, deadlineMillis);
   }
 

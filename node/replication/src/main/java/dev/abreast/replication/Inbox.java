@@ -1,10 +1,12 @@
 package dev.abreast.replication;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Feed;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +40,11 @@ final class Inbox {
           "no leader has answered this node for 3 s; try another, or read with \"min\"");
 
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
-  private record Letter(byte[] commit, Consumer<Outcome> answer) {}
+  private record Letter(byte[] commit, Consumer<Outcome> answer) {
+    void finish(Outcome outcome) {
+      answer.accept(CommitCodec.explain(commit, outcome));
+    }
+  }
 
   private final Feed feed;
   private final Executor feedThread;
@@ -49,6 +55,10 @@ final class Inbox {
   /** Shared by the reads that have come since the feed's thread last asked on their behalf. */
   private final AtomicReference<@Nullable CompletableFuture<Long>> reads = new AtomicReference<>();
 
+  /** Names this process to the log, which keeps its commits in the order of their numbers. */
+  private final long origin = new SecureRandom().nextLong();
+
+  private long lastNumber;
   private volatile boolean closed;
 
   Inbox(Feed feed, Executor feedThread) {
@@ -110,8 +120,8 @@ final class Inbox {
     List<Consumer<Outcome>> answers = new ArrayList<>();
     long size = 0;
     for (Letter letter; size < BATCH_BYTES && (letter = letters.poll()) != null; ) {
-      commits.add(letter.commit());
-      answers.add(letter.answer());
+      commits.add(CommitCodec.withOrigin(letter.commit(), origin, ++lastNumber));
+      answers.add(letter::finish);
       size += letter.commit().length;
     }
     if (!commits.isEmpty()) {

@@ -12,6 +12,7 @@ import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Commit;
+import dev.abreast.model.RetryKey;
 import dev.abreast.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,15 @@ final class EncodedCommit {
   int writerTo;
   long seq;
   int keyHash;
+
+  /** As in {@link RetryKey}. */
+  long follows;
+
+  /** The process where it entered the cluster, and its number there, which is 0 if unknown. */
+  long origin;
+
+  long numberAtOrigin;
+
   long contentHash;
 
   /** The size and the body, as a block holds them, are {@code [sizeAt, guardsAt)}. */
@@ -83,7 +93,20 @@ final class EncodedCommit {
       contentHash = in.readLong();
       keyHash = (int) Hashes.combine(Hashes.of(commit, writerFrom, writerTo), seq);
     }
+    readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
     readBody();
+  }
+
+  private void readTrailer(int flags) {
+    int end = in.length;
+    numberAtOrigin = 0;
+    if ((flags & CommitCodec.HAS_ORIGIN) != 0) {
+      end -= 2 * Long.BYTES;
+      origin = in.longAt(end);
+      numberAtOrigin = in.longAt(end + Long.BYTES);
+    }
+    follows =
+        (flags & CommitCodec.HAS_FOLLOWS) != 0 ? in.longAt(end - Long.BYTES) : RetryKey.UNORDERED;
   }
 
   /** Opens the body at {@code offset} of a block. The next one starts at {@link #guardsAt}. */

@@ -2,8 +2,9 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Stamp;
 import dev.abreast.graph.layout.Entities;
-import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.memory.HashIndex;
@@ -11,12 +12,12 @@ import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
-import dev.abreast.graph.version.Cells;
 import dev.abreast.graph.version.UndoLog;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * the log alone.
  *
  * <p>Outcomes queue in a log, and leave it after a minute. What is left of them is the highest seq
- * that each writer has had forgotten, for a day. Both run on an age that follows the leader's clock
- * by at most a second an entry, so that one wrong clock can't empty the table.
+ * that each writer has had forgotten, for a day. Both run on an age that follows the leader's
+ * steady clock, so no wrong clock can empty the table. At the first feature level it follows the
+ * leader's time, by at most a second an entry.
  */
 public final class RetryTable {
   private static final long MAX_AGEING_MILLIS = 1000;
@@ -34,11 +36,8 @@ public final class RetryTable {
   /** A minute, and slack for a commit's way to the log and for clocks that jump. */
   private static final long OUTCOME_MILLIS = 65_000;
 
-  /** A writer's last activity is updated only this often. */
-  private static final long ACTIVITY_MILLIS = 60_000;
-
-  private static final long WRITER_MILLIS = 24 * 3_600_000L + 2 * ACTIVITY_MILLIS;
-  private static final int WRITERS_SWEPT_PER_COMMIT = 2;
+  /** A longer step of the steady clock is a change of leader, each of which has its own. */
+  private static final long MAX_STEADY_STEP_MILLIS = 30 * 24 * 3_600_000L;
 
   /** About 100 million outcomes. The index can tell apart positions in twice this. */
   private static final long MAX_BYTES = 1L << 32;
@@ -66,28 +65,29 @@ public final class RetryTable {
           ErrorCode.MISSING_VERTEX,
           ErrorCode.BAD_VALUE,
           ErrorCode.TOO_LARGE,
-          ErrorCode.EXPIRED);
+          ErrorCode.EXPIRED,
+          ErrorCode.GRAPH_FULL,
+          ErrorCode.TOO_EXPENSIVE,
+          ErrorCode.QUERY_FAILED,
+          ErrorCode.TOO_MANY_ROWS,
+          ErrorCode.BAD_QUERY,
+          ErrorCode.BAD_REQUEST,
+          ErrorCode.UNSUPPORTED);
 
-  // A writer's body.
-  private static final int ACTIVE_AT = 0;
-  private static final int FORGOTTEN_AT = 8;
-  private static final long NOTHING_FORGOTTEN = Long.MIN_VALUE;
-
+  public final WriterNames names;
   public final Entities writers;
   public final PagedLog outcomes;
 
+  private final Store store;
   private final UndoLog undo;
   private final HashIndex index;
   private final Memory memory;
   private final CacheWarmer warmer = new CacheWarmer();
-  private final Bytes identity = new Bytes();
-  private final Entity writer = new Entity();
 
   private long ageMillis;
   private long leaderTimeMillis;
   private long tail;
   private long size;
-  private int nextToSweep;
 
   /** The writer of the commit that was last looked up. */
   private int currentWriter;
@@ -95,9 +95,11 @@ public final class RetryTable {
   public RetryTable(Store store, long ageMillis, long leaderTimeMillis) {
     this.ageMillis = ageMillis;
     this.leaderTimeMillis = leaderTimeMillis;
+    this.store = store;
     undo = store.undo;
     memory = store.memory;
-    writers = store.newEntities(Cells.WRITERS, 0);
+    names = new WriterNames(store, ageMillis);
+    writers = names.entities;
     outcomes = new PagedLog(store.memory);
     index = new HashIndex(store.memory, 0);
   }
@@ -120,9 +122,15 @@ public final class RetryTable {
   }
 
   /** Lets time pass, before a log entry with this many commits. */
-  void age(long entryTimeMillis, int commits) {
-    ageMillis += Math.clamp(entryTimeMillis - leaderTimeMillis, 0, MAX_AGEING_MILLIS);
-    leaderTimeMillis = entryTimeMillis;
+  void age(Stamp stamp, int commits) {
+    boolean isSteady = store.level.atLeast(FeatureLevel.TWO);
+    long reading = isSteady ? stamp.steadyMillis() : stamp.timeMillis();
+    long step = reading - leaderTimeMillis;
+    leaderTimeMillis = reading;
+    if (!isSteady || step <= MAX_STEADY_STEP_MILLIS) {
+      // A pause of the whole cluster must not use up the minute of those who wait to try again.
+      ageMillis += Math.clamp(step, 0, isSteady && size == 0 ? Long.MAX_VALUE : MAX_AGEING_MILLIS);
+    }
     undo.beginStep();
     while (isDue(tail)) {
       long end = tail;
@@ -135,9 +143,7 @@ public final class RetryTable {
       }
     }
     outcomes.dropBefore(tail);
-    if (ageMillis > WRITER_MILLIS) {
-      sweepWriters(commits * WRITERS_SWEPT_PER_COMMIT);
-    }
+    names.age(ageMillis, commits);
     writers.endStep(true);
   }
 
@@ -145,9 +151,12 @@ public final class RetryTable {
     index.warm(commit.keyHash, pending);
   }
 
-  /** The answer that the commit's key already has, or null: then {@link #remember} must follow. */
-  @Nullable Outcome lookUp(EncodedCommit commit) {
-    currentWriter = activate(commit);
+  /** The answer that the commit's key gives it, or null: then {@link #remember} must follow. */
+  @Nullable Outcome lookUp(EncodedCommit commit, Limit limit) {
+    currentWriter = names.activate(commit, limit.hasRoomForName());
+    if (currentWriter == 0) {
+      return limit.refuseName();
+    }
     int found =
         index.find(
             commit.keyHash,
@@ -157,8 +166,8 @@ public final class RetryTable {
     if (found != 0) {
       return recall(position(found), commit);
     }
-    long forgotten = writer.bytes.longAt(writer.body().at + FORGOTTEN_AT);
-    if (commit.seq <= forgotten && forgotten != NOTHING_FORGOTTEN) {
+    long forgotten = names.forgottenSeq();
+    if (commit.seq <= forgotten && forgotten != WriterNames.NOTHING_FORGOTTEN) {
       return new Failure(
           ErrorCode.OUTCOME_FORGOTTEN,
           "seq %d is too old to look up: this writer's outcomes up to seq %d have been forgotten"
@@ -168,10 +177,30 @@ public final class RetryTable {
       return new Failure(ErrorCode.OVERLOADED, "the table of recent outcomes is full")
           .retryAfter(MAX_AGEING_MILLIS);
     }
+    return commit.follows == RetryKey.UNORDERED ? null : checkOrder(commit);
+  }
+
+  private @Nullable Failure checkOrder(EncodedCommit commit) {
+    long decided = names.decidedSeq();
+    if (commit.seq <= decided) {
+      return new Failure(
+          ErrorCode.EXPIRED,
+          "seq %d came after this writer's seq %d, and will never apply"
+              .formatted(commit.seq, decided));
+    }
+    if (commit.follows > decided) {
+      return new Failure(
+          ErrorCode.OUT_OF_ORDER,
+          "seq %d follows seq %d, which has no outcome yet; send both again, in order"
+              .formatted(commit.seq, commit.follows));
+    }
     return null;
   }
 
   void remember(EncodedCommit commit, Outcome outcome) {
+    if (commit.follows != RetryKey.UNORDERED) {
+      names.setDecidedSeq(commit.seq);
+    }
     long position = outcomes.head();
     outcomes.append(Node.key(commit.keyHash, currentWriter));
     outcomes.append(commit.seq);
@@ -182,18 +211,20 @@ public final class RetryTable {
         outcomes.append(timeMillis);
       }
       case Failure failure -> {
-        // A message is never empty, and the limits on names and ids keep it short.
+        // A message is never empty.
         byte[] message = failure.message().getBytes(UTF_8);
-        outcomes.append((failure.revision() << LENGTH_BITS) | message.length);
+        int length = Math.min(message.length, (1 << LENGTH_BITS) - 1);
+        outcomes.append((failure.revision() << LENGTH_BITS) | length);
         outcomes.append(Node.key(failure.index(), CODES.indexOf(failure.code())));
-        outcomes.append(message, 0, message.length);
+        outcomes.append(message, 0, length);
       }
     }
     addToIndex(position);
   }
 
-  /** After loading: indexes the outcomes that were appended to the log. */
+  /** After loading: indexes the outcomes that were appended to the log, and counts the names. */
   public void indexOutcomes() {
+    names.recount();
     for (long position = tail; position < outcomes.head(); position = after(position)) {
       addToIndex(position);
     }
@@ -220,52 +251,11 @@ public final class RetryTable {
     return new Failure(CODES.get((int) detail), message, Node.high(detail), revision, Failure.NONE);
   }
 
-  /**
-   * Finds or adds the commit's writer, notes that it is active, and leaves it in {@link #writer}.
-   */
-  private int activate(EncodedCommit commit) {
-    identity.clear().write(commit.in.data, commit.writerFrom, commit.writerTo);
-    int cell = writers.find(identity, Cells.NEWEST, writer);
-    // When the sweep frees an idle writer differs between nodes, so no answer may depend on it.
-    if (cell == 0 || idleMillis() > WRITER_MILLIS) {
-      writer.start(identity).writeLong(ageMillis).writeLong(NOTHING_FORGOTTEN);
-    } else if (idleMillis() > ACTIVITY_MILLIS) {
-      writer.bytes.setLong(writer.body().at + ACTIVE_AT, ageMillis);
-    } else {
-      return cell;
-    }
-    undo.beginStep();
-    cell = cell != 0 ? cell : writers.add(identity);
-    writers.write(cell, writer);
-    writers.endStep(true);
-    return cell;
-  }
-
-  private long idleMillis() {
-    return ageMillis - writer.bytes.longAt(writer.body().at + ACTIVE_AT);
-  }
-
   private void forgetOldest() {
-    int cell = writerOf(tail);
-    long seq = outcomes.get(tail + SEQ_AT);
-    int forgottenAt = writers.read(cell, Cells.NEWEST, writer).body().at + FORGOTTEN_AT;
-    if (seq > writer.bytes.longAt(forgottenAt)) {
-      writer.bytes.setLong(forgottenAt, seq);
-      writers.write(cell, writer);
-    }
+    names.forget(writerOf(tail), outcomes.get(tail + SEQ_AT));
     index.remove(hashAt(tail), place(tail));
     tail = after(tail);
     size--;
-  }
-
-  private void sweepWriters(int count) {
-    for (int i = 0; i < count; i++) {
-      nextToSweep = (nextToSweep + 1) % writers.cells.limit();
-      if (writers.read(nextToSweep, Cells.NEWEST, writer).isAlive()
-          && idleMillis() > WRITER_MILLIS) {
-        writers.release(nextToSweep, writer);
-      }
-    }
   }
 
   private int writerOf(long position) {

@@ -5,8 +5,10 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.Stamp;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Committed;
@@ -24,9 +26,15 @@ public final class Writer {
   /** How many commits are opened, and their vertices fetched, at a time. */
   private static final int WINDOW = 64;
 
+  private static final Failure OVERTAKEN =
+      new Failure(
+          ErrorCode.UNAVAILABLE, "a later commit reached the leader first; nothing was applied");
+
   public final RetryTable retries;
+  public final Limit limit;
 
   private final Store store;
+  private final Origins origins;
   private final Guards guards;
   private final Editor editor;
   private final Prefetcher prefetcher;
@@ -51,6 +59,8 @@ public final class Writer {
     this.clockMillis = clockMillis;
     revision = store.history.head().revision();
     digest = store.history.head().digest();
+    limit = new Limit(store, retries.names);
+    origins = new Origins(store.registers.get(Register.ORIGINS));
     Finder finder = new Finder(store);
     guards = new Guards(store, finder);
     prefetcher = new Prefetcher(store);
@@ -68,10 +78,19 @@ public final class Writer {
     }
   }
 
-  public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
+  /** Brings the registers up to date, for a checkpoint. */
+  public void saveRegisters() {
+    if (store.level.atLeast(FeatureLevel.TWO)) {
+      store.registers.set(Register.ORIGINS, origins.encode());
+    }
+  }
+
+  public Applied apply(Stamp stamp, List<byte[]> commits, Runnable beforePublishing) {
+    raiseLevel(stamp.level());
+    limit.set(stamp.limitBytes());
     Head before = store.history.head();
-    clockMillis = Math.max(clockMillis, leaderTimeMillis);
-    retries.age(leaderTimeMillis, commits.size());
+    clockMillis = Math.max(clockMillis, stamp.timeMillis());
+    retries.age(stamp, commits.size());
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
@@ -85,6 +104,7 @@ public final class Writer {
         outcomes.add(answer(window[i]));
       }
     }
+    beforePublishing.run();
     if (revision == before.revision()) {
       publish(before);
       return new Applied(outcomes, null);
@@ -143,10 +163,13 @@ public final class Writer {
     if (commit.awaitsLevel) {
       return CommitCodec.LEVEL_TOO_LOW;
     }
+    if (commit.numberAtOrigin != 0 && !origins.admit(commit.origin, commit.numberAtOrigin)) {
+      return OVERTAKEN;
+    }
     if (!commit.hasRetryKey) {
       return decide(commit);
     }
-    Outcome outcome = retries.lookUp(commit);
+    Outcome outcome = retries.lookUp(commit, limit);
     if (outcome == null) {
       outcome = decide(commit);
       retries.remember(commit, outcome);

@@ -21,7 +21,10 @@ public final class Registers {
    */
   public enum Register {
     /** The graph's limit, in bytes. */
-    LIMIT
+    LIMIT,
+
+    /** The newest commit that each node has passed on. It is current only in a checkpoint. */
+    ORIGINS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

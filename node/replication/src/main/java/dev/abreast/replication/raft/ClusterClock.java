@@ -22,7 +22,7 @@ final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final long TOLERANCE_MILLIS = 10_000;
 
-  private final LongSupplier ownMillis;
+  private final SlewedClock slewed;
 
   /** Each voter's clock less our monotonic one, which a jump of our own clock leaves true. */
   private final Map<Address, Long> offsetsMillis = new ConcurrentHashMap<>();
@@ -30,11 +30,11 @@ final class ClusterClock {
   private final AtomicBoolean overruled = new AtomicBoolean();
 
   ClusterClock(LongSupplier ownMillis) {
-    this.ownMillis = ownMillis;
+    slewed = new SlewedClock(ownMillis, ClusterClock::monotonicMillis);
   }
 
   long ownMillis() {
-    return ownMillis.getAsLong();
+    return slewed.millis();
   }
 
   void hear(Address voter, long clockMillis) {
@@ -56,7 +56,8 @@ final class ClusterClock {
     }
     Arrays.sort(clocks, 0, count);
     long median = clocks[(count - 1) / 2];
-    boolean wrong = Math.abs(own - median) > TOLERANCE_MILLIS;
+    // With one threshold, a clock that hovered there would make the time jump to and fro.
+    boolean wrong = Math.abs(own - median) > TOLERANCE_MILLIS / (overruled.get() ? 2 : 1);
     if (overruled.getAndSet(wrong) != wrong && wrong) {
       LOG.warn(
           "This clock is {} ms off the voters' median, which commits get instead.", own - median);

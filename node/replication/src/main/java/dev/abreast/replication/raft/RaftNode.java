@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -106,6 +107,22 @@ public final class RaftNode implements AutoCloseable {
   public @Nullable Address leader() {
     Consensus running = consensus;
     return running == null ? null : running.leader();
+  }
+
+  /** Whether this voter takes commits. */
+  public boolean leads() {
+    return config.self().equals(leader());
+  }
+
+  /** Asks a node what it can do. The answer is empty if it doesn't say within a few seconds. */
+  public CompletableFuture<Optional<Abilities>> ask(Address node) {
+    if (node.equals(config.self())) {
+      return CompletableFuture.completedFuture(Optional.of(machine.abilities()));
+    }
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    transport.call(node, Transport.Lane.CONTROL, Wire.Ask.STANDING, FLUSH_MILLIS, answer::complete);
+    return answer.thenApply(said ->
+        said instanceof Standing standing ? Optional.of(standing.abilities()) : Optional.empty());
   }
 
   public List<Address> voters() {
@@ -222,7 +239,8 @@ public final class RaftNode implements AutoCloseable {
         members == null ? config.voters() : members.everyone(),
         Objects.requireNonNullElse(config.folder().clusterId(), ""),
         disk.isWhole(),
-        config.self().equals(leader()));
+        leads(),
+        machine.abilities());
   }
 
   /** Tells the operator and the machine what has changed. */

@@ -20,7 +20,8 @@ record Standing(
     List<Address> voters,
     String clusterId,
     boolean whole,
-    boolean leads) {
+    boolean leads,
+    Abilities abilities) {
 
   /** Whether it holds commits, or held some and has lost them. */
   boolean showsHistory() {

@@ -23,6 +23,9 @@ public interface StateMachine {
 
   Capture capture();
 
+  /** Any thread may ask. */
+  Abilities abilities();
+
   /** Something that {@link RaftNode} reports may have changed. Called on any thread. */
   void onChange();
 

@@ -180,6 +180,8 @@ final class Wire {
     out.writeUTF(standing.clusterId());
     out.writeBoolean(standing.whole());
     out.writeBoolean(standing.leads());
+    out.writeInt(standing.abilities().level());
+    out.writeLong(standing.abilities().capacityBytes());
   }
 
   private static Standing readStanding(DataInputStream in) throws IOException {
@@ -190,6 +192,7 @@ final class Wire {
         Peers.parse(List.of(in.readUTF().split(",", -1))),
         in.readUTF(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        in.available() == 0 ? Abilities.UNREPORTED : new Abilities(in.readInt(), in.readLong()));
   }
 }

@@ -40,6 +40,7 @@ final class Batcher {
           .retryAfter(100);
 
   private final RaftNode raft;
+  private final Rules rules;
   private final int maxEntriesInFlight;
   private final Queue<Submission> queue = new ArrayDeque<>();
   private int queuedCommits;
@@ -91,8 +92,9 @@ final class Batcher {
     }
   }
 
-  Batcher(RaftNode raft, int maxEntriesInFlight) {
+  Batcher(RaftNode raft, Rules rules, int maxEntriesInFlight) {
     this.raft = raft;
+    this.rules = rules;
     this.maxEntriesInFlight = maxEntriesInFlight;
   }
 
@@ -151,7 +153,9 @@ final class Batcher {
   private boolean isDue() {
     long waitNanos = lastEntryNanos + GAP_NANOS - System.nanoTime();
     boolean quiet = entriesInFlight == 0 && lastEntryHadOne && queue.size() == 1;
-    if (waitNanos <= 0 || quiet || queuedBytes >= FULL_ENTRY_BYTES) {
+    if (rules.isUndecided()) {
+      waitNanos = GAP_NANOS;
+    } else if (waitNanos <= 0 || quiet || queuedBytes >= FULL_ENTRY_BYTES) {
       return true;
     }
     if (!timerSet) {
@@ -182,6 +186,6 @@ final class Batcher {
     queuedBytes -= bytes;
     lastEntryNanos = System.nanoTime();
     lastEntryHadOne = submissions.size() == 1;
-    return new Batch(submissions, new Entry(raft.clusterTimeMillis(), commits));
+    return new Batch(submissions, new Entry(rules.stamp(), commits));
   }
 }

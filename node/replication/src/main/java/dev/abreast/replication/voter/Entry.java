@@ -1,18 +1,23 @@
 package dev.abreast.replication.voter;
 
-import dev.abreast.model.BrokenInvariant;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Stamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What one log entry holds: the leader's time, and encoded commits. */
-record Entry(long timeMillis, List<byte[]> commits) {
-  private static final byte VERSION = 1;
-
+/**
+ * What one log entry holds: the leader's stamp, and encoded commits. The first byte is the feature
+ * level, which is also the version of the format.
+ */
+record Entry(Stamp stamp, List<byte[]> commits) {
   static Entry decode(ByteBuffer bytes) {
-    BrokenInvariant.check(
-        bytes.get() == VERSION, "a newer version of Abreast wrote this log entry");
+    FeatureLevel level = FeatureLevel.of(bytes.get());
     long timeMillis = bytes.getLong();
+    Stamp stamp =
+        level == FeatureLevel.ONE
+            ? new Stamp(level, timeMillis, timeMillis, Stamp.NO_LIMIT)
+            : new Stamp(level, timeMillis, bytes.getLong(), bytes.getLong());
     int count = bytes.getInt();
     List<byte[]> commits = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
@@ -20,7 +25,7 @@ record Entry(long timeMillis, List<byte[]> commits) {
       bytes.get(commit);
       commits.add(commit);
     }
-    return new Entry(timeMillis, commits);
+    return new Entry(stamp, commits);
   }
 
   /** The bytes that these commits take in an entry. */
@@ -33,8 +38,12 @@ record Entry(long timeMillis, List<byte[]> commits) {
   }
 
   ByteBuffer encode() {
-    ByteBuffer bytes = ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES + bytesOf(commits));
-    bytes.put(VERSION).putLong(timeMillis).putInt(commits.size());
+    ByteBuffer bytes = ByteBuffer.allocate(1 + 3 * Long.BYTES + Integer.BYTES + bytesOf(commits));
+    bytes.put((byte) stamp.level().number()).putLong(stamp.timeMillis());
+    if (stamp.level() != FeatureLevel.ONE) {
+      bytes.putLong(stamp.steadyMillis()).putLong(stamp.limitBytes());
+    }
+    bytes.putInt(commits.size());
     for (byte[] commit : commits) {
       bytes.putInt(commit.length).put(commit);
     }

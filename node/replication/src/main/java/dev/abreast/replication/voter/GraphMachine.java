@@ -4,6 +4,7 @@ import dev.abreast.graph.Applied;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.replication.raft.Abilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
 import dev.abreast.replication.storage.Capture;
@@ -12,19 +13,25 @@ import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the log to the graph, and tells the listener. One thread at a time changes it. */
 final class GraphMachine implements StateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(GraphMachine.class);
+
   /** A node may not have room for two graphs of this size, so the old one goes first. */
   private static final long LARGE_CHECKPOINT_BYTES = 1L << 30;
 
   private final GraphOptions options;
   private final Voter.Listener listener;
-  private StoredGraph stored;
+  private final Runnable onChange;
+  private volatile StoredGraph stored;
   private @Nullable Graph published;
   private volatile long revision;
 
-  GraphMachine(GraphOptions options, Voter.Listener listener) {
+  GraphMachine(GraphOptions options, Voter.Listener listener, Runnable onChange) {
+    this.onChange = onChange;
     this.options = options;
     this.listener = listener;
     stored = new StoredGraph(new Graph(options, FeatureLevel.ONE));
@@ -33,6 +40,11 @@ final class GraphMachine implements StateMachine {
   @Override
   public Capture capture() {
     return stored.capture(true);
+  }
+
+  @Override
+  public Abilities abilities() {
+    return new Abilities(FeatureLevel.NEWEST.number(), options.capacityBytes());
   }
 
   /** The newest revision that the listener has heard of. Any thread may ask. */
@@ -73,7 +85,11 @@ final class GraphMachine implements StateMachine {
   }
 
   private Applied apply(Entry entry) {
-    Applied applied = graph().apply(entry.timeMillis(), entry.commits());
+    FeatureLevel level = graph().level();
+    Applied applied = graph().apply(entry.stamp(), entry.commits(), () -> {});
+    if (graph().level() != level) {
+      LOG.info("The cluster is at feature level {}.", graph().level().number());
+    }
     if (applied.block() != null) {
       listener.onBlock(applied.block());
       revision = applied.block().lastRevision();
@@ -83,6 +99,7 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public void onChange() {
+    onChange.run();
     listener.onChange();
   }
 

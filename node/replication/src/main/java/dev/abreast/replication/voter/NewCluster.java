@@ -23,7 +23,7 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
    * @throws IOException if the folder has no data, or its checkpoint is damaged
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
-    GraphMachine machine = new GraphMachine(GraphOptions.DEFAULT, new Unheard());
+    GraphMachine machine = new GraphMachine(GraphOptions.DEFAULT, new Unheard(), () -> {});
     try {
       String damage = Founding.replay(folder, machine);
       return found(folder, machine.graph(), damage);

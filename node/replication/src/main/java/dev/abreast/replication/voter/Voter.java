@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Voter implements AutoCloseable {
   private final GraphMachine machine;
   private final RaftNode raft;
+  private final Rules rules;
   private final Batcher batcher;
 
   /** Hears what the voter does. No call may block. */
@@ -53,10 +54,11 @@ public final class Voter implements AutoCloseable {
   public record Stats(RaftStats raft, int queuedCommits, long overloadedCommits) {}
 
   private Voter(RaftConfig config, GraphOptions options, Listener listener) throws IOException {
-    machine = new GraphMachine(options, listener);
+    machine = new GraphMachine(options, listener, this::onChange);
     raft = new RaftNode(config, machine);
+    rules = new Rules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
-    batcher = new Batcher(raft, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
+    batcher = new Batcher(raft, rules, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
   }
 
   /**
@@ -68,6 +70,7 @@ public final class Voter implements AutoCloseable {
       throws IOException {
     Voter voter = new Voter(config, options, listener);
     voter.raft.start();
+    voter.rules.start();
     return voter;
   }
 
@@ -107,7 +110,7 @@ public final class Voter implements AutoCloseable {
 
   /** Makes a voter of a node that runs with itself among its voters, once it has caught up. */
   public CompletableFuture<Void> addVoter(Address voter) {
-    return raft.addVoter(voter);
+    return rules.vet(voter).thenCompose(_ -> raft.addVoter(voter));
   }
 
   /** Takes a voter's vote away, be it up or down. */
@@ -125,6 +128,10 @@ public final class Voter implements AutoCloseable {
 
   public Stats stats() {
     return new Stats(raft.stats(), batcher.queuedCommits(), batcher.overloadedCommits());
+  }
+
+  private void onChange() {
+    rules.onChange();
   }
 
   /** Stops, and closes the graph. The data folder stays open. */

@@ -72,7 +72,14 @@ abstract class PlayedVotersTestBase {
       } else {
         Standing standing =
             new Standing(
-                nonce.getAsLong(), term, position, everyone(), "id", true, barrier != null);
+                nonce.getAsLong(),
+                term,
+                position,
+                everyone(),
+                "id",
+                true,
+                barrier != null,
+                Abilities.UNREPORTED);
         reply.accept(up ? standing : Wire.refusal("down"));
         asked.release();
       }
@@ -193,6 +200,11 @@ abstract class PlayedVotersTestBase {
 
   /** No entry ever commits in these tests. */
   private static final class Idle implements StateMachine {
+    @Override
+    public Abilities abilities() {
+      return Abilities.UNREPORTED;
+    }
+
     @Override
     public void load(Checkpoint checkpoint) {}
 

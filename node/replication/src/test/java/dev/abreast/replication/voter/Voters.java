@@ -56,6 +56,7 @@ final class Voters implements AutoCloseable {
   final class Node implements Voter.Listener {
     final Address address = Ports.free();
     final Path path = root.resolve("node" + nodes.size());
+    GraphOptions options = GraphOptions.DEFAULT;
     volatile long clockOffsetMillis;
     volatile Graph graph;
     volatile Throwable fatal;
@@ -79,7 +80,7 @@ final class Voters implements AutoCloseable {
               PeerSecurity.none(),
               () -> System.currentTimeMillis() + clockOffsetMillis,
               checkpointLogBytes);
-      voter = Voter.start(config, GraphOptions.DEFAULT, this);
+      voter = Voter.start(config, options, this);
       return this;
     }
 

@@ -1,0 +1,50 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.Stamp;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Registers.Register;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+
+/** The size past which the graph may not grow, as the log last gave it. */
+public final class Limit {
+  /** Writer names may take this share of the limit: a quarter. */
+  private static final int NAMES_SHARE = 4;
+
+  private final Store store;
+  private final WriterNames names;
+  private volatile long bytes;
+
+  Limit(Store store, WriterNames names) {
+    this.names = names;
+    this.store = store;
+    byte[] saved = store.registers.get(Register.LIMIT);
+    bytes = saved.length == 0 ? Stamp.NO_LIMIT : new Bytes(0).wrap(saved).readLong();
+  }
+
+  /** Any thread may ask. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Names have a cap of their own, so that a new client may still delete from a full graph. */
+  boolean hasRoomForName() {
+    return names.bytes() < bytes / NAMES_SHARE;
+  }
+
+  Failure refuseName() {
+    return new Failure(
+        ErrorCode.GRAPH_FULL,
+        ("the %d writer names used in the last 24 hours take a quarter of the graph's limit, so"
+                + " new ones are refused: use a known name, or none, or raise the limit")
+            .formatted(names.count()));
+  }
+
+  void set(long limitBytes) {
+    if (limitBytes != bytes) {
+      bytes = limitBytes;
+      store.registers.set(Register.LIMIT, new Bytes().writeLong(limitBytes).toArray());
+    }
+  }
+}

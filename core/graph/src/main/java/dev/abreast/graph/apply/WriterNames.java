@@ -1,0 +1,188 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.layout.Entities;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.version.Cells;
+import dev.abreast.graph.version.UndoLog;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What the retry table knows of each writer name, until it has been idle for a day. Times are the
+ * table's age.
+ *
+ * <p>When an idle name is freed differs between nodes, so no answer may depend on that. Names are
+ * counted by the period in which they were last active, and a period stops counting just before the
+ * first of its names may be freed.
+ */
+public final class WriterNames {
+  static final long NOTHING_FORGOTTEN = Long.MIN_VALUE;
+
+  /** A name's last activity is updated only this often. */
+  private static final long ACTIVITY_MILLIS = 60_000;
+
+  private static final long LIFE_MILLIS = 24 * 3_600_000L + 2 * ACTIVITY_MILLIS;
+  private static final int SWEPT_PER_COMMIT = 2;
+
+  /** What a name counts as in the graph's size, beside its own bytes. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  // A name's body. The last field is there only once a commit has used "follows".
+  private static final int ACTIVE_AT = 0;
+  private static final int FORGOTTEN_AT = 8;
+  private static final int DECIDED_AT = 16;
+
+  final Entities entities;
+
+  private final UndoLog undo;
+  private final Bytes identity = new Bytes();
+  private final NavigableMap<Long, Tally> periods = new TreeMap<>();
+  private final Tally total = new Tally();
+  private long ageMillis;
+  private int nextToSweep;
+
+  /** The record of the name in {@link #cell}, which the last call was about. */
+  private final Entity record = new Entity();
+
+  private int cell;
+
+  private static final class Tally {
+    long count;
+    long bytes;
+
+    void add(long moreCount, long moreBytes) {
+      count += moreCount;
+      bytes += moreBytes;
+    }
+  }
+
+  WriterNames(Store store, long ageMillis) {
+    this.ageMillis = ageMillis;
+    undo = store.undo;
+    entities = store.newEntities(Cells.WRITERS, 0);
+  }
+
+  /** The same on every voter. */
+  public long count() {
+    return total.count;
+  }
+
+  /** What the names add to the graph's size, which is the same on every voter. */
+  public long bytes() {
+    return total.bytes;
+  }
+
+  /** After loading: counts the names. */
+  void recount() {
+    for (int each = 1; each < entities.cells.limit(); each++) {
+      if (entities.read(each, Cells.NEWEST, record).isAlive()) {
+        tally(1);
+      }
+    }
+  }
+
+  /** Lets time pass, within a step, before a log entry with this many commits. */
+  void age(long toMillis, int commits) {
+    ageMillis = toMillis;
+    while (!periods.isEmpty() && !isCounted(periods.firstKey())) {
+      Tally ended = periods.pollFirstEntry().getValue();
+      total.add(-ended.count, -ended.bytes);
+    }
+    for (int i = 0; ageMillis > LIFE_MILLIS && i < commits * SWEPT_PER_COMMIT; i++) {
+      nextToSweep = (nextToSweep + 1) % entities.cells.limit();
+      if (entities.read(nextToSweep, Cells.NEWEST, record).isAlive()
+          && idleMillis() > LIFE_MILLIS) {
+        entities.release(nextToSweep, record);
+      }
+    }
+  }
+
+  /**
+   * Notes that the commit's writer is active, and makes it the one that later calls are about.
+   *
+   * @return its cell, or 0 if it is new and may not be added
+   */
+  int activate(EncodedCommit commit, boolean mayAdd) {
+    identity.clear().write(commit.in.data, commit.writerFrom, commit.writerTo);
+    cell = entities.find(identity, Cells.NEWEST, record);
+    if (cell == 0 || idleMillis() > LIFE_MILLIS) {
+      if (!mayAdd) {
+        return 0;
+      }
+      record.start(identity).writeLong(ageMillis).writeLong(NOTHING_FORGOTTEN);
+    } else if (idleMillis() > ACTIVITY_MILLIS) {
+      tally(-1);
+      set(ACTIVE_AT, ageMillis);
+    } else {
+      return cell;
+    }
+    tally(1);
+    save();
+    return cell;
+  }
+
+  /** The highest seq whose outcome has been forgotten, or {@link #NOTHING_FORGOTTEN}. */
+  long forgottenSeq() {
+    return get(FORGOTTEN_AT);
+  }
+
+  /** The highest seq that has had an outcome among the commits with "follows", or 0. */
+  long decidedSeq() {
+    return hasDecidedSeq() ? get(DECIDED_AT) : 0;
+  }
+
+  void setDecidedSeq(long seq) {
+    if (!hasDecidedSeq()) {
+      record.bytes.extend(Long.BYTES);
+    }
+    set(DECIDED_AT, seq);
+    save();
+  }
+
+  /** Notes, within a step, that an outcome of the writer in this cell has been forgotten. */
+  void forget(int writerCell, long seq) {
+    entities.read(writerCell, Cells.NEWEST, record);
+    if (seq > forgottenSeq()) {
+      set(FORGOTTEN_AT, seq);
+      entities.write(writerCell, record);
+    }
+  }
+
+  private boolean hasDecidedSeq() {
+    return record.body().at + DECIDED_AT < record.bytes.length;
+  }
+
+  private void save() {
+    undo.beginStep();
+    cell = cell != 0 ? cell : entities.add(identity);
+    entities.write(cell, record);
+    entities.endStep(true);
+  }
+
+  private void tally(int count) {
+    long period = get(ACTIVE_AT) / ACTIVITY_MILLIS;
+    if (isCounted(period)) {
+      long bytes = (long) count * (OVERHEAD_BYTES + record.body().at);
+      periods.computeIfAbsent(period, _ -> new Tally()).add(count, bytes);
+      total.add(count, bytes);
+    }
+  }
+
+  private boolean isCounted(long period) {
+    return ageMillis - period * ACTIVITY_MILLIS <= LIFE_MILLIS;
+  }
+
+  private long idleMillis() {
+    return ageMillis - get(ACTIVE_AT);
+  }
+
+  private long get(int field) {
+    return record.bytes.longAt(record.body().at + field);
+  }
+
+  private void set(int field, long value) {
+    record.bytes.setLong(record.body().at + field, value);
+  }
+}

@@ -1,0 +1,12 @@
+package dev.abreast.replication.raft;
+
+/**
+ * What a voter's state machine can do.
+ *
+ * @param level the number of the highest feature level that it can follow
+ * @param capacityBytes the size of the largest graph that it has room for
+ */
+public record Abilities(int level, long capacityBytes) {
+  /** Those of a voter that reports none, as up to release 0.2.0. */
+  public static final Abilities UNREPORTED = new Abilities(1, Long.MAX_VALUE);
+}
