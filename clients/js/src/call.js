@@ -2,9 +2,13 @@
 /** @import { Session } from "./session.js" */
 import { AbreastError } from "./error.js";
 import { encode } from "./json.js";
+import { Suspicion } from "./suspicion.js";
 
 /** Longer than an election, during which no other node could do better. */
 const PATIENCE_MS = 1500;
+
+/** For each further node, once the trouble has outlasted an election. */
+const LATER_PATIENCE_MS = 300;
 
 /** These come from the log, which looks up `writer` and `seq` first, so they settle every attempt. */
 const SETTLING = [
@@ -32,12 +36,14 @@ export function call(session, request, answerOp) {
     let firstSentHere;
     /** @type {Failure | undefined} */
     let lastRefusal;
+    let patienceMs = PATIENCE_MS;
     let inFlight = false;
     /** Whether an attempt that is over may have been applied. */
     let inDoubt = false;
 
     const timeout = setTimeout(() => {
-      const problem = session.link.node ? "the node is slow" : session.link.lastProblem;
+      const { cause } = session.link.state;
+      const problem = inFlight ? "the node is slow" : (cause ?? "no node has answered yet");
       const message = `no answer in ${session.timeoutMs} ms: ${problem}`;
       session.fail(operation, lastRefusal ?? { code: "unavailable", message });
     }, session.timeoutMs);
@@ -45,6 +51,7 @@ export function call(session, request, answerOp) {
     /** @type {Operation} */
     const operation = {
       served: false,
+      suspicion: request.op === "commit" ? undefined : new Suspicion(),
       attempt() {
         firstSentHere ??= performance.now();
         inFlight = true;
@@ -62,19 +69,23 @@ export function call(session, request, answerOp) {
         lastRefusal = failure;
         // Moving sends every call again, which would feed an overload.
         const waitedMs = performance.now() - (firstSentHere ?? 0);
-        return failure.code !== "overloaded" && waitedMs >= PATIENCE_MS;
+        return failure.code !== "overloaded" && waitedMs >= patienceMs;
       },
       disconnected() {
         inDoubt ||= inFlight;
         inFlight = false;
         firstSentHere = undefined;
+        if (lastRefusal) patienceMs = LATER_PATIENCE_MS;
       },
       failed(error, answered) {
         clearTimeout(timeout);
         const mayApply = answered ? inDoubt && !SETTLING.includes(error.code) : inDoubt || inFlight;
         if (request.op !== "commit" || !mayApply) return reject(error);
         const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;
-        const message = `${commit} may or may not apply: ${error.message}`;
+        // A refusal's own words may say that its attempt applied nothing, which would mislead.
+        const isRefusal = answered || lastRefusal !== undefined;
+        const cause = isRefusal ? `the last attempt ended with ${error.code}` : error.message;
+        const message = `${commit} may or may not apply: ${cause}`;
         reject(new AbreastError({ code: "unknown_outcome", message }));
       },
     };

@@ -1,8 +1,7 @@
-/** @import { ClientOptions, Commit, Committed, ErrorListener, GroupState, Members, Revision } from "./types.js" */
+/** @import { ClientOptions, Commit, Committed, ConnectionState, ErrorListener, FeedListener, GroupState, Members } from "./types.js" */
 import { call } from "./call.js";
-import { report } from "./error.js";
-import { followChanges } from "./feed.js";
-import { checkGuards } from "./json.js";
+import { refuseOthers, report } from "./error.js";
+import { Feed } from "./feed.js";
 import { Session } from "./session.js";
 import { Watch } from "./watch.js";
 
@@ -15,6 +14,9 @@ import { Watch } from "./watch.js";
  *   revision or later; by default, that of the client's last commit
  * @property {(change: { set?: Members, drop?: readonly string[] }) => Promise<GroupState>} modify
  *   adds, replaces and drops members in one state; if it fails, the group goes on as it was
+ * @property {Error | undefined} error what ended the group, once it has ended
+ * @property {() => void} pause frees the node of the group, whose state stays and turns stale
+ * @property {() => void} resume
  * @property {() => void} close
  */
 
@@ -29,12 +31,29 @@ export class Client {
    * @param {ClientOptions} options
    */
   constructor(urls, options) {
+    const { token, cluster, followHints, timeoutMs, openSocket, ...others } = options;
+    refuseOthers("connect", others);
     this.#session = new Session(typeof urls === "string" ? [urls] : urls, options);
   }
 
   /** The URL of the node in use; undefined between connections. */
   get node() {
     return this.#session.link.node;
+  }
+
+  /** The state of the connection, for a page to show. */
+  get connection() {
+    return this.#session.link.state;
+  }
+
+  /**
+   * Tells a listener of each new state of the connection, until the returned function is called.
+   * @param {(connection: ConnectionState) => void} listener
+   * @returns {() => void}
+   */
+  onConnection(listener) {
+    this.#session.connectionListeners.add(listener);
+    return () => this.#session.connectionListeners.delete(listener);
   }
 
   /**
@@ -44,7 +63,6 @@ export class Client {
    * @returns {Promise<Committed>}
    */
   async commit(commit) {
-    checkGuards(commit);
     const key = commit.writer === undefined && { writer: this.#writer, seq: ++this.#lastSeq };
     const request = { ...commit, ...key, op: "commit" };
     const { revision, time } = await call(this.#session, request, "committed");
@@ -59,7 +77,8 @@ export class Client {
    * @param {{ min?: number, at?: number }} [freshness]
    * @returns {Promise<GroupState<Name>>}
    */
-  async query(members, { min, at } = {}) {
+  async query(members, { min, at, ...others } = {}) {
+    refuseOthers("query", others);
     const least = min === undefined ? undefined : Math.max(min, this.#session.writtenRevision);
     const request = { op: "query", members, min: least, at };
     const { revision, time, members: results } = await call(this.#session, request, "result");
@@ -83,20 +102,32 @@ export class Client {
       get state() {
         return watch.state;
       },
+      get error() {
+        return watch.error;
+      },
       sync: (min) => watch.sync(min),
-      modify: ({ set = {}, drop = [] }) => watch.modify(set, drop),
+      async modify({ set = {}, drop = [], ...others }) {
+        refuseOthers("modify", others);
+        return watch.modify(set, drop);
+      },
+      pause: () => this.#session.pause(watch),
+      resume: () => this.#session.resume(watch),
       close: () => watch.close(),
     };
   }
 
   /**
-   * Hands `onRevision` every revision later than `after`, once each and in order.
-   * @param {number} after
-   * @param {(revision: Revision) => void} onRevision
-   * @param {ErrorListener} [onError]
+   * Hands `onRevision` every revision later than `after`, once each and in order. If it returns a
+   * promise, the next revision waits for that. If it throws or rejects, the feed ends.
+   * @param {number | string} after the `place` of the last revision handled. A bare revision also
+   *   works, but doesn't say which cluster it is of
+   * @param {FeedListener} onRevision
+   * @param {ErrorListener} [onError] hears what ended the feed, which may be the handler's own error
    */
   changes(after, onRevision, onError = report) {
-    return { close: followChanges(this.#session, after, onRevision, onError) };
+    const feed = new Feed(this.#session, after, onRevision, onError);
+    this.#session.add(feed);
+    return { close: () => feed.close() };
   }
 
   /** Ends every group and feed, and fails every unanswered request. */

@@ -1,15 +1,22 @@
 /** @import { Hello, Timer } from "./messages.js" */
 /** @import { Socket } from "./types.js" */
 
+/** A timer that is this late shows that the program was busy, so messages may be waiting unread. */
+const BUSY_MS = 100;
+
 /** One socket, from dialling to closing, which ends itself when the node falls silent. */
 export class Connection {
   /** @type {Hello | undefined} */
   hello;
+  /** When the node last gave a sign of life. Closing the socket is one. */
+  heardAt = performance.now();
+  hasSentToken = false;
   #socket;
   #onEnd;
+  /** @type {{ text: string, firstAt: number } | undefined} */
+  #parts;
   #isOpen = false;
   #ended = false;
-  #heardAt = performance.now();
   /** @type {Timer} */
   #watchdog;
 
@@ -18,38 +25,60 @@ export class Connection {
    * @param {(url: string) => Socket} openSocket
    * @param {{
    *   onOpen(): void,
+   *   onPart(sinceFirstMs: number): void,
    *   onText(text: string): void,
    *   onEnd(reason: string, wasSilent: boolean): void,
    * }} listener
    */
-  constructor(node, openSocket, { onOpen, onText, onEnd }) {
+  constructor(node, openSocket, { onOpen, onPart, onText, onEnd }) {
     this.node = node;
     this.#onEnd = onEnd;
-    this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws`);
+    this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws?parts=1`);
     this.#socket.addEventListener("open", () => {
       this.#isOpen = true;
       if (!this.#ended) onOpen();
     });
     this.#socket.addEventListener("message", ({ data }) => {
-      this.#heardAt = performance.now();
-      if (!this.#ended) onText(String(data));
+      this.heardAt = performance.now();
+      if (this.#ended) return;
+      // A browser shows nothing of a message until it is whole, so a long one comes in parts.
+      const text = String(data);
+      if (text[0] === "+" || text[0] === ".") {
+        this.#parts ??= { text: "", firstAt: this.heardAt };
+        this.#parts.text += text.slice(1);
+        onPart(this.heardAt - this.#parts.firstAt);
+      }
+      if (text[0] === "+") return;
+      const whole = this.#parts?.text ?? text;
+      this.#parts = undefined;
+      onText(whole);
     });
-    const lost = () => this.end(this.#isOpen ? "closed the connection" : "could not be reached");
+    const lost = () => {
+      this.heardAt = performance.now();
+      this.end(this.#isOpen ? "closed the connection" : "could not be reached");
+    };
     this.#socket.addEventListener("close", lost);
     this.#socket.addEventListener("error", lost);
   }
 
-  /** @param {string} message */
+  /**
+   * Says whether the socket took it.
+   * @param {string} message
+   */
   send(message) {
-    if (this.#isOpen && !this.#ended) this.#socket.send(message);
+    const canSend = this.#isOpen && !this.#ended;
+    if (canSend) this.#socket.send(message);
+    return canSend;
   }
 
   /** @param {number} limitMs */
-  watchSilence(limitMs) {
+  watchSilence(limitMs, mayWait = true) {
     clearTimeout(this.#watchdog);
-    const leftMs = this.#heardAt + limitMs - performance.now();
+    const leftMs = this.heardAt + limitMs - performance.now();
     if (leftMs > 0) {
       this.#watchdog = setTimeout(() => this.watchSilence(limitMs), leftMs);
+    } else if (leftMs < -BUSY_MS && mayWait) {
+      this.#watchdog = setTimeout(() => this.watchSilence(limitMs, false), BUSY_MS);
     } else if (this.#isOpen && !this.hello) {
       this.end(`sent no greeting in ${limitMs} ms; it may want a token`, true);
     } else {

@@ -35,3 +35,28 @@ export function report(error) {
     throw error;
   });
 }
+
+/**
+ * Calls the caller's code, whose faults must not break the client's state.
+ * @template T
+ * @param {(event: T) => void} listener
+ * @param {T} event
+ */
+export function tell(listener, event) {
+  try {
+    listener(event);
+  } catch (error) {
+    report(error);
+  }
+}
+
+/**
+ * Refuses an option that would be ignored, such as a misspelt one.
+ * @param {string} call
+ * @param {object} others the options that are left once the known ones have been taken
+ */
+export function refuseOthers(call, others) {
+  const [name] = Object.keys(others);
+  if (name === undefined) return;
+  throw new AbreastError({ code: "bad_request", message: `${call} has no option "${name}"` });
+}

@@ -1,67 +1,147 @@
-/** @import { Operation } from "./messages.js" */
+/** @import { Failure, Message, Operation } from "./messages.js" */
 /** @import { Session } from "./session.js" */
-/** @import { ErrorListener, Revision } from "./types.js" */
-import { ProtocolViolation, report } from "./error.js";
+/** @import { ErrorListener, FeedListener, Revision } from "./types.js" */
+import { AbreastError, ProtocolViolation } from "./error.js";
 import { encode } from "./json.js";
 import { CLOSED } from "./session.js";
 
-/**
- * Hands on every revision later than `after`, and returns the function that stops it.
- * @param {Session} session
- * @param {number} after
- * @param {(revision: Revision) => void} onRevision
- * @param {ErrorListener} onError
- */
-export function followChanges(session, after, onRevision, onError) {
-  let last = after;
-  let served = false;
-  let closing = false;
+/** Past this many revisions and changes that wait for the handler, the feed stops reading. */
+const MOST_WAITING = 10_000;
 
-  function close() {
-    closing = true;
-    session.tell(operation, { op: "unsubscribe" });
-    session.fail(operation, CLOSED);
+/**
+ * Hands a handler every revision after a place, one at a time.
+ * @implements {Operation}
+ */
+export class Feed {
+  lasts = true;
+  served = false;
+  #session;
+  #onRevision;
+  #onError;
+  /** @type {string | undefined} */
+  #cluster;
+  /** The last revision received. */
+  #last;
+  /** @type {Revision[]} */
+  #waiting = [];
+  #weight = 0;
+  #handling = false;
+  #closing = false;
+  /**
+   * What ended the feed. The handler gets the revisions before it first.
+   * @type {AbreastError | undefined}
+   */
+  #error;
+  /**
+   * The nodes that have been asked for history since the last revision came.
+   * @type {Set<string>}
+   */
+  #asked = new Set();
+
+  /**
+   * @param {Session} session
+   * @param {number | string} after a revision, or the `place` of one
+   * @param {FeedListener} onRevision
+   * @param {ErrorListener} onError
+   */
+  constructor(session, after, onRevision, onError) {
+    const parts = /^(?:(.+):)?(\d{1,15})$/.exec(String(after));
+    if (!parts) {
+      const message = `"${after}" is neither a revision nor the place of one`;
+      throw new AbreastError({ code: "bad_request", message });
+    }
+    this.#session = session;
+    this.#cluster = parts[1];
+    this.#last = Number(parts[2]);
+    this.#onRevision = onRevision;
+    this.#onError = onError;
   }
 
-  /** @type {Operation} */
-  const operation = {
-    get served() {
-      return served;
-    },
-    attempt() {
-      const id = session.newId();
-      return [id, encode({ op: "changes", id, after: last })];
-    },
-    receive(message) {
-      served = true;
-      session.link.confirmWorking();
-      for (const next of "revisions" in message ? message.revisions : []) {
-        if (closing) return;
-        if (next.revision !== last + 1) {
-          throw new ProtocolViolation(`the change feed went from ${last} to ${next.revision}`);
-        }
-        last++;
-        try {
-          onRevision(next);
-        } catch (error) {
-          // Going on would lose a revision that the consumer has not dealt with.
-          close();
-          report(error);
-        }
+  /** @returns {[number, string] | undefined} */
+  attempt() {
+    const { cluster } = this.#session.link;
+    this.#cluster ??= cluster;
+    if (this.#cluster !== cluster) {
+      const message = `the place is in cluster ${this.#cluster}, not ${cluster}; after a restore, start from a new export`;
+      this.#session.fail(this, { code: "wrong_cluster", message });
+      return undefined;
+    }
+    const id = this.#session.newId();
+    return [id, encode({ op: "changes", id, after: this.#last })];
+  }
+
+  /** @param {Message} message */
+  receive(message) {
+    this.served = true;
+    this.#session.link.confirmWorking();
+    try {
+      if (message.op === "changed") for (const next of message.revisions) this.#keep(next);
+    } finally {
+      void this.#handle();
+    }
+    if (this.#weight > MOST_WAITING) this.#session.pause(this);
+  }
+
+  /**
+   * Nodes keep histories of different lengths, so each one is asked before the feed ends.
+   * @param {Failure} failure
+   */
+  elsewhere({ code }) {
+    return code === "compacted" ? this.#asked : undefined;
+  }
+
+  refused() {
+    this.served = false;
+    return true;
+  }
+
+  disconnected() {
+    this.served = false;
+  }
+
+  /** @param {AbreastError} error */
+  failed(error) {
+    this.#error = error;
+    void this.#handle();
+  }
+
+  stop() {
+    this.#closing = true;
+  }
+
+  close() {
+    this.stop();
+    this.#session.tell(this, { op: "unsubscribe" });
+    this.#session.fail(this, CLOSED);
+  }
+
+  /** @param {Omit<Revision, "place">} next */
+  #keep(next) {
+    if (next.revision !== this.#last + 1) {
+      throw new ProtocolViolation(`the change feed went from ${this.#last} to ${next.revision}`);
+    }
+    this.#last++;
+    this.#asked.clear();
+    this.#weight += 1 + next.do.length;
+    this.#waiting.push(Object.freeze({ ...next, place: `${this.#cluster}:${next.revision}` }));
+  }
+
+  async #handle() {
+    if (this.#handling) return;
+    this.#handling = true;
+    try {
+      for (let next = this.#waiting.shift(); next && !this.#closing; next = this.#waiting.shift()) {
+        this.#weight -= 1 + next.do.length;
+        if (this.#weight < MOST_WAITING / 2) this.#session.resume(this);
+        await this.#onRevision(next);
       }
-    },
-    overhear() {},
-    refused() {
-      served = false;
-      return true;
-    },
-    disconnected() {
-      served = false;
-    },
-    failed(error) {
-      if (!closing && !session.closed) queueMicrotask(() => onError(error));
-    },
-  };
-  session.add(operation);
-  return close;
+      if (this.#error) throw this.#error;
+    } catch (error) {
+      // Going on would lose a revision that the consumer has not dealt with.
+      const cause = /** @type {AbreastError} */ (error);
+      if (!this.#closing || cause !== this.#error) queueMicrotask(() => this.#onError(cause));
+      this.close();
+    }
+    this.#handling = false;
+  }
 }

@@ -8,6 +8,7 @@ export { Client };
 /** @typedef {import("./types.js").ClientOptions} ClientOptions */
 /** @typedef {import("./types.js").Commit} Commit */
 /** @typedef {import("./types.js").Committed} Committed */
+/** @typedef {import("./types.js").ConnectionState} ConnectionState */
 /** @typedef {import("./types.js").EdgeId} EdgeId */
 /** @typedef {import("./types.js").EdgePattern} EdgePattern */
 /** @typedef {import("./types.js").Guard} Guard */

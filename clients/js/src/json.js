@@ -1,23 +1,17 @@
 /** @import { Message } from "./messages.js" */
-/** @import { Commit } from "./types.js" */
 import { AbreastError } from "./error.js";
 
 const REQUEST_BYTES = 16 << 20;
 const MOST_BYTES_PER_CHARACTER = 3;
+const MOST_DEPTH = 64;
+const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /**
- * A request as text, with the numbers that JSON would lose wrapped. What JSON would silently turn
- * into something else is refused.
+ * A request as text. What JSON would silently turn into something else is refused.
  * @param {object} request
  */
 export function encode(request) {
-  const text = JSON.stringify(request, function (key, value) {
-    refuseLoss(this, key, value);
-    if (typeof value === "bigint") return { $int: String(value) };
-    if (typeof value !== "number") return value;
-    const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-    return Number.isFinite(value) && !isRounded ? value : { $double: String(value) };
-  });
+  const text = write(request, []);
   if (text.length * MOST_BYTES_PER_CHARACTER > REQUEST_BYTES) {
     const bytes = new TextEncoder().encode(text).length;
     if (bytes > REQUEST_BYTES) {
@@ -29,33 +23,74 @@ export function encode(request) {
 }
 
 /**
- * @param {Record<string, unknown>} holder
- * @param {string} key
- * @param {unknown} value the holder's value for that key, after any `toJSON`
+ * A copy of part of a request, which later changes by the caller don't reach.
+ * @template {object} T
+ * @param {T} part
+ * @returns {T}
  */
-function refuseLoss(holder, key, value) {
-  let message;
-  if (value === undefined && Array.isArray(holder)) {
-    message = `element ${key} of ${JSON.stringify(holder.map(String))} is undefined; write null if you mean that`;
-  } else if (holder[key] instanceof Date) {
-    message = `"${key}" is a Date; send date.getTime(), which compares with timestamp()`;
-  }
-  if (message) throw new AbreastError({ code: "bad_request", message });
+export function copy(part) {
+  return JSON.parse(encode(part));
 }
 
 /**
- * Refuses a guard that JSON would weaken, by dropping an `undefined` value that it expects.
- * @param {Commit} commit
+ * @param {unknown} value
+ * @param {(string | number)[]} path where it is in the request
+ * @returns {string}
  */
-export function checkGuards(commit) {
-  for (const guard of Array.isArray(commit.if) ? commit.if : []) {
-    for (const [name, value] of Object.entries(guard?.with ?? {})) {
-      if (value === undefined) {
-        const message = `a guard expects "${name}" to be undefined; write null for an absent property`;
-        throw new AbreastError({ code: "bad_request", message });
-      }
-    }
+function write(value, path) {
+  if (value === null || ["string", "boolean"].includes(typeof value)) return JSON.stringify(value);
+  if (typeof value === "bigint") return `{"$int":"${value}"}`;
+  if (typeof value === "number") {
+    const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+    return Number.isFinite(value) && !isRounded ? String(value) : `{"$double":"${value}"}`;
   }
+  if (path.length > MOST_DEPTH) refuse(path.slice(0, 4), "is nested too deeply, or holds itself");
+  if (Array.isArray(value)) return `[${Array.from(value, (part, i) => writeAt(part, path, i))}]`;
+  if (value === undefined) refuse(path, "is undefined; write null if you mean that");
+  const kind = Object.prototype.toString.call(value).slice(8, -1);
+  if (kind === "Date") {
+    refuse(path, "is a Date; send date.getTime(), which compares with timestamp()");
+  }
+  const object = /** @type {Record<string, unknown>} */ (value);
+  if (typeof object.toJSON === "function") return writeAt(object.toJSON(), path, "toJSON()");
+  const names = Object.keys(object);
+  // An instance with no fields of its own keeps its data where JSON doesn't look.
+  const prototype = Object.getPrototypeOf(object);
+  const isOpaque = names.length === 0 && prototype && Object.getPrototypeOf(prototype);
+  if (kind !== "Object" || isOpaque || typeof object.then === "function") {
+    const advice = kind === "Promise" ? "await it first" : "send a plain object or an array";
+    refuse(path, `is a ${object.constructor?.name ?? kind}; ${advice}`);
+  }
+  // Leaving out a value that a guard expects would weaken the guard.
+  const mayOmit = path[0] !== "if" || path.length < 3;
+  const fields = names.flatMap((name) => {
+    if (object[name] === undefined && mayOmit) return [];
+    if (HALF_A_PAIR.test(name)) refuse([...path, name], "has half of a surrogate pair in its name");
+    return `${JSON.stringify(name)}:${writeAt(object[name], path, name)}`;
+  });
+  return `{${fields}}`;
+}
+
+/**
+ * @param {unknown} value
+ * @param {(string | number)[]} path
+ * @param {string | number} step
+ */
+function writeAt(value, path, step) {
+  path.push(step);
+  const text = write(value, path);
+  path.pop();
+  return text;
+}
+
+/**
+ * @param {(string | number)[]} path
+ * @param {string} problem
+ * @returns {never}
+ */
+function refuse(path, problem) {
+  const field = path.map((step) => (typeof step === "number" ? `[${step}]` : `.${step}`)).join("");
+  throw new AbreastError({ code: "bad_request", message: `"${field.slice(1)}" ${problem}` });
 }
 
 /**

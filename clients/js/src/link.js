@@ -1,5 +1,5 @@
-/** @import { Failure, Hello, Message, Timer } from "./messages.js" */
-/** @import { ClientOptions } from "./types.js" */
+/** @import { Failure, Hello, Loss, Message, Timer } from "./messages.js" */
+/** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
 import { Connection } from "./connection.js";
 import { isTransient, ProtocolViolation } from "./error.js";
@@ -15,22 +15,34 @@ const SILENCE_MS = 2000;
 /** How long a new client waits for a hinted node before it stays where it is. */
 const SPREAD_MS = 500;
 
+/** A token that came too early may be good a moment later. */
+const TOKEN_WAIT_MS = 1000;
+
 /**
  * @typedef {object} LinkListener
+ * @property {(connection: ConnectionState) => void} onState
  * @property {(hello: Hello) => void} onConnected
+ * @property {(ms: number) => void} onSlowMessage a message has been arriving for this long
  * @property {(message: Message) => void} onMessage
- * @property {(reason: string) => void} onDisconnected
- * @property {(failure: Failure) => void} onRejected waiting will not help
+ * @property {(reason: string, loss?: Loss) => void} onDisconnected
+ * @property {(failure: Failure, mayPass: boolean) => void} onRejected the nodes turn this client
+ *   away; if that may pass, groups and feeds wait for it
  */
 
 /** Keeps one working connection to some node of one cluster. */
 export class Link {
-  lastProblem = "no node has answered yet";
+  /** @type {ConnectionState} */
+  state = Object.freeze({ status: "connecting", node: null, cause: null });
+  /**
+   * The cluster that this client keeps to.
+   * @type {string | undefined}
+   */
+  cluster;
   #nodes;
   #listener;
   #openSocket;
   #tokens;
-  #cluster;
+  #renewsTokens;
   /** @type {Connection | undefined} */
   #current;
   /**
@@ -40,7 +52,7 @@ export class Link {
   #spare;
   /** @type {Timer} */
   #redial;
-  #hasSpread = false;
+  #hasBeenGreeted = false;
   #failures = 0;
   #silences = 0;
   #rejections = 0;
@@ -53,8 +65,9 @@ export class Link {
   constructor(urls, { token, cluster, followHints = true, openSocket }, listener) {
     this.#nodes = new Nodes(urls, followHints);
     this.#listener = listener;
-    this.#cluster = cluster;
+    this.cluster = cluster;
     this.#openSocket = openSocket ?? ((url) => new WebSocket(url));
+    this.#renewsTokens = typeof token === "function";
     if (token !== undefined) {
       const source = typeof token === "string" ? () => token : token;
       this.#tokens = new Tokens(source, () => this.#present());
@@ -68,6 +81,11 @@ export class Link {
     return this.#current?.hello && this.#current.node;
   }
 
+  /** The name that the node in use gives itself, which tells apart those behind one address. */
+  get nodeName() {
+    return this.#current?.hello?.node ?? "";
+  }
+
   /** @param {string} request */
   send(request) {
     if (this.#current?.hello) this.#current.send(request);
@@ -75,17 +93,30 @@ export class Link {
 
   /** The node has done useful work, which a greeting alone does not show. */
   confirmWorking() {
-    if (this.#failures === 0) return;
     this.#failures = this.#silences = 0;
-    this.#current?.watchSilence(SILENCE_MS);
   }
 
   /**
    * Leaves a node that has refused something.
    * @param {Failure} refusal
    */
-  leave({ code, message, retry_after_ms }) {
-    this.#move(`answered ${code}: ${message}`, retry_after_ms);
+  leave(refusal) {
+    this.#move(describe(refusal), { leastWaitMs: refusal.retry_after_ms });
+  }
+
+  /**
+   * Leaves a node that has refused something for one that is not in `asked`, and adds both to it.
+   * Says whether there was one.
+   * @param {Failure} refusal
+   * @param {Set<string>} asked
+   */
+  leaveForAnother(refusal, asked) {
+    if (this.node) asked.add(this.node);
+    const to = this.#nodes.all.find((node) => !asked.has(node));
+    if (to === undefined) return false;
+    asked.add(to);
+    this.#move(describe(refusal), { to });
+    return true;
   }
 
   close() {
@@ -94,14 +125,12 @@ export class Link {
     this.#spare?.close();
     this.#current?.close();
     this.#current = this.#spare = undefined;
+    this.#enter("closed");
   }
 
-  /**
-   * A message gives no sign of life until it is whole, so a large one on a slow line looks like
-   * silence. Patience therefore grows with each silence, until a node does useful work.
-   */
+  /** In a storm of connections a healthy node may be slow to greet, so patience grows with silences. */
   get #patienceMs() {
-    return SILENCE_MS * Math.min(1 + Math.floor(this.#silences / this.#nodes.size), 15);
+    return SILENCE_MS * Math.min(1 + Math.floor(this.#silences / this.#nodes.size), 5);
   }
 
   /**
@@ -111,6 +140,9 @@ export class Link {
   #dial(node, helloMs) {
     const connection = new Connection(node, this.#openSocket, {
       onOpen: () => this.#present(),
+      onPart: (ms) => {
+        if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
+      },
       onText: (text) => {
         try {
           if (connection === this.#current) this.#receive(connection, decode(text));
@@ -121,7 +153,8 @@ export class Link {
       },
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;
-        if (connection === this.#current) this.#move(reason);
+        const loss = { name: this.nodeName, heardAt: connection.heardAt };
+        if (connection === this.#current) this.#move(reason, { loss });
         else if (connection === this.#spare) this.#spare = undefined;
       },
     });
@@ -131,24 +164,42 @@ export class Link {
 
   #present() {
     const token = this.#tokens?.current;
-    if (token !== undefined) this.#current?.send(encode({ op: "auth", token }));
+    if (token !== undefined && this.#current?.send(encode({ op: "auth", token }))) {
+      this.#current.hasSentToken = true;
+    }
   }
 
-  /** @param {string} reason */
-  #move(reason, leastWaitMs = 0) {
+  /**
+   * @param {ConnectionState["status"]} status
+   * @param {string | null} cause
+   */
+  #enter(status, cause = this.state.cause) {
+    if (this.state.status === "closed") return;
+    if (status === this.state.status && cause === this.state.cause) return;
+    this.state = Object.freeze({ status, node: this.node ?? null, cause });
+    this.#listener.onState(this.state);
+  }
+
+  /**
+   * @param {string} reason
+   * @param {{ leastWaitMs?: number, to?: string, loss?: Loss, isRejection?: boolean }} how
+   */
+  #move(reason, { leastWaitMs = 0, to, loss, isRejection }) {
     const left = this.#current;
     if (!left) return;
     this.#current = undefined;
     left.close();
     this.#nodes.failed(left.node);
-    this.lastProblem = `${left.node} ${reason}`;
     if (this.#spare?.hello) {
       this.#settle(this.#spare, this.#spare.hello);
       return;
     }
     const waitMs = leastWaitMs + backoffMs(50, 2000, this.#failures++);
-    this.#redial = setTimeout(() => this.#dial(this.#nodes.next(), this.#patienceMs), waitMs);
-    if (left.hello) this.#listener.onDisconnected(this.lastProblem);
+    this.#redial = setTimeout(() => this.#dial(to ?? this.#nodes.next(), this.#patienceMs), waitMs);
+    const cause = `${left.node} ${reason}`;
+    if (left.hello) this.#listener.onDisconnected(cause, loss);
+    const status = this.#hasBeenGreeted ? "reconnecting" : "connecting";
+    this.#enter(isRejection ? "refused" : status, cause);
   }
 
   /**
@@ -171,15 +222,21 @@ export class Link {
    * @param {Failure} failure
    */
   #refuse(failure) {
-    const hasFallback = this.#spare !== undefined;
-    this.leave(failure);
-    if (isTransient(failure)) return;
-    let attempts = this.#nodes.size;
-    if (failure.code === "unauthorized") {
-      attempts = this.#tokens ? 2 : 1;
-      this.#tokens?.renew();
+    const isAboutToken = failure.code === "unauthorized" && this.#tokens !== undefined;
+    // A node that got no token has judged none.
+    if (isTransient(failure) || (isAboutToken && !this.#current?.hasSentToken)) {
+      this.leave(failure);
+      return;
     }
-    if (!hasFallback && ++this.#rejections >= attempts) this.#listener.onRejected(failure);
+    let attempts = this.#nodes.size;
+    if (failure.code === "unauthorized") attempts = isAboutToken ? 2 : 1;
+    const isRejection = this.#spare === undefined && ++this.#rejections >= attempts;
+    const leastWaitMs = isAboutToken && !this.node ? TOKEN_WAIT_MS : 0;
+    this.#move(describe(failure), { leastWaitMs, isRejection });
+    if (isAboutToken) this.#tokens?.renew();
+    // A source that has given a good token before is likely to give one again.
+    const mayPass = isAboutToken && this.#renewsTokens && this.#hasBeenGreeted;
+    if (isRejection) this.#listener.onRejected(failure, mayPass);
   }
 
   /**
@@ -192,19 +249,20 @@ export class Link {
       this.#refuse({ code: "unsupported", message });
       return;
     }
-    this.#cluster ??= hello.cluster;
-    if (this.#cluster !== hello.cluster) {
-      const message = `the node is in cluster ${hello.cluster}, not ${this.#cluster}`;
+    this.cluster ??= hello.cluster;
+    if (this.cluster !== hello.cluster) {
+      const message = `the node is in cluster ${hello.cluster}, not ${this.cluster}`;
       this.#refuse({ code: "wrong_cluster", message });
       return;
     }
     this.#rejections = 0;
     connection.hello = hello;
-    connection.watchSilence(this.#patienceMs);
+    connection.watchSilence(SILENCE_MS);
     this.#nodes.reached(connection.node);
     this.#nodes.learn(hello.nodes);
-    const home = this.#hasSpread ? connection.node : this.#nodes.spreadFrom(connection.node);
-    this.#hasSpread = true;
+    if (hello.time !== undefined) this.#tokens?.setClock(hello.time);
+    const home = this.#hasBeenGreeted ? connection.node : this.#nodes.spreadFrom(connection.node);
+    this.#hasBeenGreeted = true;
     if (home === connection.node) {
       this.#spare?.close();
       this.#settle(connection, hello);
@@ -222,5 +280,11 @@ export class Link {
     this.#spare = undefined;
     this.#current = connection;
     this.#listener.onConnected(hello);
+    this.#enter("connected");
   }
+}
+
+/** @param {Failure} refusal */
+function describe({ code, message }) {
+  return `answered ${code}: ${message}`;
 }

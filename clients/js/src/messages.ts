@@ -1,4 +1,5 @@
 import type { AbreastError } from "./error.js";
+import type { Suspicion } from "./suspicion.js";
 import type { Committed, MemberResult, Revision, Row } from "./types.js";
 
 export interface Failure {
@@ -14,7 +15,9 @@ export interface Hello {
   id?: never;
   protocol: number;
   cluster: string;
+  node: string;
   revision: number;
+  time?: number;
   nodes?: string[];
 }
 
@@ -41,18 +44,35 @@ export type Message =
   | ({ op: "committed"; id: number } & Committed)
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "lagging"; id: number; ms: number }
-  | { op: "changed"; id: number; revisions: Revision[] }
+  | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
   | { op: "subscribed" | "unsubscribed" | "alive"; id?: number };
+
+/** A connection that the client did not choose to end. */
+export interface Loss {
+  /** The node's own name. */
+  name: string;
+  heardAt: number;
+}
 
 /** Something unfinished, which a session starts again on each new connection. */
 export interface Operation {
   /** Whether a node is serving it, which makes that node worth keeping. */
   readonly served: boolean;
-  /** The id and text of the next attempt. */
-  attempt(): [id: number, request: string];
+  /** Whether it is a group or a change feed. */
+  readonly lasts?: boolean;
+  /** Present if it has a node evaluate queries. */
+  readonly suspicion?: Suspicion | undefined;
+  /** The id and text of the next attempt, unless it has failed instead. */
+  attempt(): [id: number, request: string] | undefined;
   receive(message: Message): void;
   /** Hears of each message that may show that a lag is over. */
   overhear?(): void;
+  /** Looks again at whether it is live. */
+  review?(): void;
+  /** Its owner is ending it, and needs no error. */
+  stop?(): void;
+  /** If this refusal is final only for one node, the nodes that have been asked. */
+  elsewhere?(failure: Failure): Set<string> | undefined;
   /** The attempt got a refusal that may pass. Returns whether another node should be tried. */
   refused(failure: Failure): boolean;
   disconnected(reason: string): void;

@@ -1,3 +1,4 @@
+import "./ws-in-javascript.js";
 import WebSocket from "ws";
 import { Client } from "./client.js";
 

@@ -33,7 +33,12 @@ export class Nodes {
   }
 
   get size() {
-    return new Set([...this.#seeds, ...this.#hints]).size;
+    return this.all.length;
+  }
+
+  /** The caller's addresses, and then the hints. */
+  get all() {
+    return [...new Set([...this.#seeds, ...this.#hints])];
   }
 
   /**
@@ -88,13 +93,19 @@ export class Nodes {
 }
 
 /**
- * The base URL of a node, from a URL or `host:port`.
+ * The base URL of a node, from a URL, `host:port`, or in a page a path such as `/live`.
  * @param {string} text
  */
 function parse(text) {
-  const full = (text.includes("://") ? text : `http://${text}`).trim().replace(/^ws/i, "http");
-  if (!URL.canParse(full)) return undefined;
-  const url = new URL(full);
+  const given = text.trim();
+  const isRelative = /^\.{0,2}\//.test(given);
+  const full = isRelative || given.includes("://") ? given : `http://${given}`;
+  let url;
+  try {
+    url = new URL(full.replace(/^ws/i, "http"), isRelative ? globalThis.location?.href : undefined);
+  } catch {
+    return undefined;
+  }
   if (!/^https?:$/.test(url.protocol) || url.search || url.hash) return undefined;
   return url.origin + url.pathname.replace(/(\/v1\/ws)?\/*$/, "");
 }

@@ -1,14 +1,15 @@
 /** @import { Failure, Message, Operation, Timer } from "./messages.js" */
-/** @import { ClientOptions } from "./types.js" */
+/** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
-import { AbreastError, isTransient } from "./error.js";
+import { Delay } from "./delay.js";
+import { AbreastError, isTransient, tell } from "./error.js";
 import { encode } from "./json.js";
 import { Link } from "./link.js";
 
 const MOST_OPERATIONS = 100_000;
 
 /** @type {Failure} */
-export const CLOSED = { code: "unavailable", message: "it was closed" };
+export const CLOSED = { code: "unavailable", message: "the group, feed or client has been closed" };
 
 /** A client's unfinished operations, started again in their first order on each new connection. */
 export class Session {
@@ -16,7 +17,15 @@ export class Session {
   writtenRevision = 0;
   /** The highest revision that any node has mentioned. */
   newestRevision = 0;
-  /** @type {Map<Operation, { id: number, failures: number, retry: Timer }>} */
+  /** @type {Set<(connection: ConnectionState) => void>} */
+  connectionListeners = new Set();
+  delay = new Delay(() => {
+    // Ending a group that doesn't exist is the cheapest request that has an answer.
+    const id = this.newId();
+    this.link.send(encode({ op: "unsubscribe", id }));
+    return id;
+  });
+  /** @type {Map<Operation, { id: number, failures: number, retry: Timer, paused: boolean }>} */
   #operations = new Map();
   /** @type {Map<number, Operation>} */
   #attempts = new Map();
@@ -35,19 +44,31 @@ export class Session {
   constructor(urls, options) {
     this.timeoutMs = options.timeoutMs ?? 30_000;
     this.link = new Link(urls, options, {
+      onState: (connection) => {
+        for (const listener of [...this.connectionListeners]) tell(listener, connection);
+      },
       onConnected: ({ revision }) => {
         this.newestRevision = Math.max(this.newestRevision, revision);
         for (const operation of this.#operations.keys()) this.#start(operation);
       },
+      onSlowMessage: (ms) => {
+        if (this.delay.onWait(ms)) this.reviewGroups();
+      },
       onMessage: (message) => this.#route(message),
-      onDisconnected: (reason) => {
+      onDisconnected: (reason, loss) => {
         this.#attempts.clear();
+        this.delay.disconnected();
         for (const [operation, { retry }] of [...this.#operations]) {
           clearTimeout(retry);
+          operation.suspicion?.disconnected(loss);
           operation.disconnected(reason);
         }
       },
-      onRejected: (failure) => this.#failAll(failure),
+      onRejected: (failure, mayPass) => {
+        for (const operation of [...this.#operations.keys()]) {
+          if (!(mayPass && operation.lasts)) this.fail(operation, failure);
+        }
+      },
     });
   }
 
@@ -63,9 +84,36 @@ export class Session {
       operation.failed(new AbreastError(failure), false);
       return;
     }
-    this.#operations.set(operation, { id: 0, failures: 0, retry: undefined });
-    if (operation.overhear) this.#subscriptions.add(operation);
-    if (this.link.node) this.#start(operation);
+    this.#operations.set(operation, { id: 0, failures: 0, retry: undefined, paused: false });
+    if (operation.lasts) this.#subscriptions.add(operation);
+    this.#start(operation);
+  }
+
+  /**
+   * Ends a group's or a feed's attempt, and makes no other until it is resumed.
+   * @param {Operation} operation
+   */
+  pause(operation) {
+    const progress = this.#operations.get(operation);
+    if (!progress || progress.paused) return;
+    progress.paused = true;
+    this.tell(operation, { op: "unsubscribe" });
+    this.#forgetAttempt(operation);
+    operation.suspicion?.disconnected(undefined);
+    operation.disconnected("the group is paused");
+  }
+
+  /** @param {Operation} operation */
+  resume(operation) {
+    const progress = this.#operations.get(operation);
+    if (!progress?.paused) return;
+    progress.paused = false;
+    this.#start(operation);
+  }
+
+  /** Has every group look again at whether it is live. */
+  reviewGroups() {
+    for (const subscription of this.#subscriptions) subscription.review?.();
   }
 
   /**
@@ -83,10 +131,7 @@ export class Session {
    * @param {Operation} operation
    */
   remove(operation) {
-    const progress = this.#operations.get(operation);
-    if (!progress) return false;
-    clearTimeout(progress.retry);
-    this.#attempts.delete(progress.id);
+    this.#forgetAttempt(operation);
     this.#subscriptions.delete(operation);
     return this.#operations.delete(operation);
   }
@@ -101,25 +146,34 @@ export class Session {
 
   close() {
     this.#closed = true;
+    for (const subscription of this.#subscriptions) subscription.stop?.();
     this.link.close();
-    this.#failAll(CLOSED);
+    for (const operation of [...this.#operations.keys()]) this.fail(operation, CLOSED);
   }
 
-  get closed() {
-    return this.#closed;
-  }
-
-  /** @param {Failure} failure */
-  #failAll(failure) {
-    for (const operation of [...this.#operations.keys()]) this.fail(operation, failure);
+  /** @param {Operation} operation */
+  #forgetAttempt(operation) {
+    const progress = this.#operations.get(operation);
+    if (!progress) return;
+    clearTimeout(progress.retry);
+    this.#attempts.delete(progress.id);
   }
 
   /** @param {Operation} operation */
   #start(operation) {
     const progress = this.#operations.get(operation);
-    if (!progress) return;
-    const [id, request] = operation.attempt();
+    if (!progress || progress.paused || !this.link.node || this.#attempts.has(progress.id)) return;
+    const holdMs = operation.suspicion?.holdMs(this.link.nodeName) ?? 0;
+    clearTimeout(progress.retry);
+    if (holdMs > 0) {
+      progress.retry = setTimeout(() => this.#start(operation), holdMs);
+      return;
+    }
+    const attempt = operation.attempt();
+    if (!attempt) return;
+    const [id, request] = attempt;
     progress.id = id;
+    operation.suspicion?.started();
     this.#attempts.set(id, operation);
     this.link.send(request);
   }
@@ -130,6 +184,7 @@ export class Session {
     const operation = this.#attempts.get(id);
     if (operation && message.op === "error" && message.request !== "modify") {
       this.#attempts.delete(id);
+      operation.suspicion?.answered();
       this.#refuse(operation, message);
     } else if (operation) {
       if ("time" in message) {
@@ -139,7 +194,11 @@ export class Session {
       if (message.op === "committed") {
         this.writtenRevision = Math.max(this.writtenRevision, message.revision);
       }
+      const progress = this.#operations.get(operation);
+      if (progress) progress.failures = 0;
       operation.receive(message);
+    } else if (this.delay.onAnswer(id)) {
+      this.reviewGroups();
     }
     // A congested socket delays notices, so only a quiet one or the group's own push ends a lag.
     if (message.op === "alive") {
@@ -156,7 +215,8 @@ export class Session {
    */
   #refuse(operation, failure) {
     if (!isTransient(failure)) {
-      this.fail(operation, failure, true);
+      const asked = operation.elsewhere?.(failure);
+      if (!asked || !this.link.leaveForAnother(failure, asked)) this.fail(operation, failure, true);
       return;
     }
     if (operation.refused(failure) && ![...this.#subscriptions].some(({ served }) => served)) {

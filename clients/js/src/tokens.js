@@ -13,6 +13,8 @@ export class Tokens {
   /** @type {Timer} */
   #refresh;
   #closed = false;
+  /** How far the nodes' clock, which decides when a token expires, is ahead of this device's. */
+  #skewMs = 0;
 
   /**
    * @param {() => string | Promise<string>} source
@@ -29,6 +31,12 @@ export class Tokens {
     void this.#fetch();
   }
 
+  /** @param {number} time a node's time of day */
+  setClock(time) {
+    this.#skewMs = time - Date.now();
+    if (this.current !== undefined) this.#fetchBeforeExpiry(this.current);
+  }
+
   close() {
     this.#closed = true;
     clearTimeout(this.#refresh);
@@ -39,16 +47,23 @@ export class Tokens {
     let token;
     try {
       token = await this.#source();
+      if (typeof token !== "string" || !token)
+        throw new TypeError(`it gave "${token}", not a token`);
     } catch (error) {
       console.warn("abreast: the token source failed; asking it again", error);
       this.#fetchIn(LEAST_WAIT_MS);
       return;
     }
-    this.#fetchIn(Math.max(LEAST_WAIT_MS, (expiryMs(token) - Date.now()) / 2));
+    this.#fetchBeforeExpiry(token);
     if (token !== this.current && !this.#closed) {
       this.current = token;
       this.#onNewToken();
     }
+  }
+
+  /** @param {string} token */
+  #fetchBeforeExpiry(token) {
+    this.#fetchIn(Math.max(LEAST_WAIT_MS, (expiryMs(token) - Date.now() - this.#skewMs) / 2));
   }
 
   /** @param {number} delayMs */

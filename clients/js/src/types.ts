@@ -57,6 +57,21 @@ export interface Committed {
 /** What one commit did. */
 export interface Revision extends Committed {
   readonly do: readonly Change[];
+  /** Names this revision and its cluster. Save it, and give it to `changes` to go on from here. */
+  readonly place: string;
+}
+
+/** Handles one revision. The next one waits for a promise that it returns. */
+export type FeedListener = (revision: Revision) => unknown;
+
+/** What a client's connection is doing. It is frozen. */
+export interface ConnectionState {
+  /** `refused` means that the nodes turn the client away, as for its token. It keeps trying. */
+  readonly status: "connecting" | "connected" | "reconnecting" | "refused" | "closed";
+  /** The URL of the node, while connected. */
+  readonly node: string | null;
+  /** Why the last connection ended or failed, if one has. */
+  readonly cause: string | null;
 }
 
 export interface Member {

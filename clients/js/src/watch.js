@@ -1,10 +1,11 @@
 /** @import { Failure, Message, Operation, Push, Timer } from "./messages.js" */
 /** @import { Session } from "./session.js" */
 /** @import { ErrorListener, GroupState, Members } from "./types.js" */
-import { AbreastError, ProtocolViolation, report } from "./error.js";
-import { encode } from "./json.js";
+import { AbreastError, ProtocolViolation, tell } from "./error.js";
+import { copy, encode } from "./json.js";
 import { applyPush } from "./pushes.js";
 import { CLOSED } from "./session.js";
+import { Suspicion } from "./suspicion.js";
 
 /** A lagging group is told so each second, and never that it has caught up. */
 const LAG_OVER_MS = 1500;
@@ -21,7 +22,14 @@ const LAG_OVER_MS = 1500;
 export class Watch {
   /** @type {GroupState | undefined} */
   state;
+  /**
+   * What ended it.
+   * @type {AbreastError | undefined}
+   */
+  error;
+  lasts = true;
   served = false;
+  suspicion = new Suspicion();
   #session;
   #members;
   #onState;
@@ -37,8 +45,7 @@ export class Watch {
   #caughtUp = false;
   /** @type {{ reason: string, heardAt: number } | undefined} */
   #lag;
-  /** @type {AbreastError | undefined} */
-  #error;
+  #mustReport = true;
   #closing = false;
 
   /**
@@ -49,7 +56,7 @@ export class Watch {
    */
   constructor(session, members, onState, onError) {
     this.#session = session;
-    this.#members = JSON.parse(encode(members));
+    this.#members = copy({ members }).members;
     this.#onState = onState;
     this.#onError = onError;
   }
@@ -72,6 +79,7 @@ export class Watch {
       this.#lag = { reason, heardAt: performance.now() };
       this.#mark(reason);
     } else if (message.op === "error") {
+      this.suspicion.answered();
       this.#modifies.shift()?.reject(new AbreastError(message));
       this.#sendModify();
     }
@@ -81,8 +89,16 @@ export class Watch {
   overhear() {
     if (this.#lag && performance.now() - this.#lag.heardAt >= LAG_OVER_MS) {
       this.#lag = undefined;
-      if (this.#caughtUp) this.#mark(null);
+      this.review();
     }
+  }
+
+  review() {
+    if (this.#caughtUp) this.#mark(this.#staleReason);
+  }
+
+  get #staleReason() {
+    return this.#lag?.reason ?? this.#session.delay.reason;
   }
 
   /** @param {Failure} failure */
@@ -101,12 +117,12 @@ export class Watch {
 
   /** @param {AbreastError} error */
   failed(error) {
-    this.#error = error;
+    this.error = error;
     this.disconnected(error.message);
     for (const { timeout } of this.#syncs) clearTimeout(timeout);
     for (const waiter of [...this.#modifies.splice(0), ...this.#syncs]) waiter.reject(error);
     this.#syncs.clear();
-    if (!this.#closing && !this.#session.closed) queueMicrotask(() => this.#onError(error));
+    if (this.#mustReport) queueMicrotask(() => this.#onError(error));
   }
 
   /**
@@ -116,8 +132,8 @@ export class Watch {
    */
   modify(set, drop) {
     return new Promise((resolve, reject) => {
-      if (this.#error) throw this.#error;
-      this.#modifies.push({ ...JSON.parse(encode({ set, drop })), resolve, reject });
+      if (this.error) throw this.error;
+      this.#modifies.push({ ...copy({ set, drop }), resolve, reject });
       if (this.#modifies.length === 1) this.#sendModify();
     });
   }
@@ -126,7 +142,7 @@ export class Watch {
   sync(min = this.#session.writtenRevision) {
     return new Promise((resolve, reject) => {
       if (this.state && this.state.revision >= min) return resolve(this.state);
-      if (this.#error) throw this.#error;
+      if (this.error) throw this.error;
       const { timeoutMs } = this.#session;
       const timeout = setTimeout(() => {
         this.#syncs.delete(sync);
@@ -139,7 +155,12 @@ export class Watch {
     });
   }
 
+  stop() {
+    this.#mustReport = false;
+  }
+
   close() {
+    this.stop();
     this.#closing = true;
     this.#session.tell(this, { op: "unsubscribe" });
     this.#session.fail(this, CLOSED);
@@ -147,14 +168,14 @@ export class Watch {
 
   #onSubscribed() {
     this.served = true;
+    this.#session.link.confirmWorking();
+    // With nothing newer, no push follows. With something newer, only the push makes it live.
+    const isNewest = this.state && this.state.revision >= this.#session.newestRevision;
+    this.#caughtUp = Boolean(this.#fingerprint && isNewest);
+    if (this.#caughtUp) this.suspicion.answered();
     this.#sendModify();
     for (const { min } of this.#syncs) this.#session.tell(this, { op: "sync", min });
-    // With nothing newer, no push follows. With something newer, only the push makes it live.
-    if (this.#fingerprint && this.state && this.state.revision >= this.#session.newestRevision) {
-      this.#caughtUp = true;
-      this.#session.link.confirmWorking();
-      this.#mark(this.#lag?.reason ?? null);
-    }
+    this.review();
   }
 
   /** @param {Push} push */
@@ -171,10 +192,14 @@ export class Watch {
     const members = applyPush(this.state, push, Object.keys(next), Object.keys(modify?.set ?? {}));
     this.#members = next;
     this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
-    this.#caughtUp = true;
     const { revision, time } = push;
-    const staleReason = this.#lag?.reason ?? null;
-    const state = Object.freeze({ revision, time, members, live: !this.#lag, staleReason });
+    const isNews = this.#caughtUp && !modify && Object.keys(push.members ?? {}).length > 0;
+    const turnsLate = this.#session.delay.onPush(time, isNews);
+    if (modify || !this.#modifies[0]) this.suspicion.answered();
+    this.#caughtUp = true;
+    const staleReason = this.#staleReason;
+    const live = staleReason === null;
+    const state = Object.freeze({ revision, time, members, live, staleReason });
     if (modify) {
       this.#version++;
       this.#modifies.shift()?.resolve(state);
@@ -187,6 +212,7 @@ export class Watch {
       sync.resolve(state);
     }
     this.#publish(state);
+    if (turnsLate) this.#session.reviewGroups();
   }
 
   /** @param {Push} push */
@@ -199,6 +225,7 @@ export class Watch {
   #sendModify() {
     const next = this.#modifies[0];
     if (!next || !this.served) return;
+    this.suspicion.started();
     this.#session.tell(this, { op: "modify", set: next.set, drop: next.drop });
   }
 
@@ -216,10 +243,6 @@ export class Watch {
   /** @param {GroupState} state */
   #publish(state) {
     this.state = state;
-    try {
-      if (!this.#closing) this.#onState(state);
-    } catch (error) {
-      report(error);
-    }
+    if (!this.#closing) tell(this.#onState, state);
   }
 }

@@ -7,7 +7,10 @@ import { FakeSocket } from "./fake-socket.js";
 const CASES = new URL("../../../node/protocol/cases/", import.meta.url);
 const SEEDS = 20;
 
-beforeEach(() => vi.useFakeTimers());
+beforeEach(() => {
+  vi.useFakeTimers();
+  vi.spyOn(console, "warn").mockReturnValue();
+});
 afterEach(() => {
   vi.useRealTimers();
   vi.restoreAllMocks();
@@ -19,6 +22,16 @@ for (const file of readdirSync(CASES).filter((name) => name.endsWith(".json"))) 
       for (let seed = 1; seed <= SEEDS; seed++) await play(scenario, seed);
     });
   });
+}
+
+/** Changes the parameters, as a caller that uses its objects again would. */
+function spoil(members) {
+  for (const { params = {} } of Object.values(members)) {
+    for (const [name, value] of Object.entries(params)) {
+      if (Array.isArray(value)) value.length = 0;
+      delete params[name];
+    }
+  }
 }
 
 /** Plays one case. The README beside the cases gives their format. */
@@ -37,13 +50,18 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   const fed = [];
   const tokensLeft = [...(tokens ?? [])];
   let lastState;
+  let lastPlace;
+  let handling;
+  let isInParts = false;
   const client = connect(urls, {
-    token: tokens && (() => tokensLeft.shift() ?? new Promise(() => {})),
+    token: tokens && (() => (tokensLeft.length > 0 ? tokensLeft.shift() : new Promise(() => {}))),
     openSocket: (url) => sockets[sockets.push(new FakeSocket(url)) - 1],
   });
+  let told = client.connection;
+  client.onConnection((connection) => (told = connection));
 
   const socket = () => sockets.findLast(({ state }) => state === "open");
-  const failedAs = (name) => (error) => outcomes.set(name, { code: error.code });
+  const failedAs = (name) => (error) => outcomes.set(name, error);
   const track = (name, promise) =>
     void promise.then(({ revision }) => outcomes.set(name, { revision }), failedAs(name));
   const bound = (template) =>
@@ -69,13 +87,29 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     watch(name, { members }) {
       states.set(name, []);
       const onState = (state) => states.get(name).push(state);
-      groups.set(name, client.watch(members, onState, failedAs(name)));
+      const given = structuredClone(members);
+      groups.set(name, client.watch(given, onState, failedAs(name)));
+      spoil(given);
     },
     query: (name, { members, min }) => track(name, client.query(members, { min })),
     commit: (name, { body }) => track(name, client.commit(body)),
-    changes: (name, { after }) =>
-      client.changes(after, ({ revision }) => fed.push(revision), failedAs(name)),
-    modify: (name, { group, set, drop }) => track(name, groups.get(group).modify({ set, drop })),
+    changes(name, { after, slow }) {
+      function onRevision({ revision, place }) {
+        fed.push(revision);
+        lastPlace = place;
+        return slow && new Promise((resolve, reject) => (handling = { resolve, reject }));
+      }
+      client.changes(after, onRevision, failedAs(name));
+    },
+    handled: (_, { code }) => (code ? handling.reject({ code }) : handling.resolve()),
+    modify(name, { group, set, drop }) {
+      const given = structuredClone(set);
+      track(name, groups.get(group).modify({ set: given, drop }));
+      spoil(given);
+    },
+    pause: (name) => groups.get(name).pause(),
+    resume: (name) => groups.get(name).resume(),
+    close: () => client.close(),
     sync: (name, { group, min }) => track(name, groups.get(group).sync(min)),
     stop(name) {
       groups.get(name).close();
@@ -87,9 +121,16 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       expect(dialled.node).not.toBe(bound(not));
       dialled.open();
     },
-    greet: (revision, { cluster = "c", nodes }) =>
-      socket().receive({ op: "hello", protocol: 1, node: "n", cluster, nodes, revision }),
-    node: (message) => socket().receive(bound(message)),
+    greet: (revision, more) =>
+      socket().receive({ op: "hello", protocol: 1, node: "n", cluster: "c", revision, ...more }),
+    part() {
+      socket().receiveText("+ ");
+      isInParts = true;
+    },
+    node(message) {
+      socket().receiveText((isInParts ? "." : "") + JSON.stringify(bound(message)));
+      isInParts = false;
+    },
     drop: () => socket().drop(),
     wait: (ms) => vi.advanceTimersByTimeAsync(ms),
     async sent(message) {
@@ -107,10 +148,20 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       }
       lastState = state;
     },
-    fed: (_, { revisions }) => expect(fed.splice(0)).toEqual(revisions),
+    fed(_, { revisions, place = lastPlace }) {
+      expect([fed.splice(0), lastPlace]).toEqual([revisions, place]);
+    },
+    connection(status, { cause }) {
+      expect(client.connection.status).toBe(status);
+      expect(told).toBe(client.connection);
+      if (cause) expect(told.cause).toContain(cause);
+    },
     pending: (name) => expect(outcomes.get(name)).toBeUndefined(),
     done: (name, { revision }) => expect(outcomes.get(name)).toEqual({ revision }),
-    failed: (name, { code }) => expect(outcomes.get(name)).toEqual({ code }),
+    failed(name, { code, without }) {
+      expect(outcomes.get(name)?.code).toBe(code);
+      if (without) expect(outcomes.get(name).message).not.toContain(without);
+    },
   };
 
   for (const step of steps) {

@@ -5,7 +5,7 @@ export class FakeSocket extends EventTarget {
 
   constructor(url) {
     super();
-    this.node = url.replace(/^ws/, "http").replace(/\/v1\/ws$/, "");
+    this.node = url.replace(/^ws/, "http").replace(/\/v1\/ws\b.*$/, "");
   }
 
   send(message) {
@@ -22,7 +22,11 @@ export class FakeSocket extends EventTarget {
   }
 
   receive(message) {
-    this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) }));
+    this.receiveText(JSON.stringify(message));
+  }
+
+  receiveText(data) {
+    this.dispatchEvent(new MessageEvent("message", { data }));
   }
 
   drop() {

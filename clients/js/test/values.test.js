@@ -1,6 +1,7 @@
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { connect, records } from "../src/index.js";
-import { checkGuards, decode, encode } from "../src/json.js";
+import { decode, encode } from "../src/json.js";
+import { FakeSocket } from "./fake-socket.js";
 
 test("numbers that JSON would lose make the round trip", () => {
   const values = [9007199254740993n, -(2n ** 63n), Number.NaN, -Infinity, 2 ** 60, 1.5, 17];
@@ -30,13 +31,55 @@ test("a request past the limit is refused before it is sent", () => {
 
 test("what JSON would turn into something else is refused", () => {
   expect(() => encode({ unlink: [["Load", 5], "ON", undefined] })).toThrow(
-    /element 2 .* undefined/,
+    /"unlink\[2\]" is undefined/,
   );
-  expect(() => encode({ set: { due: new Date() } })).toThrow(/"due" is a Date/);
+  expect(() => encode({ set: { due: new Date() } })).toThrow(/"set.due" is a Date/);
   const exists = ["Load", 5];
-  expect(() => checkGuards({ if: [{ exists, with: { v: undefined } }] })).toThrow(/"v"/);
-  checkGuards({ if: [{ exists, with: { v: null } }, { exists }] });
+  expect(() => encode({ if: [{ exists, with: { v: undefined } }] })).toThrow(/with.v"/);
+  encode({ if: [{ exists, with: { v: null } }, { exists }] });
   expect(encode({ unlink: [null, "ON", exists], min: undefined })).not.toContain("min");
+});
+
+test("a value that JSON would empty is refused, with its field", () => {
+  class Hidden {
+    #status = "free";
+    get status() {
+      return this.#status;
+    }
+  }
+  const values = [new Map([["a", 1]]), new Set([1]), Promise.resolve(1), /a/, new Hidden()];
+  for (const value of [...values, () => 1, Symbol("a"), new Uint8Array(1), new Error("a")]) {
+    expect(() => encode({ do: [{ set: value }] })).toThrow(/^"do\[0\].set" is a /);
+  }
+  class Truck {
+    tons = 1.5;
+  }
+  const plain = { a: new Truck(), b: Object.create(null), c: {}, d: new URL("http://a/") };
+  expect(encode(plain)).toBe('{"a":{"tons":1.5},"b":{},"c":{},"d":"http://a/"}');
+});
+
+test("a value that holds itself, or a name with half a character, is refused", () => {
+  const loop = {};
+  loop.next = loop;
+  expect(() => encode(loop)).toThrow("holds itself");
+  expect(() => encode({ set: { ["🚚".slice(0, 1)]: 1 } })).toThrow("surrogate");
+  expect(encode({ "🚚": true })).toBe('{"🚚":true}');
+});
+
+test("an unknown option is refused", async () => {
+  expect(() => connect("a:1", { timeout: 5 })).toThrow('no option "timeout"');
+  const client = connect("a:1", { openSocket: (url) => new FakeSocket(url) });
+  await expect(client.query({}, { revision: 5 })).rejects.toThrow('no option "revision"');
+  client.close();
+});
+
+test("a path is resolved against the page's address, and refused outside a page", () => {
+  expect(() => connect("/live")).toThrow("is not a node's URL");
+  vi.stubGlobal("location", { href: "https://desk.test/board/" });
+  let socket;
+  connect("/live", { openSocket: (url) => (socket = new FakeSocket(url)) }).close();
+  vi.unstubAllGlobals();
+  expect(socket.node).toBe("https://desk.test/live");
 });
 
 test("records keep their identity with their rows, and throw a member's error", () => {

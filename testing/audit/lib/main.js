@@ -34,7 +34,10 @@ const { values: options } = parseArgs({
     "tls-key": { type: "string" },
     port: { type: "string", default: "17000" },
     dir: { type: "string" },
-    abreast: { type: "string", default: fileURLToPath(new URL("../../../abreast", import.meta.url)) },
+    abreast: {
+      type: "string",
+      default: fileURLToPath(new URL("../../../abreast", import.meta.url)),
+    },
     check: { type: "string" },
     sabotage: { type: "boolean" },
   },

@@ -33,7 +33,7 @@ final class Call<T extends Response> extends Operation {
 
   /** {@code retryKey} is that of a commit, and null for a request that changes nothing. */
   Call(Session session, long id, byte[] request, Class<T> answerType, @Nullable RetryKey retryKey) {
-    super(session);
+    super(session, retryKey == null);
     this.id = id;
     this.request = request;
     this.answerType = answerType;
@@ -71,6 +71,7 @@ final class Call<T extends Response> extends Operation {
   /** A node has refused the current attempt for good. */
   void onAnswered(Failure failure) {
     inFlight = false;
+    lastRefusal = failure;
     // These come from the log, which looks up the retry key first, so they settle every attempt.
     inDoubt &=
         switch (failure.code()) {
@@ -104,8 +105,7 @@ final class Call<T extends Response> extends Operation {
   }
 
   private void timeOut() {
-    String problem =
-        session.link.connectedNode() == null ? session.link.lastProblem() : "the node is slow";
+    String problem = inFlight ? "the node is slow" : session.link.lastProblem();
     String message = "no answer in " + session.timeoutMillis + " ms: " + problem;
     session.fail(
         this, lastRefusal == null ? new Failure(ErrorCode.UNAVAILABLE, message) : lastRefusal);
@@ -115,11 +115,16 @@ final class Call<T extends Response> extends Operation {
   void onFailed(Failure failure) {
     timeout.cancel();
     if (retryKey != null && (inDoubt || inFlight)) {
+      // A refusal's own words may say that its attempt applied nothing, which would mislead.
+      String cause =
+          lastRefusal == null
+              ? failure.message()
+              : "the last attempt ended with " + failure.code().wireName();
       failure =
           new Failure(
               ErrorCode.UNKNOWN_OUTCOME,
               "the commit with writer \"%s\" and seq %d may or may not apply: %s"
-                  .formatted(retryKey.writer(), retryKey.seq(), failure.message()));
+                  .formatted(retryKey.writer(), retryKey.seq(), cause));
     }
     answer.completeExceptionally(new AbreastException(failure));
   }

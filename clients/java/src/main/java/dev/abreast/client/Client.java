@@ -13,13 +13,14 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import java.net.URI;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,8 +89,8 @@ public final class Client implements AutoCloseable {
   /** Reads a group once. A minimum is raised to this client's last commit, if that is later. */
   public CompletableFuture<GroupState> query(Map<String, Member> members, Freshness freshness) {
     Freshness wanted =
-        freshness instanceof Freshness.AtLeast(long min)
-            ? new Freshness.AtLeast(Math.max(min, session.writtenRevision()))
+        freshness instanceof Freshness.AtLeast least
+            ? new Freshness.AtLeast(Math.max(least.revision(), session.writtenRevision()))
             : freshness;
     var request =
         new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS);
@@ -110,17 +111,46 @@ public final class Client implements AutoCloseable {
    */
   public Group watch(Map<String, Member> members, Consumer<GroupState> listener) {
     encode(new Request.Subscribe(0, members));
-    return new Group(subscribe(new Watch(session, new LinkedHashMap<>(members), listener)));
+    return new Group(subscribe(new Watch(session, Parameters.detach(members), listener)));
   }
 
-  /** Hands the listener every revision later than {@code after}, once each and in order. */
+  /**
+   * Hands the listener every revision after a place, once each and in order. If the listener
+   * throws, the feed ends.
+   *
+   * @param place that of the last revision handled
+   */
+  public ChangeFeed changes(String place, Consumer<Response.Revision> listener) {
+    return changesAsync(
+        place,
+        revision -> {
+          listener.accept(revision);
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  /** The same, after a bare revision, which doesn't say which cluster it is of. */
   public ChangeFeed changes(long after, Consumer<Response.Revision> listener) {
-    return new ChangeFeed(subscribe(new FeedCursor(session, after, listener)));
+    return changes(Long.toString(after), listener);
+  }
+
+  /**
+   * The same, for work on another thread: the next revision waits for the stage that the handler
+   * returns, and its failure ends the feed. A revision's digits also serve as {@code place}.
+   */
+  public ChangeFeed changesAsync(
+      String place, Function<Response.Revision, ? extends CompletionStage<?>> handler) {
+    return new ChangeFeed(subscribe(new FeedCursor(session, place, handler)));
   }
 
   /** The node in use; empty between connections. */
   public Optional<URI> node() {
-    return Optional.ofNullable(session.link.connectedNode());
+    return Optional.ofNullable(connection().node());
+  }
+
+  /** The state of the connection, for a screen or a health check to show. */
+  public ConnectionState connection() {
+    return session.link.state();
   }
 
   /** Ends every group and feed, and fails every unanswered request. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ public final class ClientBuilder {
   private boolean followHints = true;
   private @Nullable String cluster;
   private @Nullable Supplier<? extends CompletionStage<String>> tokens;
+  private boolean renewsTokens;
+  private Consumer<ConnectionState> onConnection = state -> {};
   private Duration timeout = Duration.ofSeconds(30);
   private @Nullable Environment environment;
 
@@ -36,7 +39,9 @@ public final class ClientBuilder {
 
   /** A token that is never replaced. */
   public ClientBuilder token(String token) {
-    return tokens(() -> CompletableFuture.completedFuture(token));
+    tokens = () -> CompletableFuture.completedFuture(token);
+    renewsTokens = false;
+    return this;
   }
 
   /**
@@ -45,6 +50,13 @@ public final class ClientBuilder {
    */
   public ClientBuilder tokens(Supplier<? extends CompletionStage<String>> source) {
     tokens = source;
+    renewsTokens = true;
+    return this;
+  }
+
+  /** Hears of each new state of the connection, on the client's thread. */
+  public ClientBuilder onConnection(Consumer<ConnectionState> listener) {
+    onConnection = listener;
     return this;
   }
 
@@ -68,7 +80,7 @@ public final class ClientBuilder {
 
   /** How long a commit, a read or a sync keeps trying. Default: 30 s. Groups try for ever. */
   public ClientBuilder timeout(Duration limit) {
-    if (!limit.isPositive()) {
+    if (limit.isNegative() || limit.isZero()) {
       throw new IllegalArgumentException("the timeout must be positive, not " + limit);
     }
     timeout = limit;
@@ -83,7 +95,9 @@ public final class ClientBuilder {
 
   /** Returns at once. The client connects in the background, and requests wait for that. */
   public Client connect() {
-    var options = new ClientOptions(nodes, followHints, cluster, tokens, timeout.toMillis());
+    var options =
+        new ClientOptions(
+            nodes, followHints, cluster, tokens, renewsTokens, onConnection, timeout.toMillis());
     if (environment != null) {
       return new Client(environment, options, () -> {});
     }

@@ -3,6 +3,7 @@ package dev.abreast.client;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,4 +13,6 @@ record ClientOptions(
     boolean followHints,
     @Nullable String cluster,
     @Nullable Supplier<? extends CompletionStage<String>> tokens,
+    boolean renewsTokens,
+    Consumer<ConnectionState> onConnection,
     long timeoutMillis) {}

@@ -1,21 +1,74 @@
 package dev.abreast.client;
 
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
-import java.util.function.Consumer;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The state behind a {@link ChangeFeed}: the last revision handed on. */
+/** The state behind a {@link ChangeFeed}, which hands a handler one revision at a time. */
 final class FeedCursor extends Subscription {
-  private final Consumer<Response.Revision> listener;
+  /** Past this many revisions and changes that wait for the handler, the feed stops reading. */
+  private static final int MOST_WAITING = 10_000;
+
+  private static final Pattern PLACE = Pattern.compile("(?:(.+):)?([0-9]{1,15})");
+
+  private final Function<Response.Revision, ? extends CompletionStage<?>> handler;
+  private final ArrayDeque<Response.Revision> waiting = new ArrayDeque<>();
+
+  /** The nodes that have been asked for history since the last revision came. */
+  private final Set<URI> asked = new HashSet<>();
+
+  private @Nullable String cluster;
+
+  /** The last revision received. */
   private long revision;
 
-  FeedCursor(Session session, long after, Consumer<Response.Revision> listener) {
-    super(session);
-    this.listener = listener;
-    revision = after;
+  private long weight;
+  private boolean handling;
+
+  /** What ended the feed. The handler gets the revisions before it first. */
+  private @Nullable Failure failure;
+
+  /** {@code after} is a revision, or the place of one. */
+  FeedCursor(
+      Session session,
+      String after,
+      Function<Response.Revision, ? extends CompletionStage<?>> handler) {
+    super(session, false);
+    Matcher parts = PLACE.matcher(after);
+    if (!parts.matches()) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, "\"" + after + "\" is neither a revision nor the place of one");
+    }
+    this.handler = handler;
+    cluster = parts.group(1);
+    revision = Long.parseLong(parts.group(2));
+  }
+
+  @Override
+  void start() {
+    String reached = session.link.cluster();
+    if (cluster == null || cluster.equals(reached)) {
+      cluster = reached;
+      super.start();
+      return;
+    }
+    String message =
+        "the place is in cluster %s, not %s; after a restore, start from a new export"
+            .formatted(cluster, reached);
+    session.fail(this, new Failure(ErrorCode.WRONG_CLUSTER, message));
   }
 
   @Override
@@ -26,27 +79,79 @@ final class FeedCursor extends Subscription {
   @Override
   void receive(Response response) {
     markServed();
-    if (response instanceof Response.Changed changed) {
-      for (Response.Revision next : changed.revisions()) {
-        if (next.revision() != revision + 1) {
-          throw new ProtocolViolation(
-              "the change feed went from revision " + revision + " to " + next.revision());
-        }
-        revision++;
-        tell(listener, next);
+    try {
+      if (response instanceof Response.Changed changed) {
+        changed.revisions().forEach(this::keep);
       }
+    } finally {
+      handle();
+    }
+    if (weight > MOST_WAITING) {
+      session.pause(this);
+    }
+  }
+
+  /** Nodes keep histories of different lengths, so each one is asked before the feed ends. */
+  boolean triesElsewhere(Failure refusal) {
+    return refusal.code() == ErrorCode.COMPACTED && session.link.moveToAnother(refusal, asked);
+  }
+
+  private void keep(Response.Revision next) {
+    if (next.revision() != revision + 1) {
+      throw new ProtocolViolation(
+          "the change feed went from revision " + revision + " to " + next.revision());
+    }
+    revision++;
+    asked.clear();
+    weight += 1 + next.changes().size();
+    String place = cluster + ":" + revision;
+    waiting.add(new Response.Revision(revision, next.timeMillis(), next.changes(), place));
+  }
+
+  private void handle() {
+    while (!handling && !isStopped() && !waiting.isEmpty()) {
+      Response.Revision next = waiting.remove();
+      weight -= 1 + next.changes().size();
+      if (weight < MOST_WAITING / 2) {
+        session.resume(this);
+      }
+      CompletableFuture<?> handled;
+      try {
+        handled = handler.apply(next).toCompletableFuture();
+      } catch (RuntimeException | Error e) {
+        handled = CompletableFuture.failedFuture(e);
+      }
+      if (!handled.isDone() || handled.isCompletedExceptionally()) {
+        handling = true;
+        Futures.whenDone(
+            handled,
+            (result, error) -> session.submit(() -> onHandled(error), () -> ended.complete(null)));
+      }
+    }
+    if (failure != null && (!handling || isStopped())) {
+      super.onFailed(failure);
+    }
+  }
+
+  private void onHandled(@Nullable Throwable error) {
+    handling = false;
+    if (error == null) {
+      handle();
+    } else {
+      // Going on would lose a revision that the consumer has not dealt with.
+      ended.completeExceptionally(error);
+      close();
     }
   }
 
   @Override
-  void onInterrupted(String reason) {}
-
-  /** Going on would lose a revision that the consumer has not dealt with. */
-  @Override
-  void onListenerFailed(RuntimeException error) {
-    ended.completeExceptionally(error);
-    close();
+  void onFailed(Failure reason) {
+    failure = reason;
+    handle();
   }
+
+  @Override
+  void onInterrupted(String reason) {}
 
   void close() {
     close(new Failure(ErrorCode.UNAVAILABLE, "the change feed is closed"));

@@ -5,7 +5,6 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Request;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,17 +39,26 @@ public final class Group implements AutoCloseable {
    * fails, the group goes on as it was.
    */
   public CompletableFuture<GroupState> modify(Map<String, Member> set, List<String> drop) {
-    var request = new Request.Modify(0, new LinkedHashMap<>(set), List.copyOf(drop));
+    var request = new Request.Modify(0, Parameters.detach(set), List.copyOf(drop));
     Client.encode(request);
     return submit(done -> watch.modify(request.set(), request.drop(), done));
   }
 
   /**
    * Completes when the group or its client is closed. Fails with an {@link AbreastException} if the
-   * cluster ends the group for good, as for a faulty query.
+   * cluster ends the group for good, as for a faulty query, or if the client was already closed.
    */
   public CompletableFuture<Void> ended() {
     return watch.ended.copy();
+  }
+
+  /** Frees the node of the group, whose state stays and turns stale, until it is resumed. */
+  public void pause() {
+    watch.session.submit(() -> watch.session.pause(watch), () -> {});
+  }
+
+  public void resume() {
+    watch.session.submit(() -> watch.session.resume(watch), () -> {});
   }
 
   @Override

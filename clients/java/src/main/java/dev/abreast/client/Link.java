@@ -1,5 +1,6 @@
 package dev.abreast.client;
 
+import dev.abreast.client.ConnectionState.Status;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Protocol;
@@ -9,6 +10,8 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one working connection to some node of one cluster. Owned by the client's thread. */
@@ -19,28 +22,37 @@ final class Link {
   /** How long a new client waits for a hinted node before it stays where it is. */
   private static final long SPREAD_MILLIS = 500;
 
+  /** A token that came too early may be good a moment later. */
+  private static final long TOKEN_WAIT_MILLIS = 1000;
+
   private static final int MOST_HELLO_PATIENCE = 5;
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
 
+  /** A connection that the client did not choose to end, to the node that has this name. */
+  record Loss(String name, long heardAtMillis) {}
+
   /** What a link tells its session. */
   interface Listener {
+    void onState(ConnectionState state);
+
     void onConnected(Response.Hello hello);
 
     void onResponse(Response response);
 
-    /** Messages wait this long for the client's own thread. */
-    void onBacklog(long millis);
+    /** A message has been arriving, or waiting for the client's thread, for this long. */
+    void onSlowMessage(long millis);
 
-    void onDisconnected(String reason);
+    void onDisconnected(String reason, @Nullable Loss loss);
 
-    /** The nodes turn this client away, and waiting will not help. */
-    void onRejected(Failure failure);
+    /** The nodes turn this client away. If that may pass, groups and feeds wait for it. */
+    void onRejected(Failure failure, boolean mayPass);
   }
 
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Listener listener;
   private final @Nullable Tokens tokens;
+  private final boolean renewsTokens;
   private Environment.Timer redial = Environment.Timer.NONE;
   private @Nullable Connection current;
 
@@ -48,18 +60,18 @@ final class Link {
   private @Nullable Connection spare;
 
   private @Nullable String cluster;
-  private boolean hasSpread;
+  private boolean hasBeenGreeted;
   private int failures;
   private int silences;
   private int rejections;
-  private String lastProblem = "no node has answered yet";
-  private volatile @Nullable URI connectedNode;
+  private volatile ConnectionState state = new ConnectionState(Status.CONNECTING, null, null);
 
   Link(Environment environment, ClientOptions options, Listener listener) {
     this.environment = environment;
     this.listener = listener;
     nodes = new NodeDirectory(environment, options.nodes(), options.followHints());
     cluster = options.cluster();
+    renewsTokens = options.renewsTokens();
     tokens =
         options.tokens() == null ? null : new Tokens(environment, options.tokens(), this::present);
   }
@@ -68,17 +80,27 @@ final class Link {
     if (tokens != null) {
       tokens.renew();
     }
-    dial();
+    dial(nodes.next());
   }
 
-  /** Null between connections. Any thread may ask. */
-  @Nullable URI connectedNode() {
-    return connectedNode;
+  /** Any thread may ask. */
+  ConnectionState state() {
+    return state;
+  }
+
+  /** The name that the node in use gives itself, or null between connections. */
+  @Nullable String nodeName() {
+    return current == null || current.hello == null ? null : current.hello.node();
+  }
+
+  /** The cluster that this client keeps to, once it is known. */
+  @Nullable String cluster() {
+    return cluster;
   }
 
   /** Why the last connection ended or failed. */
   String lastProblem() {
-    return lastProblem;
+    return Objects.requireNonNullElse(state.cause(), "no node has answered yet");
   }
 
   /** Sends on the current connection, if there is one. */
@@ -94,34 +116,68 @@ final class Link {
     silences = 0;
   }
 
-  /** Leaves the current node, and tries another after a back-off of at least this long. */
-  void move(String reason, long leastWaitMillis) {
+  /** Leaves a node that has refused something. */
+  void move(Failure refusal) {
+    move(describe(refusal), refusal.retryAfterMillis(), null, null, false);
+  }
+
+  /**
+   * Leaves a node that has refused something for one that is not in {@code asked}, and adds both to
+   * it. Says whether there was one.
+   */
+  boolean moveToAnother(Failure refusal, Set<URI> asked) {
+    if (current != null) {
+      asked.add(current.node);
+    }
+    URI to = nodes.all().filter(node -> !asked.contains(node)).findFirst().orElse(null);
+    if (to != null) {
+      asked.add(to);
+      move(describe(refusal), 0, to, null, false);
+    }
+    return to != null;
+  }
+
+  private static String describe(Failure refusal) {
+    return "answered " + refusal.code().wireName() + ": " + refusal.message();
+  }
+
+  /** Leaves the current node, and tries another, or {@code to}, after at least this long. */
+  private void move(
+      String reason,
+      long leastWaitMillis,
+      @Nullable URI to,
+      @Nullable Loss loss,
+      boolean isRejection) {
     Connection left = current;
     if (left == null) {
       return;
     }
     current = null;
-    connectedNode = null;
     left.close();
     nodes.failed(left.node);
-    lastProblem = left.node + " " + reason;
-    LOG.log(System.Logger.Level.DEBUG, lastProblem);
+    String cause = left.node + " " + reason;
+    LOG.log(System.Logger.Level.DEBUG, cause);
     if (spare != null && spare.hello != null) {
       settle(spare, spare.hello);
       return;
     }
     long backoffMillis = Backoff.RECONNECT.delayMillis(failures++, environment.random());
-    redial = environment.schedule(Math.max(0, leastWaitMillis) + backoffMillis, this::dial);
+    redial =
+        environment.schedule(
+            Math.max(0, leastWaitMillis) + backoffMillis,
+            () -> dial(to == null ? nodes.next() : to));
+    Status trying = hasBeenGreeted ? Status.RECONNECTING : Status.CONNECTING;
+    enter(new ConnectionState(isRejection ? Status.REFUSED : trying, null, cause));
     if (left.hello != null) {
-      listener.onDisconnected(lastProblem);
+      listener.onDisconnected(cause, loss);
     }
   }
 
-  /** Leaves a node that has refused something. */
-  void move(Failure refusal) {
-    move(
-        "answered " + refusal.code().wireName() + ": " + refusal.message(),
-        refusal.retryAfterMillis());
+  private void enter(ConnectionState next) {
+    if (!next.equals(state)) {
+      state = next;
+      listener.onState(next);
+    }
   }
 
   void close() {
@@ -134,19 +190,20 @@ final class Link {
       tokens.close();
     }
     current = null;
-    connectedNode = null;
+    enter(new ConnectionState(Status.CLOSED, null, state.cause()));
   }
 
-  private void dial() {
+  private void dial(URI node) {
     // In a storm of connections a healthy node may be slow to greet, so patience grows with
     // silences.
     int patience = Math.min(1 + silences / nodes.size(), MOST_HELLO_PATIENCE);
-    current = new Connection(nodes.next(), SILENCE_MILLIS * patience);
+    current = new Connection(node, SILENCE_MILLIS * patience);
   }
 
   private void present(String token) {
     if (current != null && current.isOpen) {
       current.socket.send(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)));
+      current.hasSentToken = true;
     }
   }
 
@@ -154,7 +211,7 @@ final class Link {
     if (response instanceof Response.Refused refused) {
       nodes.learn(refused.nodes());
       if (refused.id() == Protocol.NO_ID || refused.failure().code() == ErrorCode.UNAUTHORIZED) {
-        refuse(refused.failure());
+        refuse(connection, refused.failure());
         return;
       }
     }
@@ -165,30 +222,31 @@ final class Link {
     }
   }
 
-  /** Takes a refusal of the whole connection. */
-  private void refuse(Failure failure) {
-    if (failure.code().isTransient()) {
+  /** Takes a refusal of the whole connection. Work is given up once there is nothing to try. */
+  private void refuse(Connection connection, Failure failure) {
+    boolean isAboutToken = failure.code() == ErrorCode.UNAUTHORIZED && tokens != null;
+    // A node that got no token has judged none.
+    if (failure.code().isTransient() || (isAboutToken && !connection.hasSentToken)) {
       move(failure);
-    } else if (failure.code() == ErrorCode.UNAUTHORIZED && tokens != null) {
-      reject(failure, 2);
-      tokens.renew();
-    } else {
-      reject(failure, failure.code() == ErrorCode.UNAUTHORIZED ? 1 : nodes.size());
+      return;
     }
-  }
-
-  /** Moves on, and gives up on the session's work once this has happened so often in a row. */
-  private void reject(Failure failure, int attempts) {
-    boolean hasFallback = spare != null;
-    move(failure);
-    if (!hasFallback && ++rejections >= attempts) {
-      listener.onRejected(failure);
+    int attempts = failure.code() != ErrorCode.UNAUTHORIZED ? nodes.size() : isAboutToken ? 2 : 1;
+    boolean isRejection = spare == null && ++rejections >= attempts;
+    long leastWaitMillis = isAboutToken && connection.hello == null ? TOKEN_WAIT_MILLIS : 0;
+    move(describe(failure), leastWaitMillis, null, null, isRejection);
+    if (isAboutToken && tokens != null) {
+      tokens.renew();
+    }
+    if (isRejection) {
+      // A source that has given a good token before is likely to give one again.
+      listener.onRejected(failure, isAboutToken && renewsTokens && hasBeenGreeted);
     }
   }
 
   private void greet(Connection connection, Response.Hello hello) {
     if (hello.protocol() != Protocol.VERSION) {
       refuse(
+          connection,
           new Failure(
               ErrorCode.UNSUPPORTED,
               "the node speaks protocol %d, and this client speaks %d"
@@ -197,6 +255,7 @@ final class Link {
     }
     if (cluster != null && !cluster.equals(hello.cluster())) {
       refuse(
+          connection,
           new Failure(
               ErrorCode.WRONG_CLUSTER,
               "the node is in cluster %s, and this client's revisions are those of %s"
@@ -209,8 +268,8 @@ final class Link {
     connection.watchSilence(SILENCE_MILLIS);
     nodes.reached(connection.node);
     nodes.learn(hello.nodes());
-    URI home = hasSpread ? connection.node : nodes.spreadFrom(connection.node);
-    hasSpread = true;
+    URI home = hasBeenGreeted ? connection.node : nodes.spreadFrom(connection.node);
+    hasBeenGreeted = true;
     if (home.equals(connection.node)) {
       dropSpare();
       settle(connection, hello);
@@ -223,7 +282,7 @@ final class Link {
   private void settle(Connection connection, Response.Hello hello) {
     spare = null;
     current = connection;
-    connectedNode = connection.node;
+    enter(new ConnectionState(Status.CONNECTED, connection.node, state.cause()));
     listener.onConnected(hello);
   }
 
@@ -239,9 +298,11 @@ final class Link {
     final URI node;
     final Environment.Socket socket;
     boolean isOpen;
+    boolean hasSentToken;
     Response.@Nullable Hello hello;
     private Environment.Timer watchdog = Environment.Timer.NONE;
     private long heardAtMillis = environment.monotonicMillis();
+    private @Nullable Long firstPartAtMillis;
 
     Connection(URI node, long helloMillis) {
       this.node = node;
@@ -258,9 +319,9 @@ final class Link {
       }
       silences++;
       if (hello == null && isOpen && tokens == null) {
-        onClose("sent no greeting in " + limitMillis + " ms; it may want a token");
+        end("sent no greeting in " + limitMillis + " ms; it may want a token");
       } else {
-        onClose("was silent for " + limitMillis + " ms");
+        end("was silent for " + limitMillis + " ms");
       }
     }
 
@@ -281,18 +342,23 @@ final class Link {
     @Override
     public void onProgress() {
       heardAtMillis = environment.monotonicMillis();
+      if (firstPartAtMillis == null) {
+        firstPartAtMillis = heardAtMillis;
+      }
+      onBacklog(heardAtMillis - firstPartAtMillis);
     }
 
     @Override
     public void onBacklog(long millis) {
-      if (this == current) {
-        listener.onBacklog(millis);
+      if (this == current && hello != null) {
+        listener.onSlowMessage(millis);
       }
     }
 
     @Override
     public void onMessage(byte[] message) {
       onProgress();
+      firstPartAtMillis = null;
       if (this != current) {
         return;
       }
@@ -306,8 +372,13 @@ final class Link {
 
     @Override
     public void onClose(String reason) {
+      heardAtMillis = environment.monotonicMillis();
+      end(reason);
+    }
+
+    private void end(String reason) {
       if (this == current) {
-        move(reason, 0);
+        move(reason, 0, null, hello == null ? null : new Loss(hello.node(), heardAtMillis), false);
       } else if (this == spare) {
         dropSpare();
       }

@@ -111,7 +111,8 @@ final class NodeDirectory {
     return draw(nodes);
   }
 
-  private Stream<URI> all() {
+  /** The caller's addresses, and then the hints. */
+  Stream<URI> all() {
     return Stream.concat(seeds.stream(), hints.stream()).distinct();
   }
 

@@ -2,6 +2,7 @@ package dev.abreast.client;
 
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Response;
+import org.jspecify.annotations.Nullable;
 
 /** Work that outlives a connection. Its session calls it, on the client's thread. */
 abstract sealed class Operation permits Call, Subscription {
@@ -15,8 +16,29 @@ abstract sealed class Operation permits Call, Subscription {
 
   Environment.Timer retry = Environment.Timer.NONE;
 
-  Operation(Session session) {
+  /** Whether it makes no attempts for now. */
+  boolean paused;
+
+  /** Present if it has a node evaluate queries. */
+  final @Nullable Suspicion suspicion;
+
+  Operation(Session session, boolean hasQueries) {
     this.session = session;
+    suspicion = hasQueries ? new Suspicion(session.environment) : null;
+  }
+
+  /** The node is done evaluating its queries. */
+  void markAnswered() {
+    if (suspicion != null) {
+      suspicion.onAnswered();
+    }
+  }
+
+  /** The node has been given queries to evaluate. */
+  void markWorking() {
+    if (suspicion != null) {
+      suspicion.onStarted();
+    }
   }
 
   /** Makes an attempt on the current connection. */

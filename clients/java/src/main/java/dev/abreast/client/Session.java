@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unfinished operations of a client, which it starts again, in their first order, on each new
@@ -22,10 +24,14 @@ final class Session implements Link.Listener {
 
   static final Failure CLOSED = new Failure(ErrorCode.UNAVAILABLE, "the client is closed");
 
+  private static final System.Logger LOG = System.getLogger(Client.class.getName());
+
   final Environment environment;
   final Link link;
+  final Delay delay;
   final long timeoutMillis;
 
+  private final Consumer<ConnectionState> onConnection;
   private final AtomicLong lastId = new AtomicLong();
   private final Set<Operation> operations = new LinkedHashSet<>();
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
@@ -39,6 +45,17 @@ final class Session implements Link.Listener {
     this.environment = environment;
     timeoutMillis = options.timeoutMillis();
     link = new Link(environment, options, this);
+    delay = new Delay(environment, this::probe);
+    onConnection = options.onConnection();
+  }
+
+  /** Calls the caller's code, whose faults must not break the client's state. */
+  static <T> void tell(Consumer<T> listener, T event) {
+    try {
+      listener.accept(event);
+    } catch (RuntimeException e) {
+      LOG.log(System.Logger.Level.ERROR, "a listener threw an exception", e);
+    }
   }
 
   /** Any thread may call this. */
@@ -75,8 +92,9 @@ final class Session implements Link.Listener {
     if (!closed) {
       closed = true;
       environment.execute(() -> {
+        subscriptions.forEach(Subscription::stop);
         link.close();
-        onRejected(CLOSED);
+        onRejected(CLOSED, false);
       });
     }
   }
@@ -91,8 +109,36 @@ final class Session implements Link.Listener {
     if (operation instanceof Subscription subscription) {
       subscriptions.add(subscription);
     }
-    if (link.connectedNode() != null) {
+    start(operation);
+  }
+
+  private void start(Operation operation) {
+    String node = link.nodeName();
+    if (node == null || operation.paused) {
+      return;
+    }
+    long holdMillis = operation.suspicion == null ? 0 : operation.suspicion.holdMillis(node);
+    if (holdMillis > 0) {
+      operation.retry = environment.schedule(holdMillis, () -> start(operation));
+    } else {
+      operation.markWorking();
       operation.start();
+    }
+  }
+
+  /** Ends a group's or a feed's attempt, and makes no other until it is resumed. */
+  void pause(Subscription subscription) {
+    if (subscriptions.contains(subscription) && !subscription.paused) {
+      subscription.paused = true;
+      unsubscribe(subscription);
+      interrupt(subscription, "the group is paused", null);
+    }
+  }
+
+  void resume(Subscription subscription) {
+    if (subscription.paused && subscriptions.contains(subscription)) {
+      subscription.paused = false;
+      start(subscription);
     }
   }
 
@@ -107,8 +153,27 @@ final class Session implements Link.Listener {
     link.send(RequestJson.encode(request));
   }
 
-  boolean isAttempting(Operation operation) {
-    return attempts.containsKey(operation.id);
+  /** Ends its attempt, if it has one. */
+  void unsubscribe(Subscription subscription) {
+    if (attempts.remove(subscription.id) != null) {
+      send(new Request.Unsubscribe(subscription.id));
+    }
+  }
+
+  /** Ending a group that doesn't exist is the cheapest request that has an answer. */
+  private long probe() {
+    long id = newId();
+    send(new Request.Unsubscribe(id));
+    return id;
+  }
+
+  /** Has every group look again at whether it is live. */
+  void reviewGroups() {
+    for (Subscription subscription : subscriptions) {
+      if (subscription instanceof Watch watch) {
+        watch.review();
+      }
+    }
   }
 
   /** Forgets an operation, and says whether it was unfinished. */
@@ -133,9 +198,14 @@ final class Session implements Link.Listener {
   }
 
   @Override
+  public void onState(ConnectionState state) {
+    tell(onConnection, state);
+  }
+
+  @Override
   public void onConnected(Response.Hello hello) {
     newestRevision = Math.max(newestRevision, hello.revision());
-    List.copyOf(operations).forEach(Operation::start);
+    List.copyOf(operations).forEach(this::start);
   }
 
   @Override
@@ -148,6 +218,8 @@ final class Session implements Link.Listener {
         noteProgress(response);
         operation.receive(response);
       }
+    } else if (delay.onAnswer(response.id())) {
+      reviewGroups();
     }
     if (!lagging.isEmpty()) {
       // A congested socket delays notices, so only a quiet one or the group's own push ends a lag.
@@ -159,21 +231,24 @@ final class Session implements Link.Listener {
   }
 
   private void noteProgress(Response response) {
-    long revision =
-        switch (response) {
-          case Response.Committed committed -> committed.revision();
-          case Response.Result result -> result.revision();
-          case Response.Push push -> push.revision();
-          default -> 0;
-        };
-    newestRevision = Math.max(newestRevision, revision);
-    if (response instanceof Response.Committed) {
+    long revision = 0;
+    if (response instanceof Response.Push push) {
+      revision = push.revision();
+    } else if (response instanceof Response.Result result) {
+      revision = result.revision();
+    } else if (response instanceof Response.Committed committed) {
+      revision = committed.revision();
       writtenRevision = Math.max(writtenRevision, revision);
     }
+    newestRevision = Math.max(newestRevision, revision);
   }
 
   /** A node that still serves a group is worth keeping, so the operation tries it again. */
   private void refuse(Operation operation, Failure failure) {
+    operation.markAnswered();
+    if (operation instanceof FeedCursor feed && feed.triesElsewhere(failure)) {
+      return;
+    }
     if (!failure.code().isTransient()) {
       if (operation instanceof Call<?> call) {
         call.onAnswered(failure);
@@ -190,30 +265,37 @@ final class Session implements Link.Listener {
     }
     long backoffMillis = Backoff.RETRY.delayMillis(operation.failures++, environment.random());
     long delayMillis = Math.max(0, failure.retryAfterMillis()) + backoffMillis;
-    operation.retry = environment.schedule(delayMillis, operation::start);
+    operation.retry = environment.schedule(delayMillis, () -> start(operation));
   }
 
-  /** A node cannot warn of this in time: its notice would wait behind the old pushes. */
   @Override
-  public void onBacklog(long millis) {
-    for (Subscription subscription : subscriptions) {
-      if (subscription instanceof Watch watch) {
-        watch.receive(new Response.Lagging(watch.id, millis));
+  public void onSlowMessage(long millis) {
+    if (delay.onWait(millis)) {
+      reviewGroups();
+    }
+  }
+
+  @Override
+  public void onDisconnected(String reason, Link.@Nullable Loss loss) {
+    attempts.clear();
+    delay.onDisconnected();
+    List.copyOf(operations).forEach(operation -> interrupt(operation, reason, loss));
+  }
+
+  private static void interrupt(Operation operation, String reason, Link.@Nullable Loss loss) {
+    operation.retry.cancel();
+    if (operation.suspicion != null) {
+      operation.suspicion.onDisconnected(loss);
+    }
+    operation.onDisconnected(reason);
+  }
+
+  @Override
+  public void onRejected(Failure failure, boolean mayPass) {
+    for (Operation operation : List.copyOf(operations)) {
+      if (!(mayPass && operation instanceof Subscription)) {
+        fail(operation, failure);
       }
     }
-  }
-
-  @Override
-  public void onDisconnected(String reason) {
-    attempts.clear();
-    for (Operation operation : List.copyOf(operations)) {
-      operation.retry.cancel();
-      operation.onDisconnected(reason);
-    }
-  }
-
-  @Override
-  public void onRejected(Failure failure) {
-    List.copyOf(operations).forEach(operation -> fail(operation, failure));
   }
 }

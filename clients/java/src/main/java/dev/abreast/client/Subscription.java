@@ -5,21 +5,21 @@ import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** An operation with many answers. Each attempt has a new id, so late ones are never mixed in. */
 abstract sealed class Subscription extends Operation permits Watch, FeedCursor {
-  private static final System.Logger LOG = System.getLogger(Client.class.getName());
-
   final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   /** Set by any thread, so that a listener hears nothing after its own call to close. */
   private volatile boolean closing;
 
+  /** Whether its owner is ending it, and needs no error. */
+  private volatile boolean stopped;
+
   private boolean served;
 
-  Subscription(Session session) {
-    super(session);
+  Subscription(Session session, boolean hasQueries) {
+    super(session, hasQueries);
   }
 
   /** The request that starts or resumes it. */
@@ -59,7 +59,7 @@ abstract sealed class Subscription extends Operation permits Watch, FeedCursor {
   @Override
   void onFailed(Failure failure) {
     onDisconnected(failure.message());
-    if (closing || failure.equals(Session.CLOSED)) {
+    if (stopped) {
       ended.complete(null);
     } else {
       ended.completeExceptionally(new AbreastException(failure));
@@ -68,30 +68,25 @@ abstract sealed class Subscription extends Operation permits Watch, FeedCursor {
 
   /** Ends it at the caller's wish. Any thread may call this. */
   void close(Failure reason) {
+    stop();
     closing = true;
     session.submit(
         () -> {
-          if (session.isAttempting(this)) {
-            session.send(new Request.Unsubscribe(id));
-          }
+          session.unsubscribe(this);
           session.fail(this, reason);
         },
         () -> {});
   }
 
-  /** Calls the caller's code, whose faults must not break the client's state. */
-  <T> void tell(Consumer<T> listener, T event) {
-    if (closing) {
-      return;
-    }
-    try {
-      listener.accept(event);
-    } catch (RuntimeException e) {
-      onListenerFailed(e);
-    }
+  void stop() {
+    stopped = true;
   }
 
-  void onListenerFailed(RuntimeException error) {
-    LOG.log(System.Logger.Level.ERROR, "a listener threw an exception", error);
+  boolean isStopped() {
+    return stopped;
+  }
+
+  boolean isClosing() {
+    return closing;
   }
 }

@@ -24,6 +24,9 @@ final class Tokens {
   private @Nullable String token;
   private boolean closed;
 
+  /** How far the nodes' clock, which decides when a token expires, is ahead of this machine's. */
+  private long skewMillis;
+
   Tokens(
       Environment environment,
       Supplier<? extends CompletionStage<String>> source,
@@ -44,6 +47,14 @@ final class Tokens {
     fetch();
   }
 
+  /** Learns a node's time of day. */
+  void setClock(long timeMillis) {
+    skewMillis = timeMillis - environment.unixMillis();
+    if (token != null) {
+      fetchBeforeExpiry(token);
+    }
+  }
+
   void close() {
     closed = true;
     refresh.cancel();
@@ -51,28 +62,31 @@ final class Tokens {
 
   private void fetch() {
     fetchIn(FETCH_TIMEOUT_MILLIS);
-    var _ =
-        CompletableFuture.completedFuture(source)
-            .<String>thenCompose(Supplier::get)
-            .whenComplete((fetched, error) -> environment.execute(() -> accept(fetched, error)));
+    Futures.whenDone(
+        CompletableFuture.completedFuture(source).<String>thenCompose(Supplier::get),
+        (fetched, error) -> environment.execute(() -> accept(fetched, error)));
   }
 
   private void accept(@Nullable String fetched, @Nullable Throwable error) {
     if (closed) {
       return;
     }
-    if (fetched == null) {
+    if (fetched == null || fetched.isEmpty()) {
       LOG.log(System.Logger.Level.WARNING, "the token source failed; asking it again", error);
       fetchIn(LEAST_WAIT_MILLIS);
       return;
     }
-    refresh.cancel();
-    expiryMillis(fetched)
-        .ifPresent(at -> fetchIn(Math.max(LEAST_WAIT_MILLIS, (at - environment.unixMillis()) / 2)));
+    fetchBeforeExpiry(fetched);
     if (!fetched.equals(token)) {
       token = fetched;
       onNewToken.accept(fetched);
     }
+  }
+
+  private void fetchBeforeExpiry(String held) {
+    refresh.cancel();
+    long nowMillis = environment.unixMillis() + skewMillis;
+    expiryMillis(held).ifPresent(at -> fetchIn(Math.max(LEAST_WAIT_MILLIS, (at - nowMillis) / 2)));
   }
 
   private void fetchIn(long delayMillis) {

@@ -53,7 +53,7 @@ final class Watch extends Subscription {
   private long lagHeardAtMillis;
 
   Watch(Session session, Map<String, Member> members, Consumer<GroupState> listener) {
-    super(session);
+    super(session, true);
     this.members = members;
     this.listener = listener;
   }
@@ -73,35 +73,33 @@ final class Watch extends Subscription {
 
   @Override
   void receive(Response response) {
-    switch (response) {
-      case Response.Subscribed _ -> onSubscribed();
-      case Response.Push push -> onPush(push);
-      case Response.Lagging lagging -> {
-        lag = lagging;
-        lagHeardAtMillis = session.environment.monotonicMillis();
-        session.trackLag(this);
-        mark(lagReason());
-      }
-      case Response.Refused refused -> {
-        if (!modifies.isEmpty()) {
-          modifies.remove().done().completeExceptionally(new AbreastException(refused.failure()));
-          sendModify();
-        }
-      }
-      default -> {}
+    if (response instanceof Response.Push push) {
+      onPush(push);
+    } else if (response instanceof Response.Subscribed) {
+      onSubscribed();
+    } else if (response instanceof Response.Lagging lagging) {
+      lag = lagging;
+      lagHeardAtMillis = session.environment.monotonicMillis();
+      session.trackLag(this);
+      mark(staleReason());
+    } else if (response instanceof Response.Refused refused && !modifies.isEmpty()) {
+      markAnswered();
+      modifies.remove().done().completeExceptionally(new AbreastException(refused.failure()));
+      sendModify();
     }
   }
 
   private void onSubscribed() {
     markServed();
-    sendModify();
-    syncs.forEach(sync -> session.send(new Request.Sync(id, sync.min())));
     // With nothing newer, no push follows. With something newer, only the push makes it live.
     GroupState held = state;
-    if (held != null && fingerprint != null && held.revision() >= session.newestRevision()) {
-      caughtUp = true;
-      mark(lagReason());
+    caughtUp = held != null && fingerprint != null && held.revision() >= session.newestRevision();
+    if (caughtUp) {
+      markAnswered();
     }
+    sendModify();
+    syncs.forEach(sync -> session.send(new Request.Sync(id, sync.min())));
+    review();
   }
 
   private void onPush(Response.Push push) {
@@ -113,14 +111,24 @@ final class Watch extends Subscription {
     Set<String> replaced = modify == null ? Set.of() : modify.set().keySet();
     var results = Pushes.apply(state, push, next.keySet(), replaced);
     members = next;
-    fingerprint =
-        switch (push) {
-          case Response.Snapshot snapshot -> snapshot.fingerprint();
-          case Response.Delta delta -> modify == null ? heldFingerprint : delta.fingerprint();
-        };
+    boolean hasChanges = true;
+    if (push instanceof Response.Snapshot snapshot) {
+      fingerprint = snapshot.fingerprint();
+    } else if (push instanceof Response.Delta delta) {
+      fingerprint = modify == null ? heldFingerprint : delta.fingerprint();
+      hasChanges = !delta.members().isEmpty();
+    }
+    boolean isNews = caughtUp && modify == null && hasChanges;
+    boolean turnsLate = session.delay.onPush(push.timeMillis(), isNews);
+    if (modify != null || modifies.isEmpty()) {
+      markAnswered();
+    }
     caughtUp = true;
-    var now = new GroupState(push.revision(), push.timeMillis(), results, lagReason());
+    var now = new GroupState(push.revision(), push.timeMillis(), results, staleReason());
     publish(now);
+    if (turnsLate) {
+      session.reviewGroups();
+    }
     if (modify != null) {
       version++;
       modifies.remove().done().complete(now);
@@ -171,6 +179,7 @@ final class Watch extends Subscription {
   private void sendModify() {
     Modify next = modifies.peek();
     if (next != null && isServed()) {
+      markWorking();
       session.send(new Request.Modify(id, next.set(), next.drop()));
     }
   }
@@ -191,7 +200,6 @@ final class Watch extends Subscription {
   }
 
   private void giveUp(long min, CompletableFuture<GroupState> done) {
-
     String message = "no push at revision " + min + " or later in " + session.timeoutMillis + " ms";
     done.completeExceptionally(
         isServed()
@@ -206,15 +214,22 @@ final class Watch extends Subscription {
     if (lag != null
         && session.environment.monotonicMillis() - lagHeardAtMillis >= LAG_OVER_MILLIS) {
       lag = null;
-      if (caughtUp) {
-        mark(null);
-      }
+      review();
     }
     return lag == null;
   }
 
-  private @Nullable String lagReason() {
-    return lag == null ? null : "the group is " + lag.millis() + " ms behind the cluster";
+  /** Looks again at whether it is live. */
+  void review() {
+    if (caughtUp) {
+      mark(staleReason());
+    }
+  }
+
+  private @Nullable String staleReason() {
+    return lag == null
+        ? session.delay.reason()
+        : "the group is " + lag.millis() + " ms behind the cluster";
   }
 
   @Override
@@ -249,6 +264,8 @@ final class Watch extends Subscription {
 
   private void publish(GroupState next) {
     state = next;
-    tell(listener, next);
+    if (!isClosing()) {
+      Session.tell(listener, next);
+    }
   }
 }

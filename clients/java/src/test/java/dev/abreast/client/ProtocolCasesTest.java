@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,8 +20,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -64,6 +68,9 @@ class ProtocolCasesTest {
     final Map<Object, ArrayDeque<GroupState>> states = new HashMap<>();
     final List<Long> fed = new ArrayList<>();
     GroupState lastState;
+    String lastPlace;
+    CompletableFuture<Void> handling;
+    ConnectionState told;
 
     Player(Map<String, Object> scenario, long seed) {
       world = new FakeEnvironment(seed);
@@ -73,7 +80,8 @@ class ProtocolCasesTest {
         var tokens = list.iterator();
         builder.tokens(() -> CompletableFuture.completedFuture((String) tokens.next()));
       }
-      client = builder.environment(world).connect();
+      client = builder.environment(world).onConnection(state -> told = state).connect();
+      told = client.connection();
     }
 
     void play(Map<String, Object> step) {
@@ -83,7 +91,9 @@ class ProtocolCasesTest {
       switch (kind) {
         case "watch" -> {
           states.put(subject, new ArrayDeque<>());
-          groups.put(subject, client.watch(members(step.get("members")), states.get(subject)::add));
+          Map<String, Member> given = members(step.get("members"));
+          groups.put(subject, client.watch(given, states.get(subject)::add));
+          spoil(given);
           outcomes.put(subject, groups.get(subject).ended());
         }
         case "query" -> {
@@ -98,15 +108,31 @@ class ProtocolCasesTest {
           outcomes.put(subject, client.commit(RequestJson.decodeCommit(body, 0, body.length, "")));
         }
         case "changes" -> {
-          var feed = client.changes((Long) step.get("after"), next -> fed.add(next.revision()));
+          String after = step.get("after").toString();
+          ChangeFeed feed =
+              step.containsKey("slow")
+                  ? client.changesAsync(after, this::handleSlowly)
+                  : client.changes(after, this::handle);
           outcomes.put(subject, feed.ended());
         }
-        case "modify" ->
-            outcomes.put(
-                subject,
-                groups
-                    .get(step.get("group"))
-                    .modify(members(step.get("set")), (List<String>) step.get("drop")));
+        case "handled" -> {
+          if (step.get("code") instanceof String code) {
+            var failure = ErrorCode.valueOf(code.toUpperCase(Locale.ROOT));
+            handling.completeExceptionally(new AbreastException(failure, code));
+          } else {
+            handling.complete(null);
+          }
+        }
+        case "modify" -> {
+          Map<String, Member> given = members(step.get("set"));
+          Group group = groups.get(step.get("group"));
+          outcomes.put(subject, group.modify(given, (List<String>) step.get("drop")));
+          spoil(given);
+        }
+        case "pause" -> groups.get(subject).pause();
+        case "resume" -> groups.get(subject).resume();
+        case "close" -> client.close();
+        case "part" -> world.socket().listener.onProgress();
         case "sync" ->
             outcomes.put(subject, groups.get(step.get("group")).sync((Long) step.get("min")));
         case "stop" -> groups.get(subject).close();
@@ -117,7 +143,8 @@ class ProtocolCasesTest {
         }
         case "greet" -> {
           var hello = new HashMap<>(step);
-          hello.putAll(Map.of("op", "hello", "protocol", 1, "node", "n", "revision", subject));
+          hello.putAll(Map.of("op", "hello", "protocol", 1, "revision", subject));
+          hello.putIfAbsent("node", "n");
           hello.putIfAbsent("cluster", "c");
           world.socket().listener.onMessage(ValueJson.encode(hello));
         }
@@ -125,6 +152,29 @@ class ProtocolCasesTest {
         case "drop" -> world.socket().listener.onClose((String) subject);
         case "wait" -> world.advance((Long) subject);
         default -> expect(kind, subject, step);
+      }
+    }
+
+    void handle(Response.Revision next) {
+      fed.add(next.revision());
+      lastPlace = next.place();
+    }
+
+    CompletionStage<Void> handleSlowly(Response.Revision next) {
+      handle(next);
+      handling = new CompletableFuture<>();
+      return handling;
+    }
+
+    /** Changes the parameters, as a caller that uses its objects again would. */
+    static void spoil(Map<String, Member> members) {
+      for (Member member : members.values()) {
+        for (Object value : member.params().values()) {
+          if (value instanceof List<?> list) {
+            list.clear();
+          }
+        }
+        member.params().clear();
       }
     }
 
@@ -141,7 +191,15 @@ class ProtocolCasesTest {
         case "state" -> expectState(states.get(subject).remove(), step);
         case "fed" -> {
           assertThat(fed).isEqualTo(step.get("revisions"));
+          assertThat(lastPlace).isEqualTo(step.getOrDefault("place", lastPlace));
           fed.clear();
+        }
+        case "connection" -> {
+          assertThat(told).isEqualTo(client.connection());
+          assertThat(told.status().name()).isEqualToIgnoringCase((String) subject);
+          if (step.get("cause") instanceof String cause) {
+            assertThat(told.cause()).contains(cause);
+          }
         }
         case "pending" -> assertThat(outcomes.get(subject)).isNotDone();
         case "done" -> {
@@ -156,6 +214,9 @@ class ProtocolCasesTest {
         case "failed" -> {
           var error = (AbreastException) outcomes.get(subject).exceptionNow();
           assertThat(error.code().wireName()).isEqualTo(step.get("code"));
+          if (step.get("without") instanceof String words) {
+            assertThat(error).hasMessageNotContaining(words);
+          }
         }
         default -> throw new AssertionError("no such step: " + kind);
       }
@@ -202,7 +263,14 @@ class ProtocolCasesTest {
 
     static Map<String, Member> members(Object json) {
       byte[] body = ValueJson.encode(Map.of("members", json));
-      return RequestJson.decodeQuery(body, 0, body.length, "").members();
+      var members =
+          new LinkedHashMap<>(RequestJson.decodeQuery(body, 0, body.length, "").members());
+      members.replaceAll((_, member) -> {
+        var params = new LinkedHashMap<>(member.params());
+        params.replaceAll((_, it) -> it instanceof List<?> list ? new ArrayList<>(list) : it);
+        return new Member(member.query(), params);
+      });
+      return members;
     }
   }
 }

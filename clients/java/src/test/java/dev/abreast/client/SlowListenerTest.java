@@ -21,10 +21,9 @@ class SlowListenerTest {
     socket.onMessage(ResponseJson.encode(new Response.Hello(1, "c", "n", 0, List.of())));
     socket.onMessage(ResponseJson.encode(new Response.Snapshot(1, 1, 0, -1, -1, "f", Map.of())));
 
-    socket.onBacklog(1200);
+    socket.onBacklog(1600);
     socket.onMessage(ResponseJson.encode(new Response.Delta(1, 2, 1, 0, -1, -1, null, Map.of())));
-    world.advance(1600);
-    socket.onMessage(ResponseJson.encode(new Response.Alive()));
+    socket.onMessage(ResponseJson.encode(new Response.Unsubscribed(2)));
 
     assertThat(live).containsExactly(true, false, false, true);
   }

@@ -107,8 +107,17 @@ public sealed interface Response {
   /** The next revisions of a change feed, consecutive and ascending. */
   record Changed(long id, List<Revision> revisions) implements Response {}
 
-  /** What one commit did, as changes that would do the same again. */
-  record Revision(long revision, long timeMillis, List<Change> changes) {}
+  /**
+   * What one commit did, as changes that would do the same again.
+   *
+   * @param place names the revision and its cluster, for a consumer to save and resume from. The
+   *     client library fills it in; it is not on the wire
+   */
+  record Revision(long revision, long timeMillis, List<Change> changes, String place) {
+    public Revision(long revision, long timeMillis, List<Change> changes) {
+      this(revision, timeMillis, changes, "");
+    }
+  }
 
   /** The plan of each member, as a value. */
   record Explained(long id, Map<String, @Nullable Object> plans) implements Response {}

@@ -1,0 +1,78 @@
+/** How late a push may be, and how long a round trip may take, while groups count as live. */
+const LATE_MS = 1500;
+
+/**
+ * Notices that pushes wait on their way to the listener: in a proxy, or behind the listener's own
+ * work. A node's warning would wait behind them.
+ *
+ * A push is late if it took much longer than the quickest so far, going by its `time`. The two
+ * clocks may be at fault instead, so a probe decides: its answer queues behind the same pushes.
+ */
+export class Delay {
+  #probe;
+  /** The least gap between a push's time and its arrival, which is mostly that of the clocks. */
+  #usualGapMs = Infinity;
+  #lastGapMs = Infinity;
+  #lastTime = -Infinity;
+  /** @type {{ id: number, sentAt: number } | undefined} */
+  #unanswered;
+
+  /** @param {() => number} probe sends a request that is answered at once, and returns its id */
+  constructor(probe) {
+    this.#probe = probe;
+  }
+
+  /** Why groups are stale, or null. */
+  get reason() {
+    return this.#unanswered ? "pushes reach this client late" : null;
+  }
+
+  /**
+   * Notes a push, and says whether a delay begins with it.
+   * @param {number} time
+   * @param {boolean} isNews whether a node sends such a push as soon as its revision exists
+   */
+  onPush(time, isNews) {
+    const gapMs = performance.now() - time;
+    // The cluster's time stands still after a leader with a fast clock.
+    const hasAdvanced = time > this.#lastTime;
+    this.#lastTime = Math.max(this.#lastTime, time);
+    this.#usualGapMs = Math.min(this.#usualGapMs, gapMs);
+    if (!isNews || !hasAdvanced) return false;
+    this.#lastGapMs = gapMs;
+    return this.onWait(gapMs - this.#usualGapMs);
+  }
+
+  /**
+   * Notes how long a message seems to have been on its way, and says whether a delay begins.
+   * @param {number} ms
+   */
+  onWait(ms) {
+    if (this.#unanswered || ms <= LATE_MS) return false;
+    this.#send();
+    return true;
+  }
+
+  /**
+   * Notes an answer, and says whether the delay ends with it.
+   * @param {number} id
+   */
+  onAnswer(id) {
+    if (this.#unanswered?.id !== id) return false;
+    if (performance.now() - this.#unanswered.sentAt > LATE_MS) {
+      this.#send();
+      return false;
+    }
+    this.#unanswered = undefined;
+    this.#usualGapMs = this.#lastGapMs;
+    return true;
+  }
+
+  disconnected() {
+    this.#unanswered = undefined;
+  }
+
+  #send() {
+    this.#unanswered = { id: this.#probe(), sentAt: performance.now() };
+  }
+}
