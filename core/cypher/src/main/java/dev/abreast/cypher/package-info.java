@@ -11,8 +11,8 @@
  * spells out sort keys that leave no visible tie. The keys of an ORDER BY use Cypher's order, where
  * 1 ties with 1.0. The columns that follow them use the total order, where 1 comes first.
  *
- * <p>A WITH or RETURN that has no ORDER BY, does not group, and comes directly after a WITH, takes
- * over that one's ORDER BY. Its own columns break the ties.
+ * <p>An order that one clause makes is carried through the later ones as hidden sort keys, and only
+ * as far as something can see it. See {@code RowSequence} in {@link dev.abreast.cypher.check}.
  *
  * <h2>Grouping</h2>
  *

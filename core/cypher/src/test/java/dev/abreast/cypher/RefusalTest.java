@@ -81,7 +81,6 @@ final class RefusalTest {
           RETURN datetime()                                   @ Unix milliseconds
           RETURN duration.between(1, 2)                       @ Unix milliseconds
           RETURN rand()                                       @ as a parameter
-          MATCH (n) RETURN id(n)                              @ n.id
           CALL db.labels()                                    @ procedures
           RETURN apoc.coll.sum([1])                           @ column 8: functions in a namespace
           RETURN 1 IS :: INTEGER                              @ type predicates
@@ -121,6 +120,8 @@ final class RefusalTest {
         "RETURN $a" + ".b".repeat(n),
         "RETURN $a" + " IS NULL".repeat(n),
         "RETURN $a" + " OR $a".repeat(n),
+ "RETURN coalesce(1" + ",1".repeat(3 * n) + ")",
+ "RETURN [1, " + "[".repeat(60) + "]".repeat(61),
         "RETURN " + "1 < (".repeat(45) + "1" + ") < 2".repeat(45),
         "RETURN " + "nullIf(".repeat(45) + "1" + ", 2)".repeat(45),
         "RETURN " + "1 < (".repeat(45) + "'" + "x".repeat(n) + "'" + ") < 2".repeat(45),

@@ -1,5 +1,7 @@
 package dev.abreast.cypher;
 
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.ast.Block;
@@ -37,6 +39,15 @@ final class ShapeTest {
         IntStream.range(0, 30_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
     assertThat(Cypher.parse("MATCH (t) WHERE t.id IN [" + ids + "] RETURN t").arguments(Map.of()))
         .hasSize(1);
+  }
+
+  @Test
+  void aLongListOfConstantsReadsLikeAShortOne() {
+    String element = "{a: -1, match: ['x', null, -2.5], c: {}}, true";
+    List<?> one = (List<?>) Cypher.parse("RETURN [" + element + "]").arguments(Map.of()).getFirst();
+    Query many = Cypher.parse("RETURN [" + (element + ", ").repeat(4999) + element + "]");
+
+    assertThat(many.arguments(Map.of())).containsExactly(Collections.nCopies(5000, one).stream().flatMap(List::stream).toList());
   }
 
   @Test

@@ -1,5 +1,14 @@
 package dev.abreast.view;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -35,6 +44,46 @@ final class PlannerTest {
       }
 
       assertThat(planner.read(held, graph.pinNewest()).plan()).isNotSameAs(first);
+    }
+  }
+
+  static Stream<String> hardToPlan() {
+    String constants = "coalesce(1" + ", 1".repeat(12_000) + ")";
+    
+    return Stream.of(
+        "WITH timestamp() + " + constants + " AS t RETURN [t" + ", t".repeat(4000) + "]",
+        
+        "MATCH " + "(), ".repeat(990) + "(a) WHERE a.n = " + constants + " OR a.n = 1".repeat(2000) + " RETURN 1");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("hardToPlan")
+  void planningHasALimitOfWork(String query) {
+    try (Graph graph = new Graph()) {
+      ViewKey key = planner.key(new Member(query));
+      assertThatThrownBy(() -> planner.read(key, graph.pinNewest())).hasMessageContaining("steps to plan");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (v) WITH v ORDER BY v.a WITH DISTINCT v.b AS b RETURN b ORDER BY b",
+        "MATCH (v) WITH v ORDER BY v.a WITH DISTINCT v.b AS b RETURN count(*)",
+        "MATCH (v) UNWIND v.tags AS tag RETURN tag, count(*)",
+        "CALL () { MATCH (v:A) RETURN v UNION MATCH (v:B) RETURN v } RETURN v ORDER BY v.a"
+      })
+  void anOrderThatNothingSeesIsNotKept(String query) {
+    try (Graph graph = new Graph()) {
+      assertThat(planner.explain(planner.key(new Member(query)), graph.pinNewest())).doesNotContain("keeping the order");
+    }
+  }
+
+  @Test
+  void anElementIdIsSought() {
+    try (Graph graph = new Graph()) {
+      ViewKey key = planner.key(new Member("MATCH (v) WHERE elementId(v) = 'A:1' RETURN v"));
+      assertThat(planner.explain(key, graph.pinNewest())).contains("seek (v) by id");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.abreast.oracle;
 
+import java.util.Collections;
+
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -35,7 +37,7 @@ final class Grouping {
       Row result = imports.with(clause.keys(), key);
       group.sort(Row.by(clause.collectOrder()));
       for (Aggregation aggregation : clause.aggregations()) {
-        Object value = errors.<@Nullable Object>attempt(() -> compute(aggregation, group));
+        Object value = errors.<@Nullable Object>attempt(() -> compute(aggregation, clause, group));
         result = result.with(aggregation.result(), value);
       }
       output.add(result);
@@ -43,7 +45,7 @@ final class Grouping {
     return output;
   }
 
-  private static @Nullable Object compute(Aggregation aggregation, List<Row> group) {
+  private static @Nullable Object compute(Aggregation aggregation, Clause.Aggregate clause, List<Row> group) {
     Variable argument = aggregation.argument();
     if (argument == null) {
       return (long) group.size();
@@ -66,7 +68,8 @@ final class Grouping {
       case COUNT -> (long) values.size();
       case MIN -> values.isEmpty() ? null : values.getFirst();
       case MAX -> values.isEmpty() ? null : values.getLast();
-      case COLLECT -> Bounds.checked(values);
+      case FIRST -> Collections.min(group, Row.by(clause.firstOrder())).get(argument);
+ case COLLECT -> Bounds.checked(values);
       case SUM -> sum(values);
       case AVG -> values.isEmpty() ? null : rounded("avg()", values) / values.size();
     };

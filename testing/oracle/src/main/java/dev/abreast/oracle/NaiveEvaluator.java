@@ -1,5 +1,7 @@
 package dev.abreast.oracle;
 
+import java.util.stream.IntStream;
+
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
@@ -132,7 +134,10 @@ public final class NaiveEvaluator {
 
   private List<Row> unwind(Clause.Unwind unwind, Row row, Errors errors) {
     List<?> elements = Lists.unwind(valueOrNull(unwind.list(), row, errors));
-    return elements.stream().map(element -> row.with(unwind.element(), element)).toList();
+    Variable position = unwind.position();
+    return IntStream.range(0, elements.size())
+        .mapToObj(i -> (position == null ? row : row.with(position, (long) i)).with(unwind.element(), elements.get(i)))
+        .toList();
   }
 
   private @Nullable Object valueOrNull(Expr expr, Row row, Errors errors) {

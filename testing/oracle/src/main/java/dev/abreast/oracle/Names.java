@@ -17,8 +17,8 @@ record Names(List<Name> all) {
     NUMBERS,
     VERTICES,
     EDGES,
-    ANY
-  }
+ /** A number that moves with the clock. */
+ CLOCK, ANY }
 
   record Name(String text, Kind kind) {}
 

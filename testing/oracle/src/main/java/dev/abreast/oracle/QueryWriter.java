@@ -36,6 +36,9 @@ final class QueryWriter {
 
   private int namesMade;
 
+ /** The variable that holds the clock, while the subquery that imports it is written. */
+ private @Nullable String importedClock;
+
   QueryWriter(Dice dice, boolean mayUseClock) {
     this.dice = dice;
     this.mayUseClock = mayUseClock;
@@ -48,11 +51,26 @@ final class QueryWriter {
 
   Member member() {
     int depth = dice.pick(List.of(0, 1, 1, 2));
+    if (mayUseClock && dice.chance(10)) {
+      return new Member(withClockVariable(depth), parameters);
+    }
     String text =
         dice.chance(7)
             ? union(Names.NONE, depth).text()
             : single(Names.NONE, dice.pick(List.of(0, 0, 1, 1, 2, 3)), depth).text();
     return new Member(text, parameters);
+  }
+
+  /** A query that puts the clock in a variable, and takes that into a subquery. */
+  private String withClockVariable(int depth) {
+    String clock = freshName();
+    String start = "WITH " + expressions.of(Kind.CLOCK, Names.NONE, 0) + " AS " + clock + " ";
+    Part match = match("MATCH ", Names.NONE.with(clock, Kind.CLOCK), 0);
+    importedClock = clock;
+Part body = single(match.names(), 1, depth);
+ importedClock = null;
+    Part result = projection(match.names().with(body.names()), 0, false);
+    return start + match.text() + dice.pick(" CALL", " OPTIONAL CALL", " OPTIONAL CALL") + " (*) { " + body.text() + " } RETURN " + result.text();
   }
 
   RandomExpressions expressions() {
@@ -207,7 +225,7 @@ final class QueryWriter {
   private Part call(Names names, int depth) {
     Names imports = new Names(names.all().stream().filter(_ -> dice.chance(80)).toList());
     String keyword = dice.pick("CALL ", "CALL ", "CALL ", "OPTIONAL CALL ");
-    if (!imports.all().isEmpty() && dice.chance(30)) {
+    if (!imports.all().isEmpty() && importedClock == null && dice.chance(30)) {
       Part body = single(imports, 0, depth);
       return new Part(
           keyword + "{ WITH " + imports.joined() + " " + body.text() + " }",
@@ -234,7 +252,14 @@ final class QueryWriter {
               : new Names.Name(expressions.of(kind, names, depth), kind));
     }
     for (int i = aggregates ? 1 + dice.below(3) : 0; i > 0; i--) {
-      items.add(aggregate(names, depth));
+      Names.Name item = aggregate(names, depth);
+      // Only an import may stand beside an aggregate without being a key.
+      boolean besideImport = importedClock != null && names.of(Kind.CLOCK).contains(importedClock) && dice.chance(40);
+      items.add(besideImport ? new Names.Name("[" + item.text() + ", " + importedClock + " > 0]", Kind.ANY) : item);
+    }
+    List<String> clocks = names.of(Kind.CLOCK);
+    if (!clocks.isEmpty() && dice.chance(50)) {
+      items.add(new Names.Name(dice.pick(clocks), Kind.CLOCK));
     }
     Names columns = Names.NONE;
     List<String> texts = new ArrayList<>();

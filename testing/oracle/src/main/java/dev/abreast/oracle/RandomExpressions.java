@@ -32,6 +32,7 @@ final class RandomExpressions {
       case EDGES -> oneOf(names, Kind.EDGES, "[]", Kind.PATH, "relationships(%s)");
       case VERTICES -> vertices(names, depth);
       case ANY -> anything(names, depth);
+ case CLOCK -> dice.pick("timestamp()", "timestamp() - 500", "timestamp() / 1000 * 1000");
     };
   }
 
@@ -41,7 +42,7 @@ final class RandomExpressions {
     return switch (dice.below(depth <= 0 ? 10 : 22)) {
       case 0, 1, 2 ->
           property(names, "n") + dice.pick(" < ", " >= ", " <> ", " <= ", " > ") + small();
-      case 3 -> property(names, dice.pick("n", "n", "m", "id")) + " = " + small();
+      case 3 -> dice.chance(15) ? "elementId(" + of(Kind.VERTEX, names, 0) + ")" + dice.pick(" = 'A:1'", " IN ['B:0', \"A:'1'\", 2]") : property(names, dice.pick("n", "n", "m", "id")) + " = " + small();
       case 4 ->
           property(names, dice.pick(World.PROPERTIES))
               + dice.pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");
@@ -190,7 +191,7 @@ final class RandomExpressions {
     }
     String entity = dice.pick(entities);
     return switch (dice.below(12)) {
-      case 0 -> dice.pick("properties(", "keys(") + entity + ")";
+      case 0 -> dice.pick("properties(", "keys(", "elementId(", "id(") + entity + ")";
       case 1 -> entity + " {.n, " + dice.pick(".*", ".id", "x: " + number(names, depth - 1)) + "}";
       case 2 -> "{a: " + number(names, depth - 1) + ", b: " + entity + "}";
       case 3 -> entity + "[CASE WHEN " + condition(names, 0) + " THEN 'n' ELSE 's' END]";
@@ -206,12 +207,14 @@ final class RandomExpressions {
     if (!query.mayUseClock()) {
       return time + " % 2 = 0";
     }
+    List<String> held = names.of(Kind.CLOCK);
+    String now = !held.isEmpty() && dice.chance(80) ? dice.pick(held) : "timestamp()";
     return dice.pick(
-        time + " < timestamp()",
-        "timestamp() <= " + time,
-        "timestamp() - " + time + " > 500",
-        time + " + 1000 >= timestamp()",
-        "timestamp() / 1000 > " + time + " / 1000");
+        time + " < " + now,
+        now + " <= " + time,
+        now + " - " + time + " > 500",
+        time + " + 1000 >= " + now,
+        now + " / 1000 > " + time + " / 1000");
   }
 
   /** Hands {@code body} the text {@code x IN list}, and the names inside the loop. */

@@ -8,7 +8,7 @@ grammar Cypher;
 
 options { caseInsensitive = true; }
 
-tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO }
+tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO, DATA_OPEN }
 
 query : statement ';'? EOF ;
 statement : branch (union branch)* ;
@@ -72,7 +72,8 @@ signed : (signs+=(PLUS | MINUS))* atom lookup* labels? ;
 lookup : DOT name | '[' (from=expression (DOTS to=expression?)? | DOTS to=expression?) ']' ;
 
 atom
-    : (INTEGER | FLOAT | STRING | TRUE | FALSE | NULL)                        # literalAtom
+    : literal                                                                 # literalAtom
+    | DATA_OPEN datum (',' datum)* ']'                                        # dataAtom
     | PARAMETER                                                               # parameterAtom
     | '(' expression ')'                                                      # nestedAtom
     | patternPredicate                                                        # patternAtom
@@ -92,12 +93,20 @@ atom
     | variable                                                                # variableAtom
     ;
 
+literal : INTEGER | FLOAT | STRING | TRUE | FALSE | NULL ;
+datum
+    : literal
+    | MINUS (INTEGER | FLOAT)
+    | '[' (datum (',' datum)*)? ']'
+    | '{' (name COLON datum (',' name COLON datum)*)? '}'
+    ;
 map : '{' (entry (',' entry)*)? '}' ;
 entry : name COLON expression ;
 selector : DOT (STAR | name) | entry | variable ;
 when : WHEN tests+=expression (',' tests+=expression)* THEN value=expression ;
 
-// Few words are reserved, and any word may name a label, a type, a property or a column.
+// Any word may name a label, a type, a property or a column. The Keywords class makes an
+// identifier of any other word that a query uses as a variable.
 
 variable
     : IDENTIFIER | QUOTED_NAME

@@ -25,6 +25,11 @@ public record Aggregation(
     /** The greatest in the total order, or null. */
     MAX,
     /** A list, which goes through {@link dev.abreast.cypher.value.Bounds#checked}. */
-    COLLECT
+    COLLECT,
+    /**
+     * The value in the group's first row, even if that is null. No query can name it: it carries a
+     * key of the rows' order through the grouping.
+     */
+    FIRST
   }
 }

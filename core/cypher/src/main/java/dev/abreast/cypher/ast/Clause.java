@@ -31,18 +31,26 @@ public sealed interface Clause {
   /** Adds values to each row. No binding reads another of the same clause. */
   record Let(int stage, List<Binding> bindings) implements Clause {}
 
-  /** Gives a row for each of {@link dev.abreast.cypher.value.Lists#unwind}'s elements. */
-  record Unwind(int stage, Expr list, Variable element) implements Clause {}
+  /**
+   * Gives a row for each of {@link dev.abreast.cypher.value.Lists#unwind}'s elements.
+   *
+   * @param position holds the element's index, if a later clause may follow the list's order
+   */
+  record Unwind(int stage, Expr list, Variable element, @Nullable Variable position) implements Clause {}
 
   /**
    * Gives one row for each group, which holds the keys, the aggregates and the block's imports.
    * With no keys there is always one group, even of no rows. With no aggregates it is DISTINCT.
    *
    * @param collectOrder the order of rows for every COLLECT here; empty if there is none
+   * @param firstOrder the same for every FIRST. It has each one's argument in the total order
    */
-  record Aggregate(
-      int stage, List<Variable> keys, List<Aggregation> aggregations, List<SortKey> collectOrder)
-      implements Clause {}
+  record Aggregate(int stage, List<Variable> keys, List<Aggregation> aggregations, List<SortKey> collectOrder, List<SortKey> firstOrder)
+      implements Clause {
+    public Aggregate(int stage, List<Variable> keys, List<Aggregation> aggregations, List<SortKey> collectOrder) {
+      this(stage, keys, aggregations, collectOrder, List.of());
+    }
+  }
 
   /**
    * Sorts the rows and keeps a range of them. Rows that tie are alike in all that is read later.

@@ -1,5 +1,10 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.grammar.CypherParser.DataAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.DatumContext;
+
+import dev.abreast.cypher.grammar.CypherParser;
+
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
@@ -63,7 +68,8 @@ final class Atoms {
       case CallAtomContext atom -> checker.calls.call(atom, scope);
       case PatternAtomContext atom -> checker.patterns.predicate(atom.patternPredicate(), scope);
       case ListAtomContext atom -> list(atom, scope);
-      case MapAtomContext atom -> map(atom.map(), scope);
+      case DataAtomContext atom -> checker.parameters.constant(list(atom.datum()));
+case MapAtomContext atom -> map(atom.map(), scope);
       case ProjectionAtomContext atom -> mapProjection(atom, scope);
       case CaseAtomContext atom -> caseOf(atom, scope);
       case ComprehensionAtomContext atom -> comprehension(atom, scope);
@@ -85,6 +91,24 @@ final class Atoms {
         ? checker.parameters.constant(
             SearchableList.ifUseful(checker.parameters.takeBack(elements)))
         : new Expr.ListOf(elements);
+  }
+
+  private static List<?> list(List<DatumContext> data) {
+    return SearchableList.ifUseful(values(data));
+  }
+
+  private static List<@Nullable Object> values(List<DatumContext> data) {
+    List<@Nullable Object> values = new ArrayList<>(data.size());
+    for (DatumContext datum : data) {
+      values.add(
+          switch (datum.getStart().getType()) {
+            case CypherParser.MINUS -> Literals.negative(datum.getStop());
+            case CypherParser.OPEN_BRACKET -> list(datum.datum());
+            case CypherParser.OPEN_BRACE -> zip(datum.name().stream().map(Literals::name).toList(), values(datum.datum()));
+            default -> Literals.value(datum.getStart());
+          });
+    }
+    return Collections.unmodifiableList(values);
   }
 
   private Expr map(MapContext syntax, Scope scope) {
@@ -205,7 +229,7 @@ final class Atoms {
     Body body;
     if (syntax.statement() != null) {
       Body.Use use = collects ? Body.Use.RESULT : Body.Use.ROWS;
-      body = checker.statements.statement(syntax.statement(), scope.asGlobals(), use);
+      body = checker.statements.statement(syntax.statement(), scope.asGlobals(), use, collects);
     } else {
       List<Clause> clauses = new ArrayList<>();
       checker.patterns.match(syntax.pattern().path(), syntax.where(), scope, clauses);

@@ -1,5 +1,7 @@
 package dev.abreast.cypher.check;
 
+import java.util.stream.Stream;
+
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -15,8 +17,12 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** A checked statement, before it is known which outer variables it reads. */
-record Body(List<Clause> clauses, List<String> names, List<Variable> columns, List<SortKey> order) {
+/**
+ * A checked statement, before it is known which outer variables it reads.
+ *
+ * @param sequence the order of its rows, whose ties the columns break
+ */
+record Body(List<Clause> clauses, List<String> names, List<Variable> columns, RowSequence sequence) {
 
   /** What takes a statement's rows. */
   enum Use {
@@ -31,16 +37,21 @@ record Body(List<Clause> clauses, List<String> names, List<Variable> columns, Li
   }
 
   static Body of(List<Clause> clauses, List<Variable> columns) {
-    return new Body(clauses, List.of(), columns, ascending(columns));
+    return new Body(clauses, List.of(), columns, new RowSequence(List.of(), columns, false, false));
   }
 
   static List<SortKey> ascending(Collection<Variable> variables) {
     return variables.stream().distinct().map(each -> new SortKey(each, Order.TOTAL)).toList();
   }
 
+  /** An order that leaves no tie between rows whose columns differ. */
+  static List<SortKey> order(RowSequence sequence, List<Variable> columns) {
+    return Stream.concat(sequence.keys().stream(), ascending(columns).stream()).distinct().toList();
+  }
+
   /** A block whose row order is seen. Variables below {@code firstSlot} are outer ones. */
   Block ordered(int firstSlot) {
-    return block(firstSlot, columns, order);
+    return block(firstSlot, columns, order(sequence, columns));
   }
 
   Block unordered(int firstSlot) {

@@ -93,7 +93,7 @@ final class Calls {
         switch (kind) {
           case COUNT -> Types.INTEGER;
           case SUM, AVG -> Types.NUMBER;
-          case MIN, MAX -> Types.ANY;
+          case MIN, MAX, FIRST -> Types.ANY;
           case COLLECT -> Types.LIST;
         };
     boolean distinct =

@@ -31,7 +31,7 @@ public final class Checker {
    */
   public static Query check(QueryContext syntax) {
     Checker checker = new Checker();
-    Body body = checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT);
+    Body body = checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
     checker.typing.checkPatternsAreConditions();
     return new CheckedQuery(
         body.ordered(0), body.names(), checker.slots, checker.parameters.sources());
@@ -51,6 +51,11 @@ public final class Checker {
     slots++;
     typing.declare(variable, types);
     return variable;
+  }
+
+  /** A new variable with no name, for the kind of value that another holds. */
+  Variable variableLike(Variable other, ParserRuleContext syntax) {
+    return variable(null, typing.of(other), syntax);
   }
 
   /** The stage of a clause whose expressions have all been checked. */

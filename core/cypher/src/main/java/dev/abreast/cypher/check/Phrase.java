@@ -1,5 +1,8 @@
 package dev.abreast.cypher.check;
 
+import java.util.Set;
+import java.util.HashSet;
+
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.NameContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
@@ -22,6 +25,8 @@ final class Phrase {
   private final List<? extends ParseTree> parts;
   private final int tokens;
   private final List<String> words = new ArrayList<>();
+ private final Set<String> variables = new HashSet<>();
+ private int wordsHash;
 
   private Phrase(List<? extends ParseTree> parts) {
     this.parts = parts;
@@ -40,32 +45,35 @@ final class Phrase {
 
   /** Whether it may read a variable of this name. */
   boolean mentions(String variable) {
-    return words().contains("variable " + variable);
+    readWords();
+ return variables.contains(variable);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Phrase phrase
         && tokens == phrase.tokens
-        && words().equals(phrase.words());
+        && wordsHash() == phrase.wordsHash() && words.equals(phrase.words);
   }
 
   @Override
   public int hashCode() {
-    return tokens > HASHED_TOKENS ? tokens : words().hashCode();
-  }
+    return tokens > HASHED_TOKENS ? tokens : wordsHash();
+ }
 
-  private List<String> words() {
+ private int wordsHash() { readWords(); return wordsHash; }
+
+  private void readWords() {
     if (words.isEmpty()) {
-      parts.forEach(part -> addWords(part, words));
+      parts.forEach(this::addWords);
+      wordsHash = words.hashCode();
     }
-    return words;
   }
 
-  private static void addWords(ParseTree syntax, List<String> words) {
+  private void addWords(ParseTree syntax) {
     switch (syntax) {
       case NameContext name -> words.add("name " + Literals.name(name));
-      case VariableContext variable -> words.add("variable " + Literals.name(variable));
+      case VariableContext variable -> { variables.add(Literals.name(variable)); words.add("variable " + Literals.name(variable)); }
       case TerminalNode leaf -> {
         int type = leaf.getSymbol().getType();
         boolean exact = type == CypherParser.STRING || type == CypherParser.PARAMETER;
@@ -73,7 +81,7 @@ final class Phrase {
       }
       default -> {
         for (int i = 0; i < syntax.getChildCount(); i++) {
-          addWords(syntax.getChild(i), words);
+          addWords(syntax.getChild(i));
         }
       }
     }

@@ -47,26 +47,36 @@ final class Projection {
   private final Map<Phrase, Variable> grouped = new HashMap<>();
   private final List<Binding> pending = new ArrayList<>();
 
-  /** The ORDER BY that it follows: its own, or one that it takes over from the clause before. */
-  private List<SortKey> orderBy;
+  /** Whether a later clause, or the client, can see the order of its rows. */
+  private final boolean isOrderSeen;
 
-  /** The same, with the ties broken. */
-  private List<SortKey> order = List.of();
+  /** The order of the rows after the clauses that have been written so far. */
+  private RowSequence sequence;
 
-  private boolean groups;
-
-  /** {@code previous} is the WITH that comes directly before it, if one does. */
-  Projection(
-      Checker checker,
-      ProjectionContext syntax,
-      Scope before,
-      List<Clause> clauses,
-      @Nullable Projection previous) {
-    this.orderBy = previous == null ? List.of() : previous.orderBy;
+  Projection(Checker checker, ProjectionContext syntax, Scope before, List<Clause> clauses, RowSequence sequence, boolean isOrderSeen) {
+    this.sequence = sequence;
+    this.isOrderSeen = isOrderSeen;
     this.checker = checker;
     this.syntax = syntax;
     this.before = before;
     this.clauses = clauses;
+  }
+
+  /** Whether what it gives depends on the order of the rows that it takes. */
+  static boolean seesOrder(ProjectionContext syntax, boolean isOrderSeenAfter) {
+    return passesOrderOn(syntax, isOrderSeenAfter)
+        || Calls.aggregatesIn(syntax).stream().anyMatch(call -> call.COLLECT() != null);
+  }
+
+  private static boolean passesOrderOn(ProjectionContext syntax, boolean isOrderSeenAfter) {
+    boolean givesOneRow =
+        syntax.STAR() == null && syntax.item().stream().noneMatch(item -> Calls.aggregatesIn(item).isEmpty());
+    return syntax.ORDER() == null && !givesOneRow && (isOrderSeenAfter || slices(syntax));
+  }
+
+  /** The order of its rows, once it has been checked. */
+  RowSequence sequence() {
+    return sequence;
   }
 
   /** Checks it as a WITH, and returns the scope after it. */
@@ -78,14 +88,7 @@ final class Projection {
       }
     });
     arrange(visible, where);
-    List<SortKey> carried = order;
-    if (syntax.ORDER() == null && !groups && !slices()) {
-      carried = before.order();
-    } else if (orderBy.isEmpty()) {
-      carried = List.of();
-    }
-    return new Scope(columns, before.globals(), Map.of(), carried);
-  }
+    return new Scope(columns, before.globals(), Map.of()); }
 
   /** Checks it as a RETURN. */
   Body result(boolean needsNames) {
@@ -93,7 +96,8 @@ final class Projection {
     if (columns.isEmpty()) {
       throw Position.of(syntax).bad("RETURN * needs a variable to return");
     }
-    return new Body(clauses, List.copyOf(columns.keySet()), List.copyOf(columns.values()), order);
+    List<Variable> values = List.copyOf(columns.values());
+ return new Body(clauses, List.copyOf(columns.keySet()), values, sequence.knownBy(values, checker.typing));
   }
 
   /** Computes the columns, and returns what ORDER BY and WHERE can see. */
@@ -114,11 +118,11 @@ final class Projection {
         keyItems.put(item, key);
       }
     });
-    groups = !aggregates.isEmpty() || syntax.DISTINCT() != null;
+    boolean groups = !aggregates.isEmpty() || syntax.DISTINCT() != null;
     if (groups) {
       keyItems.forEach((item, key) -> noteKey(item, key, keyNames));
       aggregate(keys, aggregates);
-      Scope ofGroup = new Scope(keyNames, before.globals(), grouped, List.of());
+      Scope ofGroup = new Scope(keyNames, before.globals(), grouped);
       items.forEach((name, item) -> values.computeIfAbsent(name, _ -> compute(item, ofGroup)));
     }
     flush();
@@ -131,7 +135,7 @@ final class Projection {
         .map(item -> Phrase.of(item.expression()))
         .filter(this::readsHiddenName)
         .forEach(repeatable::remove);
-    return new Scope(visible, before.globals(), repeatable, List.of());
+    return new Scope(visible, before.globals(), repeatable);
   }
 
   /** After {@code WITH DISTINCT x + 1 AS x}, the phrase {@code x + 1} no longer means that key. */
@@ -206,16 +210,21 @@ final class Projection {
       }
     }
     // A statistic collects its values too, but must not decide the order of a collect().
-    List<SortKey> collectOrder = new ArrayList<>(collected.isEmpty() ? List.of() : before.order());
+    List<SortKey> collectOrder = new ArrayList<>(collected.isEmpty() ? List.of() : sequence.settledKeys());
     collected.addAll(sampled);
     collectOrder.addAll(Body.ascending(collected));
     flush();
-    clauses.add(
+    Clause.Aggregate clause =
         new Clause.Aggregate(
             checker.stage(syntax),
             keys.stream().distinct().toList(),
             List.copyOf(aggregations),
-            collectOrder.stream().distinct().toList()));
+            collectOrder.stream().distinct().toList());
+    // Nobody can expect an order of groups from rows that were in none, and it would cost memory.
+    if (!passesOrderOn(syntax, isOrderSeen) || (sequence.isPartial() && !calls.isEmpty())) {
+      sequence = sequence.unordered();
+    }
+    sequence = sequence.group(clause, clauses, like -> checker.variableLike(like, syntax));
   }
 
   private void arrange(Scope visible, @Nullable WhereContext where) {
@@ -225,30 +234,29 @@ final class Projection {
       keys.add(new SortKey(key, item.DESC() != null ? Order.DESCENDING : Order.ASCENDING));
     }
     flush();
-    if (keys.isEmpty() && !groups) {
-      keys.addAll(orderBy);
+    List<Variable> values = List.copyOf(columns.values());
+    if (!keys.isEmpty()) {
+      sequence = sequence.sortedBy(keys);
     }
-    orderBy = List.copyOf(keys);
-    keys.addAll(Body.ascending(columns.values()));
+    if (!keys.isEmpty() || slices(syntax)) {
+      sequence = sequence.knownBy(values, checker.typing);
+    }
     Parameter skip = rowCount(syntax.skip, "SKIP");
     Parameter limit = rowCount(syntax.limit, "LIMIT");
-    int sliceStage = slices() ? checker.stage(syntax) : 0;
+    int sliceStage = slices(syntax) ? checker.stage(syntax) : 0;
     int firstSlot = checker.nextSlot();
     List<Expr> conditions = checker.expressions.conditions(where, visible);
-    if (slices()) {
+    if (slices(syntax)) {
       // WHERE may read what is not projected, so that must break ties too.
-      keys.addAll(Body.ascending(Body.reads(conditions, firstSlot)));
-    }
-    order = keys.stream().distinct().toList();
-    if (slices()) {
-      clauses.add(new Clause.Slice(sliceStage, order, skip, limit));
+      List<Variable> read = RowSequence.concat(values, Body.reads(conditions, firstSlot));
+      clauses.add(new Clause.Slice(sliceStage, Body.order(sequence, read), skip, limit));
     }
     if (!conditions.isEmpty()) {
       clauses.add(new Clause.Filter(checker.stage(syntax), conditions));
     }
   }
 
-  private boolean slices() {
+  private static boolean slices(ProjectionContext syntax) {
     return syntax.skip != null || syntax.limit != null;
   }
 

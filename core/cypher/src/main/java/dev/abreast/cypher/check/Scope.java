@@ -17,15 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param locals the variables that a WITH replaces
  * @param globals the outer variables that a subquery sees in all of its clauses
  * @param grouped after an aggregation, the variables that hold its keys and its aggregates
- * @param order the row order that a collect() follows: that of the last WITH ... ORDER BY
  */
 record Scope(
     Map<String, Variable> locals,
     Map<String, Variable> globals,
-    Map<Phrase, Variable> grouped,
-    List<SortKey> order) {
+    Map<Phrase, Variable> grouped) {
 
-  static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of(), List.of());
+  static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of());
 
   @Nullable Variable find(String name) {
     Variable local = locals.get(name);
@@ -57,15 +55,18 @@ record Scope(
   Scope with(String name, Variable variable) {
     Map<String, Variable> more = new HashMap<>(locals);
     more.put(name, variable);
-    Map<Phrase, Variable> unaffected = new HashMap<>(grouped);
-    unaffected.keySet().removeIf(phrase -> phrase.mentions(name));
-    return new Scope(more, globals, unaffected, order);
+    Map<Phrase, Variable> unaffected = grouped;
+    if (grouped.keySet().stream().anyMatch(phrase -> phrase.mentions(name))) {
+      unaffected = new HashMap<>(grouped);
+      unaffected.keySet().removeIf(phrase -> phrase.mentions(name));
+    }
+    return new Scope(more, globals, unaffected);
   }
 
   /** The start of a subquery that sees every variable. */
   Scope asGlobals() {
     Map<String, Variable> all = new HashMap<>(globals);
     all.putAll(locals);
-    return new Scope(Map.of(), all, grouped, List.of());
+    return new Scope(Map.of(), all, grouped);
   }
 }

@@ -16,6 +16,9 @@ public final class QueryLimits {
   /** Operands in the whole query, constants aside. */
   public static final int OPERANDS = 5000;
 
+  /** The same with constants, except those of long lists. Each takes 2 KB while it is parsed. */
+  public static final int PARSED_OPERANDS = 20_000;
+
   /** Clauses of the tree, of which one WITH or RETURN makes up to six. */
   public static final int STAGES = 250;
 

@@ -27,9 +27,7 @@ public final class Refusals {
           case "rand", "randomuuid" ->
               "a result may depend only on the query, its parameters and the revision; pass a"
                   + " random value as a parameter";
-          case "id", "elementid" ->
-              "there are no internal ids; read a vertex's id as n.id, or compare vertices and edges"
-                  + " themselves";
+          
           case "valuetype" -> "use a conversion such as toIntegerOrNull()";
           default -> null;
         };

@@ -86,9 +86,10 @@ public final class Syntax {
     };
   }
 
-  /** Counts the rules through which the grammar recurses, and stops before the stack is deep. */
+  /** Counts the rules through which the grammar recurses, and stops before the stack is deep or the tree large. */
   private static final class ShallowParser extends CypherParser {
     private int nesting;
+ private int operands;
 
     ShallowParser(TokenStream tokens) {
       super(tokens);
@@ -98,6 +99,9 @@ public final class Syntax {
     public void enterRule(ParserRuleContext rule, int state, int ruleIndex) {
       if (recurses(ruleIndex) && ++nesting > QueryLimits.NESTING) {
         throw Position.of(getCurrentToken()).tooMany(QueryLimits.NESTING, "levels of nesting");
+      }
+      if (ruleIndex == RULE_signed && ++operands > QueryLimits.PARSED_OPERANDS) {
+        throw Position.of(getCurrentToken()).tooMany(QueryLimits.PARSED_OPERANDS, "operands outside lists of constants");
       }
       super.enterRule(rule, state, ruleIndex);
     }
@@ -111,7 +115,7 @@ public final class Syntax {
     }
 
     private static boolean recurses(int rule) {
-      return rule == RULE_expression || rule == RULE_statement || rule == RULE_anyLabel;
+      return rule == RULE_expression || rule == RULE_statement || rule == RULE_anyLabel || rule == RULE_datum;
     }
   }
 }

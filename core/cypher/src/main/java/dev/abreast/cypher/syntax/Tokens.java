@@ -47,8 +47,13 @@ import org.antlr.v4.runtime.misc.IntervalSet;
  * own parentheses, and a comprehension its own bracket and bar.
  */
 final class Tokens {
-  private static final IntervalSet VARIABLE =
-      CypherParser._ATN.nextTokens(CypherParser._ATN.ruleToStartState[CypherParser.RULE_variable]);
+  static final IntervalSet VARIABLE = firstOf(CypherParser.RULE_variable);
+
+  private static final IntervalSet NAME = firstOf(CypherParser.RULE_name);
+  private static final IntervalSet LITERAL = firstOf(CypherParser.RULE_literal);
+
+  /** A list of constants with more tokens than this is parsed as data, in a tenth of the memory. */
+  private static final int LONG_LIST = 64;
 
   private final List<CommonToken> tokens;
 
@@ -67,8 +72,14 @@ final class Tokens {
     do {
       all.add(checked((CommonToken) lexer.nextToken()));
     } while (all.getLast().getType() != Token.EOF);
-    new Tokens(all).classify();
+    Keywords.markVariables(all);
+new Tokens(all).classify();
     return all;
+  }
+
+  /** The types of token that can start a rule of the grammar. */
+  static IntervalSet firstOf(int rule) {
+    return CypherParser._ATN.nextTokens(CypherParser._ATN.ruleToStartState[rule]);
   }
 
   private static CommonToken checked(CommonToken token) {
@@ -103,9 +114,36 @@ final class Tokens {
         tokens.get(ends[i]).setType(LINKED_CLOSE);
       } else if (type(i) == OPEN_BRACKET && isComprehension(i)) {
         tokens.get(i).setType(COMPREHENSION_OPEN);
-        markBar(i);
+        markBar(i); } }
+    for (int i = 0; i < tokens.size(); i++) {
+      if (type(i) == OPEN_BRACKET && isLongData(i)) {
+        tokens.get(i).setType(CypherParser.DATA_OPEN);
+        i = ends[i];
       }
     }
+  }
+
+  /** Whether a bracket starts a long list that holds only literals, and lists and maps of them. */
+  private boolean isLongData(int open) {
+    if (ends[open] - open <= LONG_LIST || find(COMMA, open + 1, ends[open]) < 0) {
+      return false;
+    }
+    for (int i = open + 1; i < ends[open]; i++) {
+      int before = type(i - 1);
+      boolean isValueDue = before == OPEN_BRACKET || before == COMMA || before == COLON;
+      boolean fits =
+          switch (type(i)) {
+            case COMMA, CLOSE_BRACKET, CLOSE_BRACE -> true;
+            case COLON -> NAME.contains(before);
+            case OPEN_BRACKET, OPEN_BRACE -> isValueDue;
+            case MINUS -> isValueDue && (type(i + 1) == CypherParser.INTEGER || type(i + 1) == CypherParser.FLOAT);
+            default -> LITERAL.contains(type(i)) || (NAME.contains(type(i)) && type(i + 1) == COLON);
+          };
+      if (!fits) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Leaves brackets that do not pair up for the parser to report. */
@@ -191,7 +229,9 @@ final class Tokens {
     return -1;
   }
 
-  private int type(int index) {
+  private int type(int index) { return type(tokens, index); }
+
+ static int type(List<CommonToken> tokens, int index) {
     return index >= 0 && index < tokens.size() ? tokens.get(index).getType() : Token.EOF;
   }
 }

@@ -1,5 +1,7 @@
 package dev.abreast.cypher.value;
 
+import java.util.LinkedHashMap;
+
 import java.util.List;
 import java.util.Map;
 
@@ -51,11 +53,17 @@ final class Arguments {
     return (List<?>) values[index];
   }
 
-  /** A map, or the stored properties of a vertex or an edge. */
+  /** A map, or the properties of a vertex or an edge. A vertex's id is among them. */
   Map<?, ?> entries(int index) {
-    return values[index] instanceof Entity entity
-        ? graph.properties(entity)
-        : (Map<?, ?>) values[index];
+    return switch (values[index]) {
+      case VertexHandle vertex -> {
+        Map<String, Object> all = new LinkedHashMap<>(graph.properties(vertex));
+        all.put(Entities.ID, vertex.id().id());
+        yield all;
+      }
+      case EdgeHandle edge -> graph.properties(edge);
+      default -> (Map<?, ?>) values[index];
+    };
   }
 
   /** The size of a list, a string or a map. */

@@ -1,5 +1,10 @@
 package dev.abreast.view.operator;
 
+import java.util.Arrays;
+
+import dev.abreast.view.row.Row;
+import dev.abreast.view.eval.Sizes;
+
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ExactSum;
@@ -102,6 +107,44 @@ sealed interface Accumulator {
     public @Nullable Object value(Run run) {
       RowTree sorted = merged(run, ASCENDING);
       return sorted.isEmpty() ? best : (greatest ? sorted.last() : sorted.first()).values()[0];
+    }
+  }
+
+  /** The sort keys of a group's first row, as a list. A live view keeps every row's. */
+  final class First extends SortedRows implements Accumulator {
+    private final Listing listing;
+
+    /** All that a one-off read keeps. */
+    private @Nullable Row best;
+
+    First(Listing listing) {
+      this.listing = listing;
+    }
+
+    @Override
+    public void add(Run run, Object value, long weight) {
+      RowOrder order = listing.order();
+      @Nullable Object[] values = listing.capture(run);
+      for (Object key : values) {
+        run.chargeFor(key);
+      }
+      if (run.watches != null) {
+        add(run, order, values, weight);
+        keepUp(run, order);
+        return;
+      }
+      Row row = order.row(values, 1);
+      if (best == null || order.compare(row, best) < 0) {
+        run.hold(Sizes.ofRow(values) - (best == null ? 0 : Sizes.ofRow(best.values())));
+        best = row;
+      }
+    }
+
+    @Override
+    public @Nullable Object value(Run run) {
+      RowTree sorted = merged(run, listing.order());
+      Row first = sorted.isEmpty() ? best : sorted.first();
+      return first == null ? null : Arrays.asList(first.values());
     }
   }
 

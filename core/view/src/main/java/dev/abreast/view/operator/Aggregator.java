@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One aggregate of a {@link ReduceStep}.
  *
  * @param argument its slot, or {@link #EVERY_ROW}
- * @param listing the order for COLLECT, else null
+ * @param listing the order for COLLECT and FIRST, else null. One FIRST gives the whole first row
  */
 public record Aggregator(
     Kind kind, int argument, boolean distinct, @Nullable Listing listing, int result) {
@@ -30,7 +30,7 @@ public record Aggregator(
   @Nullable Object ofNothing() {
     return switch (kind) {
       case COUNT, SUM -> 0L;
-      case AVG, MIN, MAX -> null;
+      case AVG, MIN, MAX, FIRST -> null;
       case COLLECT -> List.of();
     };
   }
@@ -41,7 +41,8 @@ public record Aggregator(
       case COUNT -> new Accumulator.DistinctCount();
       case SUM, AVG -> new Accumulator.Sum(kind == Kind.AVG, distinct);
       case MIN, MAX -> new Accumulator.Extreme(kind == Kind.MAX);
-      case COLLECT -> new Accumulator.Collect(requireNonNull(listing), distinct);
+      case FIRST -> new Accumulator.First(requireNonNull(listing));
+case COLLECT -> new Accumulator.Collect(requireNonNull(listing), distinct);
     };
   }
 }

@@ -9,19 +9,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a row for each element of a list. It keeps nothing. */
 public final class UnwindStep extends StatefulStep {
-  private final Code list;
+  private static final int NO_POSITION = -1;
+
+private final Code list;
   private final int element;
+ private int position;
   private final Operator operator = Operator.keepingNothing(Unwind::new);
 
   /** The list's code neither fails nor is tracked. */
   public UnwindStep(Code list, int element) {
+    this(list, element, NO_POSITION);
+  }
+
+  /** The same, with a slot for each element's index. */
+  public UnwindStep(Code list, int element, int position) {
     this.list = list;
     this.element = element;
+    this.position = position;
   }
 
   @Override
   BitSet require(BitSet later) {
-    later.clear(element);
+    if (position != NO_POSITION && later.get(position)) { later.clear(position); } else { position = NO_POSITION; }
+later.clear(element);
     later.or(list.reads());
     return later;
   }
@@ -50,6 +60,7 @@ public final class UnwindStep extends StatefulStep {
       for (long end = run.sliceEnd(); run.work() < end && next < values.size(); next++) {
         run.charge(1);
         run.set(element, values.get(next));
+ if (position != NO_POSITION) { run.set(position, (long) next); }
         emit(run, row.weight);
       }
       elements = next < values.size() ? values : null;

@@ -119,16 +119,21 @@ final class Clauses {
   private void unwind(Clause.Unwind unwind) {
     Typed list = expressions.compile(unwind.list());
     int element = flow.newSlot();
-    flow.append(
-        new UnwindStep(Code.ofSlot(flow.store(unwind.stage(), list.code())), element),
+    int position = flow.newSlot();
+    if (unwind.position() != null) {
+      flow.draft.showAs(unwind.position(), "the position of " + Text.of(unwind.element()));
+      flow.bind(unwind.position(), new Binding.Stored(position, Kind.PLAIN));
+    }
+    flow.append(new UnwindStep(Code.ofSlot(flow.store(unwind.stage(), list.code())), element, position),
         "unwind " + Text.of(unwind.list()) + " as " + Text.of(unwind.element()));
     flow.bind(unwind.element(), new Binding.Stored(element, list.kind().derived()));
   }
 
   private void aggregate(Clause.Aggregate aggregate) {
     int[] keys = aggregate.keys().stream().mapToInt(expressions::slot).toArray();
-    List<Aggregator> aggregators =
-        aggregate.aggregations().stream().map(each -> aggregator(each, aggregate)).toList();
+    List<Aggregator> aggregators = new ArrayList<>();
+    asked(aggregate).forEach(each -> aggregators.add(aggregator(each, aggregate)));
+    List<Assignment> firsts = firsts(aggregate, aggregators);
     ReduceStep step = new ReduceStep(aggregate.stage(), keys, aggregators, flow.errorScope);
     if (keys.length == 0) {
       List<Step> rows = flow.tails;
@@ -139,6 +144,38 @@ final class Clauses {
     flow.noteFailure();
     flow.append(step, describe(aggregate));
     flow.seal();
+    if (!firsts.isEmpty()) {
+      flow.assign(aggregate.stage(), firsts, "");
+    }
+  }
+
+  /** The aggregates that the query's text has. */
+  private static List<Aggregation> asked(Clause.Aggregate clause) {
+    return clause.aggregations().stream().filter(each -> each.kind() != Aggregation.Kind.FIRST).toList();
+  }
+
+  /** Adds one aggregator for all the FIRSTs, and returns what takes their values out of its row. */
+  private List<Assignment> firsts(Clause.Aggregate clause, List<Aggregator> aggregators) {
+    if (clause.firstOrder().isEmpty()) {
+      return List.of();
+    }
+    Layout layout = new Layout(clause.firstOrder(), List.of(), flow);
+    int row = flow.newSlot();
+    Listing listing = layout.listing(clause.firstOrder().getFirst().variable());
+    aggregators.add(new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, row));
+    List<Assignment> assignments = new ArrayList<>();
+    for (Aggregation each : clause.aggregations()) {
+      if (each.kind() == Aggregation.Kind.FIRST) {
+        Variable argument = requireNonNull(each.argument());
+        int position = layout.listing(argument).position();
+        int slot = flow.newSlot();
+        Code value = Code.pure(frame -> ((List<?>) requireNonNull(frame.get(row))).get(position), row);
+        assignments.add(new Assignment(slot, value));
+        flow.draft.showAs(each.result(), Text.of(each));
+        flow.bind(each.result(), new Binding.Stored(slot, flow.binding(argument).kind()));
+      }
+    }
+    return assignments;
   }
 
   private Aggregator aggregator(Aggregation aggregation, Clause.Aggregate clause) {
@@ -155,7 +192,7 @@ final class Clauses {
       Kind argumentKind = flow.binding(argument).kind();
       switch (kind) {
         case COUNT, SUM, AVG -> {}
-        case MIN, MAX -> resultKind = argumentKind;
+        case MIN, MAX, FIRST -> resultKind = argumentKind;
         case COLLECT -> {
           resultKind = argumentKind.derived();
           listing = new Layout(clause.collectOrder(), List.of(argument), flow).listing(argument);
@@ -170,12 +207,13 @@ final class Clauses {
 
   private static String describe(Clause.Aggregate aggregate) {
     String keys = Text.of(aggregate.keys(), ", ");
-    if (aggregate.aggregations().isEmpty()) {
-      return "distinct " + keys;
+    String order = aggregate.firstOrder().isEmpty() ? "" : ", keeping the order by " + Text.ofOrder(aggregate.firstOrder());
+    if (asked(aggregate).isEmpty()) {
+      return "distinct " + keys + order;
     }
-    return aggregate.aggregations().stream()
+    return asked(aggregate).stream()
         .map(Text::of)
-        .collect(Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys));
+        .collect(Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys + order));
   }
 
   private void union(Clause.Union union) {

@@ -34,7 +34,8 @@ final class Clock {
   }
 
   private static boolean moves(Expr expr, Flow flow, int depth) {
-    if (depth == 0) {
+    flow.draft.charge(1);
+if (depth == 0) {
       return false;
     }
     return switch (expr) {
@@ -61,7 +62,7 @@ final class Clock {
 
   /** Whether it has neither the clock nor a subquery in it. */
   private static boolean isFixed(Expr expr, Flow flow) {
-    return Syntax.within(expr)
+    return flow.draft.within(expr)
         .noneMatch(part ->
             part instanceof Expr.Timestamp
                 || part instanceof Expr.Subquery

@@ -1,5 +1,10 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.cypher.ast.Expr;
+import java.util.stream.Stream;
+
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Step;
@@ -17,6 +22,14 @@ final class Draft {
 
   private static final int MAX_MEANING_CHARS = 80;
 
+  /**
+   * The limit of work on one plan, in units of about one look at a node of the query's tree.
+   */
+  private static final long MAX_WORK = 20_000_000;
+
+  /** What it costs to make something that the plan keeps. So the limit bounds memory too. */
+  static final int COMPILING_WORK = 100;
+
   private record Line(int depth, String text, Step step) {}
 
   final Statistics statistics;
@@ -25,18 +38,42 @@ final class Draft {
   private final Map<String, String> meanings;
   private int slots;
 
+  /** The draft that counts the work of all the pieces. */
+  private final Draft first;
+
+  private long work;
+
   Draft(Statistics statistics) {
-    this(statistics, new HashMap<>());
+    this.statistics = statistics;
+    this.meanings = new HashMap<>();
+    this.first = this;
   }
 
-  private Draft(Statistics statistics, Map<String, String> meanings) {
-    this.statistics = statistics;
-    this.meanings = meanings;
+  private Draft(Draft other) {
+    this.statistics = other.statistics;
+    this.meanings = other.meanings;
+    this.first = other.first;
   }
 
   /** A draft for another piece of the same query. */
   Draft sibling() {
-    return new Draft(statistics, meanings);
+    return new Draft(this); }
+
+  /** Counts work, and refuses the query once there has been too much. */
+  void charge(long units) {
+    first.work += units;
+    if (first.work > MAX_WORK) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE,
+          "the query takes more than " + MAX_WORK + " steps to plan; split it, or pass its data as parameters");
+    }
+  }
+
+  /** As {@link Syntax#within}, for a walk that planning may repeat. */
+  Stream<Expr> within(Expr expr) {
+    List<Expr> parts = Syntax.within(expr).toList();
+    charge(parts.size());
+    return parts.stream();
   }
 
   /** Shows a variable that the query didn't name as what it stands for, and says if it is one. */
@@ -56,7 +93,9 @@ final class Draft {
 
   /** With an empty text, the step is left out of the explanation. */
   void add(Step step, int depth, String text) {
-    lines.add(new Line(depth, text, step));
+    // A step keeps lists of slots.
+ charge(COMPILING_WORK + slots + text.length());
+lines.add(new Line(depth, text, step));
   }
 
   Plan finish() {

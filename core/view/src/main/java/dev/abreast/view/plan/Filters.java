@@ -1,5 +1,8 @@
 package dev.abreast.view.plan;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.QueryError;
@@ -47,9 +50,11 @@ final class Filters {
    * @param own tests that the pattern itself implies
    */
   void append(@Nullable LookupStep lookup, String text, List<Code> own) {
-    List<Expr> ready =
-        waiting.stream().filter(each -> Syntax.within(each).noneMatch(unbound::contains)).toList();
-    waiting.removeAll(ready);
+    Map<Boolean, List<Expr>> byReadiness =
+        waiting.stream().collect(Collectors.partitioningBy(each -> flow.draft.within(each).noneMatch(unbound::contains)));
+    List<Expr> ready = byReadiness.getOrDefault(true, List.of());
+    waiting.clear();
+    waiting.addAll(byReadiness.getOrDefault(false, List.of()));
     Tests cheap = new Tests(new ArrayList<>(own));
     Tests tracked = new Tests(new ArrayList<>());
     List<Expr> withSubquery = new ArrayList<>();

@@ -47,7 +47,8 @@ final class Flow {
   private final @Nullable Flow outer;
   private final int depth;
   private final Map<Variable, Binding> bindings;
-  private final Set<Variable> inherited;
+  /** The outer variables, as they are bound in the row that this block starts from. */
+ private final Map<Variable, Binding> inherited;
 
   /** The flow of a whole query, which begins with one empty row. */
   Flow(Draft draft) {
@@ -57,7 +58,7 @@ final class Flow {
     this.scope = Step.NO_SCOPE;
     this.errorScope = Step.NO_SCOPE;
     this.bindings = new LinkedHashMap<>();
-    this.inherited = Set.of();
+    this.inherited = Map.of();
     this.lookups = new ArrayList<>();
     assign(0, List.of(), "");
     heads = tails;
@@ -70,7 +71,8 @@ final class Flow {
     this.scope = scope;
     this.errorScope = errorScope;
     this.bindings = new LinkedHashMap<>(outer.bindings);
-    this.inherited = new HashMap<>(outer.bindings).keySet();
+    this.inherited = new HashMap<>(outer.bindings);
+ draft.charge(bindings.size());
     this.lookups = scope == outer.scope ? outer.lookups : new ArrayList<>();
     this.heads = outer.heads;
     this.tails = outer.tails;
@@ -141,11 +143,13 @@ final class Flow {
     bindings.put(variable, binding);
   }
 
-  /** Makes the block's own variables plain values, at an aggregation or a limit. */
+  /**
+   * Makes the block's own variables plain values, at an aggregation or a limit. An outer one goes
+   * back to how it came: a slot that this block gave it is not in the row of an empty group.
+   */
   void seal() {
     bindings.replaceAll((variable, binding) ->
-        inherited.contains(variable)
-            ? binding
+        inherited.containsKey(variable) ? inherited.get(variable)
             : switch (binding) {
               case Binding.Found found -> new Binding.Stored(found.value(), found.kind());
               case Binding.Stored stored -> new Binding.Stored(stored.slot(), stored.kind());

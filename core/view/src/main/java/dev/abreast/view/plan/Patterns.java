@@ -1,5 +1,8 @@
 package dev.abreast.view.plan;
 
+import java.util.Set;
+import java.util.HashSet;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -45,7 +48,7 @@ final class Patterns {
 
   private void plan() {
     filters.append(null, "", testsOfBoundNodes());
-    for (Move move : MoveOrder.of(match, flow.draft.statistics)) {
+    for (Move move : MoveOrder.of(match, flow.draft)) {
       switch (move) {
         case Move.Scan(Node node) ->
             find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
@@ -196,10 +199,12 @@ final class Patterns {
   /** No edge is used twice in a match. Hops with no type in common need no test. */
   private List<Code> testsOfReuse(Hop hop, Code handle) {
     List<Code> tests = new ArrayList<>();
-    for (Used earlier : used) {
+    Set<String> types = new HashSet<>(hop.types());
+ for (Used earlier : used) {
+ flow.draft.charge(1 + earlier.types.size());
       if (hop.types().isEmpty()
           || earlier.types.isEmpty()
-          || !Collections.disjoint(hop.types(), earlier.types)) {
+          || !Collections.disjoint(types, earlier.types)) {
         tests.add(Handles.isNotAmong(handle, earlier.handles));
       }
     }

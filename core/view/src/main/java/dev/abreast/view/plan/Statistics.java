@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Statistics(Snapshot graph) {
   private static final double FEW = 100;
-  private static final int SAMPLE = 256;
+  static final int SAMPLE = 256;
   private static final double LEAST_PER_VALUE = 4;
   private static final double GREATEST_SHARE = 0.1;
 

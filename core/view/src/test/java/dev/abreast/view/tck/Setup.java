@@ -1,5 +1,7 @@
 package dev.abreast.view.tck;
 
+import dev.abreast.cypher.syntax.Literals;
+
 import dev.abreast.cypher.grammar.CypherParser.DetailContext;
 import dev.abreast.cypher.grammar.CypherParser.FillerContext;
 import dev.abreast.cypher.grammar.CypherParser.MapContext;
@@ -154,7 +156,7 @@ final class Setup {
     Map<String, Object> visible = properties(node.map(), row);
     Map<String, Object> stored = new HashMap<>(visible);
     Object given = stored.remove("id");
-    String label = node.labels() == null ? NO_LABEL : node.labels().anyLabel(0).getText();
+    String label = node.labels() == null ? NO_LABEL : Literals.name(node.labels().anyLabel(0).getText());
     VertexId id = new VertexId(label, given == null ? MADE_UP + changes.size() : given);
     if (!vertices.add(id)) {
       throw new Misfit("two vertices with the same label and id");

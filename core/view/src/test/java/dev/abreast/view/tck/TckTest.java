@@ -26,8 +26,8 @@ final class TckTest {
   private static final Pattern UNBOUNDED =
       Pattern.compile("(\\[[\\w:|]*\\*)(?:(\\d*)\\.\\.)?(?=\\s*[\\]{])");
 
-  /** It expects {@code a.id IS NOT NULL} to be false. */
-  private static final String NEEDS_NO_ID = "Return3.feature [1] Returning multiple expressions";
+  /** They expect {@code a.id} to be null, or {@code keys(n)} to be without it. */
+  private static final Pattern NEEDS_NO_ID = Pattern.compile("Return3.feature \\[1\\]|Graph8.feature \\[[1-4]\\]");
 
   @Test
   void everyScenarioPassesOrIsRefusedByName() throws IOException, URISyntaxException {
@@ -47,7 +47,7 @@ final class TckTest {
         .isEqualTo(
             Map.of(
                 PASSED,
-                2305,
+                2301,
                 "writes",
                 318,
                 "date and time types",
@@ -64,8 +64,7 @@ final class TckTest {
                 1,
                 "a vertex with several labels",
                 13,
-                "a vertex with no id",
-                1));
+                "a vertex with no id", 5));
   }
 
   /** Says that it passed, or why it does not apply. Throws if it fails. */
@@ -75,7 +74,7 @@ final class TckTest {
       assertThatThrownBy(() -> Cypher.parse(member.query())).isInstanceOf(AbreastException.class);
       return "writes";
     }
-    if (scenario.name().equals(NEEDS_NO_ID)) {
+    if (NEEDS_NO_ID.matcher(scenario.name()).lookingAt()) {
       return "a vertex with no id";
     }
     try {

@@ -1,0 +1,174 @@
+package dev.abreast.cypher.check;
+
+import java.util.HashMap;
+import dev.abreast.cypher.grammar.CypherParser.WithContext;
+import org.jspecify.annotations.Nullable;
+import dev.abreast.cypher.grammar.CypherParser.ClauseContext;
+import dev.abreast.cypher.value.Entities;
+import java.util.Map;
+import dev.abreast.cypher.grammar.CypherParser.ProjectionContext;
+import dev.abreast.cypher.ast.Block;
+import java.util.Comparator;
+import dev.abreast.cypher.grammar.CypherParser.MatchContext;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.grammar.CypherParser.BranchContext;
+import dev.abreast.cypher.ast.Expr.Variable;
+import java.util.ArrayList;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.grammar.CypherParser.CallContext;
+import dev.abreast.cypher.grammar.CypherParser.UnwindContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.grammar.CypherParser.ImportListContext;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.ast.Expr;
+import java.util.List;
+
+import dev.abreast.cypher.ast.Clause.Binding;
+
+/** Checks one sequence of clauses. */
+final class Branch {
+  private final Checker checker;
+  private final List<Clause> clauses = new ArrayList<>();
+  private Scope scope;
+  private RowSequence sequence = RowSequence.ONE_ROW;
+
+  private Branch(Checker checker, Scope scope) {
+    this.checker = checker;
+    this.scope = scope;
+  }
+
+  static Body check(Checker checker, BranchContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
+    boolean startsWithWith = !syntax.clause().isEmpty() && syntax.clause(0).with() != null;
+    Scope scope = use == Body.Use.CALL_WITH_IMPORTS && !startsWithWith ? Scope.EMPTY : outer;
+    return new Branch(checker, scope).check(syntax, use, isOrderSeen);
+  }
+
+  private Body check(BranchContext syntax, Body.Use use, boolean isOrderSeen) {
+    List<ClauseContext> all = syntax.clause();
+    boolean[] isSeenAfter = whereOrderIsSeen(syntax, isOrderSeen);
+    for (int i = 0; i < all.size(); i++) {
+      ClauseContext clause = all.get(i);
+      if (clause.with() != null) {
+        Projection with = projection(clause.with().projection(), isSeenAfter[i]);
+        scope = with.with(clause.with().where());
+        sequence = with.sequence();
+      } else if (clause.match() != null) {
+        match(clause.match());
+      } else if (clause.unwind() != null) {
+        unwind(clause.unwind(), isSeenAfter[i]);
+      } else {
+        call(clause.call(), isSeenAfter[i]);
+      }
+    }
+    if (syntax.result() != null) {
+      boolean needsNames = use == Body.Use.CALL || use == Body.Use.CALL_WITH_IMPORTS;
+      return projection(syntax.result().projection(), isOrderSeen).result(needsNames);
+    }
+    if (use != Body.Use.ROWS) {
+      throw Position.of(all.getLast()).bad("a RETURN must follow this last clause");
+    }
+    return Body.of(clauses, List.of());
+  }
+
+  /** For each clause, whether anything can see the order of its rows. If not, none is kept. */
+  private static boolean[] whereOrderIsSeen(BranchContext syntax, boolean atEnd) {
+    List<ClauseContext> all = syntax.clause();
+    boolean[] after = new boolean[all.size()];
+    boolean isSeen = syntax.result() != null && Projection.seesOrder(syntax.result().projection(), atEnd);
+    for (int i = all.size() - 1; i >= 0; i--) {
+      after[i] = isSeen;
+      WithContext with = all.get(i).with();
+      isSeen = with == null ? isSeen : Projection.seesOrder(with.projection(), isSeen);
+    }
+    return after;
+  }
+
+  private Projection projection(ProjectionContext syntax, boolean isOrderSeen) {
+    return new Projection(checker, syntax, scope, clauses, sequence, isOrderSeen);
+  }
+
+  private void match(MatchContext syntax) {
+    int firstSlot = checker.nextSlot();
+    List<Clause> inner = new ArrayList<>();
+    scope = checker.patterns.match(syntax.pattern().path(), syntax.where(), scope, inner);
+    List<Variable> added =
+        scope.locals().values().stream()
+            .filter(variable -> variable.slot() >= firstSlot)
+            .sorted(Comparator.comparingInt(Variable::slot))
+            .toList();
+    if (syntax.OPTIONAL() == null) {
+      clauses.addAll(inner);
+    } else {
+      Block body = Body.of(inner, added).unordered(firstSlot);
+      clauses.add(new Clause.Apply(checker.stage(syntax), body, true));
+    }
+    boolean addsNoRows = inner.getFirst() instanceof Clause.Match match && findsOneAtMost(match);
+    sequence = addsNoRows ? sequence : sequence.extendedBy(added);
+  }
+
+  /** Whether it is one vertex, which it names by its label and its id. */
+  private static boolean findsOneAtMost(Clause.Match match) {
+    Node node = match.nodes().getFirst();
+    Expr id = new Expr.Property(node.variable(), Entities.ID);
+    return match.hops().isEmpty()
+        && match.nodes().size() == 1
+        && node.label() != null
+        && match.conditions().stream()
+            .anyMatch(each ->
+                each instanceof Expr.Binary(var operator, var left, var right)
+                    && operator == BinaryOperator.EQUAL
+                    && left.equals(id)
+                    && !Body.reads(List.of(right), Integer.MAX_VALUE).contains(node.variable()));
+  }
+
+  private void unwind(UnwindContext syntax, boolean isOrderSeen) {
+    Expr list = checker.expressions.value(syntax.expression(), scope);
+    String name = Literals.name(syntax.name());
+    Variable element = checker.variable(name, Types.ANY, syntax);
+    Variable position = isOrderSeen ? checker.variable(null, Types.INTEGER, syntax) : null;
+    clauses.add(new Clause.Unwind(checker.stage(syntax), list, element, position));
+    scope = scope.declare(name, element, syntax.name());
+    sequence = position == null ? sequence.extendedBy(List.of(element)) : sequence.unwinding(position);
+  }
+
+  private void call(CallContext syntax, boolean isOrderSeen) {
+    int firstSlot = checker.nextSlot();
+    Body.Use use = syntax.importList() == null ? Body.Use.CALL_WITH_IMPORTS : Body.Use.CALL;
+    Body body = checker.statements.statement(syntax.statement(), imported(syntax.importList()), use, isOrderSeen);
+
+    List<Variable> columns = new ArrayList<>();
+    List<Binding> copies = new ArrayList<>();
+    for (int i = 0; i < body.columns().size(); i++) {
+      String name = body.names().get(i);
+      Variable column = body.columns().get(i);
+      if (column.slot() < firstSlot || columns.contains(column)) {
+        Variable copy = checker.variable(name, checker.typing.of(column), syntax);
+        copies.add(new Binding(copy, column));
+        column = copy;
+      }
+      columns.add(column);
+      scope = scope.declare(name, column, syntax.statement().branch(0).result());
+    }
+    List<Clause> inner = new ArrayList<>(body.clauses());
+    if (!copies.isEmpty()) {
+      inner.add(new Clause.Let(checker.stage(syntax), List.copyOf(copies)));
+    }
+    RowSequence own = (isOrderSeen ? body.sequence() : body.sequence().unordered()).within(firstSlot);
+    own.keys().forEach(key -> columns.add(key.variable()));
+    Block block = Body.of(inner, columns.stream().distinct().toList()).unordered(firstSlot);
+    clauses.add(new Clause.Apply(checker.stage(syntax), block, syntax.OPTIONAL() != null));
+    sequence = sequence.nesting(own);
+  }
+
+  private Scope imported(@Nullable ImportListContext syntax) {
+    Map<String, Variable> visible = scope.asGlobals().globals();
+    if (syntax == null) {
+      return new Scope(visible, Map.of(), Map.of());
+    }
+    Map<String, Variable> listed = new HashMap<>();
+    syntax.variable().forEach(name -> listed.put(Literals.name(name), scope.resolve(name)));
+    return new Scope(Map.of(), syntax.STAR() != null ? visible : listed, Map.of());
+  }
+}

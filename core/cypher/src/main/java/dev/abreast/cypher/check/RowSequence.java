@@ -1,0 +1,147 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Aggregation;
+import java.util.HashMap;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Clause;
+import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
+import dev.abreast.cypher.value.Types;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.List;
+import dev.abreast.cypher.ast.SortKey;
+
+/**
+ * The order that rows are in between two clauses, as sort keys over variables that the query may no
+ * longer name. Rows are never sorted to keep it: only what can see an order reads these keys.
+ *
+ * <pre>{@code
+ * MATCH (d) WITH d ORDER BY d.size   keys: d.size
+ * UNWIND d.docks AS k                keys: d.size, d, the position of k
+ * WITH DISTINCT k                    keys: the same three, of each group's first row
+ * }</pre>
+ *
+ * @param keys empty if the rows are in no order. They may leave ties
+ * @param identity variables whose values decide those of every variable that has a name. They keep
+ *     together the rows that a later clause makes from one row
+ * @param isSorted whether no clause has added rows since the keys were chosen
+ * @param isPartial whether the keys only order the rows that came from one row, such as a list's
+ *     elements, and those rows were themselves in no order
+ */
+record RowSequence(
+    List<SortKey> keys, List<Variable> identity, boolean isSorted, boolean isPartial) {
+  /** The one row that a block starts from, or that an aggregate with no keys gives. */
+  static final RowSequence ONE_ROW = new RowSequence(List.of(), List.of(), false, false);
+
+  RowSequence {
+    keys = keys.stream().distinct().toList();
+    identity = identity.stream().distinct().toList();
+  }
+
+  /** The keys, and what breaks the ties of a sort. */
+  List<SortKey> settledKeys() {
+    return isSorted && !keys.isEmpty() ? concat(keys, Body.ascending(identity)) : keys;
+  }
+
+  /** After a clause that gives each row's extensions in no order. */
+  RowSequence extendedBy(List<Variable> added) {
+    return new RowSequence(settledKeys(), concat(identity, added), false, isPartial);
+  }
+
+  /** After a clause that gives each row's extensions in the order of {@code inner}. */
+  RowSequence nesting(RowSequence inner) {
+    if (inner.keys.isEmpty()) {
+      return extendedBy(inner.identity);
+    }
+    return new RowSequence(
+        concat(concat(keys, Body.ascending(identity)), inner.keys),
+        concat(identity, inner.identity),
+        inner.isSorted,
+        keys.isEmpty() ? inner.isPartial || !identity.isEmpty() : isPartial);
+  }
+
+  /** After an UNWIND that numbers its elements. */
+  RowSequence unwinding(Variable position) {
+    List<Variable> added = List.of(position);
+    return nesting(new RowSequence(Body.ascending(added), added, false, false));
+  }
+
+  /** After an ORDER BY. */
+  RowSequence sortedBy(List<SortKey> asked) {
+    return new RowSequence(asked, identity, true, false);
+  }
+
+  /**
+   * With its identity among these columns, which break a sort's ties from left to right. A list
+   * that the others decide is left out, since each of its elements might come to carry it.
+   */
+  RowSequence knownBy(List<Variable> columns, Typing typing) {
+    List<Variable> deciding = columns;
+    if (columns.containsAll(identity)) {
+      int end = identity.stream().mapToInt(columns::indexOf).max().orElse(-1) + 1;
+      deciding =
+          columns.subList(0, end).stream()
+              .filter(each -> identity.contains(each) || !typing.of(each).equals(Types.LIST))
+              .toList();
+    }
+    return new RowSequence(keys, deciding, true, isPartial);
+  }
+
+  /** Without the keys that are the same for every row of a subquery, since it imports them. */
+  RowSequence within(int firstSlot) {
+    return new RowSequence(
+        keys.stream().filter(key -> key.variable().slot() >= firstSlot).toList(),
+        identity.stream().filter(each -> each.slot() >= firstSlot).toList(),
+        isSorted,
+        isPartial);
+  }
+
+  RowSequence unordered() {
+    return new RowSequence(List.of(), identity, false, false);
+  }
+
+  /**
+   * Adds a grouping clause, and returns the order after it: groups come as their first rows did.
+   */
+  RowSequence group(
+      Clause.Aggregate clause, List<Clause> clauses, Function<Variable, Variable> newLike) {
+    List<Aggregation> aggregations = new ArrayList<>(clause.aggregations());
+    Map<Variable, Variable> firsts = new HashMap<>();
+    Set<Variable> undecided = new HashSet<>(clause.keys());
+    List<SortKey> firstOrder = new ArrayList<>();
+    List<SortKey> after = new ArrayList<>();
+    for (int i = 0; i < keys.size() && !undecided.isEmpty(); i++) {
+      SortKey key = keys.get(i);
+      Variable variable = key.variable();
+      if (clause.keys().contains(variable)) {
+        undecided.remove(variable);
+        after.add(key);
+        continue;
+      }
+      if (!firsts.containsKey(variable)) {
+        Variable first = newLike.apply(variable);
+        firsts.put(variable, first);
+        aggregations.add(new Aggregation(first, Aggregation.Kind.FIRST, variable, false));
+      }
+      firstOrder.add(key);
+      after.add(new SortKey(Objects.requireNonNull(firsts.get(variable)), key.order()));
+    }
+    firstOrder.addAll(Body.ascending(firstOrder.stream().map(SortKey::variable).toList()));
+    clauses.add(
+        new Clause.Aggregate(
+            clause.stage(),
+            clause.keys(),
+            List.copyOf(aggregations),
+            clause.collectOrder(),
+            firstOrder.stream().distinct().toList()));
+    return new RowSequence(after, clause.keys(), true, isPartial && !after.isEmpty());
+  }
+
+  static <T> List<T> concat(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.abreast.view.tck;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.abreast.model.MemberResult;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.view.ThreeWays;
+
+/**
+ * Answers that the checker alone decides, so that no comparison with the naive evaluator can tell
+ * whether they are right. Each is worked out by running the clauses in turn on a list of rows.
+ */
+final class AnswersTest {
+  private static final Setup GRAPH =
+      new Setup(
+          List.of(
+              """
+              CREATE (a:Crew {id: 1, score: 10, tags: ['z', 'a']}), (b:Crew {id: 2, score: 50, tags: ['m', 'z', 'b']}),
+                (c:Crew {id: 3, score: 90}), (x:Boat {id: 1, knots: 4}), (y:Boat {id: 2, knots: 9}), (:`a:b` {id: "it's"}),
+                (a)-[:SAILS]->(x), (b)-[:SAILS]->(x), (b)-[:SAILS]->(y), (c)-[:SAILS]->(y), (c)-[:SAILS]->(x)
+              """));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          MATCH (c:Crew)-->() WITH c ORDER BY c.score DESC WITH DISTINCT c LIMIT 2 RETURN c.id @ [3, 2]
+          MATCH (c:Crew)-->(b) WITH c, b ORDER BY c.score DESC, b.knots DESC RETURN DISTINCT b.id @ [2, 1]
+          MATCH (c:Crew)-->(b) WITH c, b ORDER BY c.score DESC RETURN c.id, count(b) LIMIT 2 @ [3, 2]
+          MATCH (c:Crew) WITH c ORDER BY c.score DESC LIMIT 2 OPTIONAL MATCH (c)-->(b {id: 2}) RETURN c.id @ [3, 2]
+          MATCH (c:Crew) WITH c ORDER BY c.score DESC MATCH (c)-->(b) RETURN c.id @ [3, 3, 2, 2, 1]
+          MATCH (c:Crew) WITH c ORDER BY c.score DESC MATCH (c)-->(b) RETURN collect(DISTINCT c.id) @ [[3, 2, 1]]
+          MATCH (c:Crew) WITH c ORDER BY c.score DESC WITH collect(c) AS cs UNWIND cs AS c RETURN c.id LIMIT 1 @ [3]
+          MATCH (c:Crew) WITH c ORDER BY c.score DESC WITH c LIMIT 2 WITH c SKIP 1 RETURN collect(c.id) @ [[2]]
+          MATCH (c:Crew) WITH c ORDER BY c.tags DESC RETURN DISTINCT c.id @ [3, 1, 2]
+          UNWIND [3, 1, 2, 1] AS x RETURN collect(x) @ [[3, 1, 2, 1]]
+          UNWIND [3, 1, 3, 2, 1] AS x RETURN DISTINCT x @ [3, 1, 2]
+          UNWIND [2, 2] AS x UNWIND [9, 8] AS y RETURN y @ [9, 8, 9, 8]
+          UNWIND [3, 1, 2] AS i MATCH (c:Crew {id: i})-->(b) RETURN i, count(b) @ [3, 1, 2]
+          UNWIND [3, 1, 2] AS x WITH x WHERE x <> 1 RETURN x ORDER BY x % 1 @ [2, 3]
+          MATCH (c:Crew) UNWIND c.tags AS t RETURN t @ ['z', 'a', 'm', 'z', 'b']
+          MATCH (c:Crew) UNWIND c.tags AS t RETURN DISTINCT t @ ['z', 'a', 'm', 'b']
+          MATCH (c:Crew) UNWIND c.tags AS t RETURN t, count(*) @ ['a', 'b', 'm', 'z']
+          MATCH (c:Crew {id: 2}) UNWIND c.tags AS t RETURN t, count(*) @ ['m', 'z', 'b']
+          MATCH (c:Crew) WITH c ORDER BY c.score DESC CALL (c) { RETURN c.id AS i } RETURN i @ [3, 2, 1]
+          CALL () { MATCH (c:Crew) RETURN c ORDER BY c.score DESC } RETURN c.id LIMIT 2 @ [3, 2]
+          MATCH (c:Crew) CALL (c) { MATCH (c)-->(b) RETURN b ORDER BY b.knots DESC } RETURN collect(b.id), c.id @ [[1], [2, 1], [2, 1]]
+          RETURN COLLECT { UNWIND [2, 1] AS x RETURN x } @ [[2, 1]]
+          RETURN 2 AS x UNION ALL RETURN 1 AS x @ [2, 1]
+          MATCH (b:Boat) RETURN b.id AS x ORDER BY x DESC UNION UNWIND [7, 2, 5] AS x RETURN x @ [2, 1, 7, 5]
+          """)
+  void rowsKeepTheirOrder(String query, String firstColumn) {
+    check(query, firstColumn);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          MATCH (b:Boat {id: 1}) RETURN [properties(b), b {.*}, keys(b)] @ [[{id: 1, knots: 4}, {id: 1, knots: 4}, ['id', 'knots']]]
+          MATCH (n) WHERE elementId(n) IN ['Boat:2', 'Crew:x', 7] RETURN n.knots @ [9]
+          MATCH (n:`a:b`) WITH elementId(n) AS e MATCH (m) WHERE elementId(m) = e RETURN e @ ['`a:b`:\\'it\\'\\'s\\'']
+          MATCH (:Crew {id: 1})-[r]->() RETURN left(elementId(r), 22) @ ['Crew:1-SAILS->Boat:1#\\'']
+          MATCH (b:Boat {id: 1}) RETURN id(b) @ [8942963052055364914]
+          MATCH (n) OPTIONAL MATCH (n)-[r]->() RETURN [count(DISTINCT id(n)), count(DISTINCT id(r))] @ [[6, 5]]
+          WITH timestamp() AS now MATCH (b:Boat) CALL (b, now) { MATCH (b)<--(c) WITH c, now LIMIT 9 RETURN [count(c), now] AS n } RETURN n @ [[2, 1000], [3, 1000]]
+          """)
+  void idsAndImportsReadAsExpected(String query, String firstColumn) {
+    check(query, firstColumn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "and", "as", "case", "distinct", "else", "in", "is", "match", "not", "or", "return", "then",
+        "union", "unwind", "when", "where", "with", "xor", "order", "end", "limit", "count", "call"
+      })
+  void aKeywordCanNameAVariable(String word) {
+    check("WITH [1, 2] AS # RETURN size(#)".replace("#", word), "[2]");
+    check("UNWIND [1, 2] AS # WITH # WHERE # > 1 AND # IN [2] RETURN 1 + # ORDER BY # DESC".replace("#", word), "[3]");
+    check("MATCH (#:Boat) WITH # MATCH (#)<--(c {id: 1}) RETURN #.knots".replace("#", word), "[4]");
+    check("MATCH ()-[#:SAILS]->() RETURN count(DISTINCT #)".replace("#", word), "[5]");
+    check("RETURN [# IN [1, 2] WHERE NOT # = 1 | CASE WHEN # IS NULL THEN 0 ELSE # END]".replace("#", word), "[[2]]");
+    check("WITH 1 AS # RETURN # UNION RETURN 2 AS #".replace("#", word), "[1, 2]");
+  }
+
+  private static void check(String query, String firstColumn) {
+    for (MemberResult result : ThreeWays.results(new Member(query), GRAPH.commits())) {
+      assertThat(result).as(query).isInstanceOf(Rows.class);
+      assertThat(((Rows) result).rows().stream().map(row -> Notation.of(row.getFirst())).toList())
+          .as(query)
+          .isEqualTo(Notation.parse(firstColumn));
+    }
+  }
+}
