@@ -1,12 +1,11 @@
 package dev.abreast.cypher;
 
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -47,7 +46,8 @@ final class ShapeTest {
     List<?> one = (List<?>) Cypher.parse("RETURN [" + element + "]").arguments(Map.of()).getFirst();
     Query many = Cypher.parse("RETURN [" + (element + ", ").repeat(4999) + element + "]");
 
-    assertThat(many.arguments(Map.of())).containsExactly(Collections.nCopies(5000, one).stream().flatMap(List::stream).toList());
+    assertThat(many.arguments(Map.of()))
+        .containsExactly(Collections.nCopies(5000, one).stream().flatMap(List::stream).toList());
   }
 
   @Test

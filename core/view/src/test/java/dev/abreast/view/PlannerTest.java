@@ -1,20 +1,16 @@
 package dev.abreast.view;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Plan;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
   private final Planner planner = new Planner(new ViewLimits(100, 1 << 20, 1 << 20));
@@ -49,11 +45,15 @@ final class PlannerTest {
 
   static Stream<String> hardToPlan() {
     String constants = "coalesce(1" + ", 1".repeat(12_000) + ")";
-    
+
     return Stream.of(
         "WITH timestamp() + " + constants + " AS t RETURN [t" + ", t".repeat(4000) + "]",
-        
-        "MATCH " + "(), ".repeat(990) + "(a) WHERE a.n = " + constants + " OR a.n = 1".repeat(2000) + " RETURN 1");
+        "MATCH "
+            + "(), ".repeat(990)
+            + "(a) WHERE a.n = "
+            + constants
+            + " OR a.n = 1".repeat(2000)
+            + " RETURN 1");
   }
 
   @ParameterizedTest(name = "{index}")
@@ -61,7 +61,8 @@ final class PlannerTest {
   void planningHasALimitOfWork(String query) {
     try (Graph graph = new Graph()) {
       ViewKey key = planner.key(new Member(query));
-      assertThatThrownBy(() -> planner.read(key, graph.pinNewest())).hasMessageContaining("steps to plan");
+      assertThatThrownBy(() -> planner.read(key, graph.pinNewest()))
+          .hasMessageContaining("steps to plan");
     }
   }
 
@@ -75,7 +76,8 @@ final class PlannerTest {
       })
   void anOrderThatNothingSeesIsNotKept(String query) {
     try (Graph graph = new Graph()) {
-      assertThat(planner.explain(planner.key(new Member(query)), graph.pinNewest())).doesNotContain("keeping the order");
+      assertThat(planner.explain(planner.key(new Member(query)), graph.pinNewest()))
+          .doesNotContain("keeping the order");
     }
   }
 

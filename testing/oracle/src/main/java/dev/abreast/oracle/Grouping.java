@@ -1,7 +1,5 @@
 package dev.abreast.oracle;
 
-import java.util.Collections;
-
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -10,6 +8,7 @@ import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.QueryError;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +44,8 @@ final class Grouping {
     return output;
   }
 
-  private static @Nullable Object compute(Aggregation aggregation, Clause.Aggregate clause, List<Row> group) {
+  private static @Nullable Object compute(
+      Aggregation aggregation, Clause.Aggregate clause, List<Row> group) {
     Variable argument = aggregation.argument();
     if (argument == null) {
       return (long) group.size();
@@ -69,7 +69,7 @@ final class Grouping {
       case MIN -> values.isEmpty() ? null : values.getFirst();
       case MAX -> values.isEmpty() ? null : values.getLast();
       case FIRST -> Collections.min(group, Row.by(clause.firstOrder())).get(argument);
- case COLLECT -> Bounds.checked(values);
+      case COLLECT -> Bounds.checked(values);
       case SUM -> sum(values);
       case AVG -> values.isEmpty() ? null : rounded("avg()", values) / values.size();
     };

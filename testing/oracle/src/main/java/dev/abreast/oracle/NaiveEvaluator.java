@@ -1,7 +1,5 @@
 package dev.abreast.oracle;
 
-import java.util.stream.IntStream;
-
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a query from scratch, one whole clause after another, in the order written. */
@@ -136,7 +135,9 @@ public final class NaiveEvaluator {
     List<?> elements = Lists.unwind(valueOrNull(unwind.list(), row, errors));
     Variable position = unwind.position();
     return IntStream.range(0, elements.size())
-        .mapToObj(i -> (position == null ? row : row.with(position, (long) i)).with(unwind.element(), elements.get(i)))
+        .mapToObj(i ->
+            (position == null ? row : row.with(position, (long) i))
+                .with(unwind.element(), elements.get(i)))
         .toList();
   }
 

@@ -17,8 +17,10 @@ record Names(List<Name> all) {
     NUMBERS,
     VERTICES,
     EDGES,
- /** A number that moves with the clock. */
- CLOCK, ANY }
+    /** A number that moves with the clock. */
+    CLOCK,
+    ANY
+  }
 
   record Name(String text, Kind kind) {}
 

@@ -36,8 +36,8 @@ final class QueryWriter {
 
   private int namesMade;
 
- /** The variable that holds the clock, while the subquery that imports it is written. */
- private @Nullable String importedClock;
+  /** The variable that holds the clock, while the subquery that imports it is written. */
+  private @Nullable String importedClock;
 
   QueryWriter(Dice dice, boolean mayUseClock) {
     this.dice = dice;
@@ -67,10 +67,19 @@ final class QueryWriter {
     String start = "WITH " + expressions.of(Kind.CLOCK, Names.NONE, 0) + " AS " + clock + " ";
     Part match = match("MATCH ", Names.NONE.with(clock, Kind.CLOCK), 0);
     importedClock = clock;
-Part body = single(match.names(), 1, depth);
- importedClock = null;
-    Part result = projection(match.names().with(body.names()), 0, false);
-    return start + match.text() + dice.pick(" CALL", " OPTIONAL CALL", " OPTIONAL CALL") + " (*) { " + body.text() + " } RETURN " + result.text();
+    Part inner = match("MATCH ", match.names(), 0);
+    Part with = projection(inner.names(), depth, true);
+    Part result = projection(match.names().with(with.names()), 0, false);
+    importedClock = null;
+    return "%s%s %s (*) { %s WITH %s RETURN %s } RETURN %s"
+        .formatted(
+            start,
+            match.text(),
+            dice.pick("CALL", "OPTIONAL CALL"),
+            inner.text(),
+            with.text(),
+            result.text(),
+            result.names().joined());
   }
 
   RandomExpressions expressions() {
@@ -238,7 +247,7 @@ Part body = single(match.names(), 1, depth);
 
   /** What follows WITH or RETURN. Every column gets a new name. */
   private Part projection(Names names, int depth, boolean keepsVertex) {
-    boolean aggregates = dice.chance(40);
+    boolean aggregates = dice.chance(importedClock == null ? 40 : 65);
     boolean distinct = dice.chance(aggregates ? 3 : 20);
     List<Names.Name> items = new ArrayList<>();
     if (keepsVertex && !names.of(Kind.VERTEX).isEmpty() && dice.chance(80)) {
@@ -254,11 +263,15 @@ Part body = single(match.names(), 1, depth);
     for (int i = aggregates ? 1 + dice.below(3) : 0; i > 0; i--) {
       Names.Name item = aggregate(names, depth);
       // Only an import may stand beside an aggregate without being a key.
-      boolean besideImport = importedClock != null && names.of(Kind.CLOCK).contains(importedClock) && dice.chance(40);
-      items.add(besideImport ? new Names.Name("[" + item.text() + ", " + importedClock + " > 0]", Kind.ANY) : item);
+      boolean besideImport =
+          importedClock != null && names.of(Kind.CLOCK).contains(importedClock) && dice.chance(60);
+      items.add(
+          besideImport
+              ? new Names.Name("[" + item.text() + ", " + importedClock + " > 0]", Kind.ANY)
+              : item);
     }
     List<String> clocks = names.of(Kind.CLOCK);
-    if (!clocks.isEmpty() && dice.chance(50)) {
+    if (!clocks.isEmpty() && dice.chance(keepsVertex ? 80 : 10)) {
       items.add(new Names.Name(dice.pick(clocks), Kind.CLOCK));
     }
     Names columns = Names.NONE;

@@ -32,7 +32,7 @@ final class RandomExpressions {
       case EDGES -> oneOf(names, Kind.EDGES, "[]", Kind.PATH, "relationships(%s)");
       case VERTICES -> vertices(names, depth);
       case ANY -> anything(names, depth);
- case CLOCK -> dice.pick("timestamp()", "timestamp() - 500", "timestamp() / 1000 * 1000");
+      case CLOCK -> dice.pick("timestamp()", "timestamp() - 500", "timestamp() / 1000 * 1000");
     };
   }
 
@@ -42,7 +42,13 @@ final class RandomExpressions {
     return switch (dice.below(depth <= 0 ? 10 : 22)) {
       case 0, 1, 2 ->
           property(names, "n") + dice.pick(" < ", " >= ", " <> ", " <= ", " > ") + small();
-      case 3 -> dice.chance(15) ? "elementId(" + of(Kind.VERTEX, names, 0) + ")" + dice.pick(" = 'A:1'", " IN ['B:0', \"A:'1'\", 2]") : property(names, dice.pick("n", "n", "m", "id")) + " = " + small();
+      case 3 ->
+          dice.chance(15)
+              ? "elementId("
+                  + of(Kind.VERTEX, names, 0)
+                  + ")"
+                  + dice.pick(" = 'A:1'", " IN ['B:0', \"A:'1'\", 2]")
+              : property(names, dice.pick("n", "n", "m", "id")) + " = " + small();
       case 4 ->
           property(names, dice.pick(World.PROPERTIES))
               + dice.pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");

@@ -36,7 +36,8 @@ public sealed interface Clause {
    *
    * @param position holds the element's index, if a later clause may follow the list's order
    */
-  record Unwind(int stage, Expr list, Variable element, @Nullable Variable position) implements Clause {}
+  record Unwind(int stage, Expr list, Variable element, @Nullable Variable position)
+      implements Clause {}
 
   /**
    * Gives one row for each group, which holds the keys, the aggregates and the block's imports.
@@ -45,9 +46,18 @@ public sealed interface Clause {
    * @param collectOrder the order of rows for every COLLECT here; empty if there is none
    * @param firstOrder the same for every FIRST. It has each one's argument in the total order
    */
-  record Aggregate(int stage, List<Variable> keys, List<Aggregation> aggregations, List<SortKey> collectOrder, List<SortKey> firstOrder)
+  record Aggregate(
+      int stage,
+      List<Variable> keys,
+      List<Aggregation> aggregations,
+      List<SortKey> collectOrder,
+      List<SortKey> firstOrder)
       implements Clause {
-    public Aggregate(int stage, List<Variable> keys, List<Aggregation> aggregations, List<SortKey> collectOrder) {
+    public Aggregate(
+        int stage,
+        List<Variable> keys,
+        List<Aggregation> aggregations,
+        List<SortKey> collectOrder) {
       this(stage, keys, aggregations, collectOrder, List.of());
     }
   }

@@ -1,20 +1,18 @@
 package dev.abreast.cypher.check;
 
-import dev.abreast.cypher.grammar.CypherParser.DataAtomContext;
-import dev.abreast.cypher.grammar.CypherParser.DatumContext;
-
-import dev.abreast.cypher.grammar.CypherParser;
-
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.AtomContext;
 import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.CaseAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.ComprehensionAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.DataAtomContext;
+import dev.abreast.cypher.grammar.CypherParser.DatumContext;
 import dev.abreast.cypher.grammar.CypherParser.EntryContext;
 import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
 import dev.abreast.cypher.grammar.CypherParser.ListAtomContext;
@@ -69,7 +67,7 @@ final class Atoms {
       case PatternAtomContext atom -> checker.patterns.predicate(atom.patternPredicate(), scope);
       case ListAtomContext atom -> list(atom, scope);
       case DataAtomContext atom -> checker.parameters.constant(list(atom.datum()));
-case MapAtomContext atom -> map(atom.map(), scope);
+      case MapAtomContext atom -> map(atom.map(), scope);
       case ProjectionAtomContext atom -> mapProjection(atom, scope);
       case CaseAtomContext atom -> caseOf(atom, scope);
       case ComprehensionAtomContext atom -> comprehension(atom, scope);
@@ -104,7 +102,8 @@ case MapAtomContext atom -> map(atom.map(), scope);
           switch (datum.getStart().getType()) {
             case CypherParser.MINUS -> Literals.negative(datum.getStop());
             case CypherParser.OPEN_BRACKET -> list(datum.datum());
-            case CypherParser.OPEN_BRACE -> zip(datum.name().stream().map(Literals::name).toList(), values(datum.datum()));
+            case CypherParser.OPEN_BRACE ->
+                zip(datum.name().stream().map(Literals::name).toList(), values(datum.datum()));
             default -> Literals.value(datum.getStart());
           });
     }

@@ -1,7 +1,5 @@
 package dev.abreast.cypher.check;
 
-import java.util.stream.Stream;
-
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -16,13 +14,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A checked statement, before it is known which outer variables it reads.
  *
  * @param sequence the order of its rows, whose ties the columns break
  */
-record Body(List<Clause> clauses, List<String> names, List<Variable> columns, RowSequence sequence) {
+record Body(
+    List<Clause> clauses, List<String> names, List<Variable> columns, RowSequence sequence) {
 
   /** What takes a statement's rows. */
   enum Use {

@@ -1,31 +1,30 @@
 package dev.abreast.cypher.check;
 
-import java.util.HashMap;
-import dev.abreast.cypher.grammar.CypherParser.WithContext;
-import org.jspecify.annotations.Nullable;
-import dev.abreast.cypher.grammar.CypherParser.ClauseContext;
-import dev.abreast.cypher.value.Entities;
-import java.util.Map;
-import dev.abreast.cypher.grammar.CypherParser.ProjectionContext;
 import dev.abreast.cypher.ast.Block;
-import java.util.Comparator;
-import dev.abreast.cypher.grammar.CypherParser.MatchContext;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.grammar.CypherParser.BranchContext;
-import dev.abreast.cypher.ast.Expr.Variable;
-import java.util.ArrayList;
-import dev.abreast.cypher.ast.Node;
-import dev.abreast.cypher.grammar.CypherParser.CallContext;
-import dev.abreast.cypher.grammar.CypherParser.UnwindContext;
-import dev.abreast.cypher.syntax.Literals;
-import dev.abreast.cypher.value.BinaryOperator;
-import dev.abreast.cypher.syntax.Position;
-import dev.abreast.cypher.grammar.CypherParser.ImportListContext;
-import dev.abreast.cypher.value.Types;
-import dev.abreast.cypher.ast.Expr;
-import java.util.List;
-
 import dev.abreast.cypher.ast.Clause.Binding;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.grammar.CypherParser.BranchContext;
+import dev.abreast.cypher.grammar.CypherParser.CallContext;
+import dev.abreast.cypher.grammar.CypherParser.ClauseContext;
+import dev.abreast.cypher.grammar.CypherParser.ImportListContext;
+import dev.abreast.cypher.grammar.CypherParser.MatchContext;
+import dev.abreast.cypher.grammar.CypherParser.ProjectionContext;
+import dev.abreast.cypher.grammar.CypherParser.UnwindContext;
+import dev.abreast.cypher.grammar.CypherParser.WithContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one sequence of clauses. */
 final class Branch {
@@ -39,7 +38,8 @@ final class Branch {
     this.scope = scope;
   }
 
-  static Body check(Checker checker, BranchContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
+  static Body check(
+      Checker checker, BranchContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
     boolean startsWithWith = !syntax.clause().isEmpty() && syntax.clause(0).with() != null;
     Scope scope = use == Body.Use.CALL_WITH_IMPORTS && !startsWithWith ? Scope.EMPTY : outer;
     return new Branch(checker, scope).check(syntax, use, isOrderSeen);
@@ -76,7 +76,8 @@ final class Branch {
   private static boolean[] whereOrderIsSeen(BranchContext syntax, boolean atEnd) {
     List<ClauseContext> all = syntax.clause();
     boolean[] after = new boolean[all.size()];
-    boolean isSeen = syntax.result() != null && Projection.seesOrder(syntax.result().projection(), atEnd);
+    boolean isSeen =
+        syntax.result() != null && Projection.seesOrder(syntax.result().projection(), atEnd);
     for (int i = all.size() - 1; i >= 0; i--) {
       after[i] = isSeen;
       WithContext with = all.get(i).with();
@@ -130,13 +131,16 @@ final class Branch {
     Variable position = isOrderSeen ? checker.variable(null, Types.INTEGER, syntax) : null;
     clauses.add(new Clause.Unwind(checker.stage(syntax), list, element, position));
     scope = scope.declare(name, element, syntax.name());
-    sequence = position == null ? sequence.extendedBy(List.of(element)) : sequence.unwinding(position);
+    sequence =
+        position == null ? sequence.extendedBy(List.of(element)) : sequence.unwinding(position);
   }
 
   private void call(CallContext syntax, boolean isOrderSeen) {
     int firstSlot = checker.nextSlot();
     Body.Use use = syntax.importList() == null ? Body.Use.CALL_WITH_IMPORTS : Body.Use.CALL;
-    Body body = checker.statements.statement(syntax.statement(), imported(syntax.importList()), use, isOrderSeen);
+    Body body =
+        checker.statements.statement(
+            syntax.statement(), imported(syntax.importList()), use, isOrderSeen);
 
     List<Variable> columns = new ArrayList<>();
     List<Binding> copies = new ArrayList<>();
@@ -155,7 +159,8 @@ final class Branch {
     if (!copies.isEmpty()) {
       inner.add(new Clause.Let(checker.stage(syntax), List.copyOf(copies)));
     }
-    RowSequence own = (isOrderSeen ? body.sequence() : body.sequence().unordered()).within(firstSlot);
+    RowSequence own =
+        (isOrderSeen ? body.sequence() : body.sequence().unordered()).within(firstSlot);
     own.keys().forEach(key -> columns.add(key.variable()));
     Block block = Body.of(inner, columns.stream().distinct().toList()).unordered(firstSlot);
     clauses.add(new Clause.Apply(checker.stage(syntax), block, syntax.OPTIONAL() != null));

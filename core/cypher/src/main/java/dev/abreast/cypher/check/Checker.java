@@ -31,7 +31,8 @@ public final class Checker {
    */
   public static Query check(QueryContext syntax) {
     Checker checker = new Checker();
-    Body body = checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
+    Body body =
+        checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
     checker.typing.checkPatternsAreConditions();
     return new CheckedQuery(
         body.ordered(0), body.names(), checker.slots, checker.parameters.sources());

@@ -1,15 +1,14 @@
 package dev.abreast.cypher.check;
 
-import java.util.Set;
-import java.util.HashSet;
-
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.NameContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.syntax.Literals;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,8 @@ final class Phrase {
   private final List<? extends ParseTree> parts;
   private final int tokens;
   private final List<String> words = new ArrayList<>();
- private final Set<String> variables = new HashSet<>();
- private int wordsHash;
+  private final Set<String> variables = new HashSet<>();
+  private int wordsHash;
 
   private Phrase(List<? extends ParseTree> parts) {
     this.parts = parts;
@@ -46,22 +45,26 @@ final class Phrase {
   /** Whether it may read a variable of this name. */
   boolean mentions(String variable) {
     readWords();
- return variables.contains(variable);
+    return variables.contains(variable);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Phrase phrase
         && tokens == phrase.tokens
-        && wordsHash() == phrase.wordsHash() && words.equals(phrase.words);
+        && wordsHash() == phrase.wordsHash()
+        && words.equals(phrase.words);
   }
 
   @Override
   public int hashCode() {
     return tokens > HASHED_TOKENS ? tokens : wordsHash();
- }
+  }
 
- private int wordsHash() { readWords(); return wordsHash; }
+  private int wordsHash() {
+    readWords();
+    return wordsHash;
+  }
 
   private void readWords() {
     if (words.isEmpty()) {
@@ -73,7 +76,10 @@ final class Phrase {
   private void addWords(ParseTree syntax) {
     switch (syntax) {
       case NameContext name -> words.add("name " + Literals.name(name));
-      case VariableContext variable -> { variables.add(Literals.name(variable)); words.add("variable " + Literals.name(variable)); }
+      case VariableContext variable -> {
+        variables.add(Literals.name(variable));
+        words.add("variable " + Literals.name(variable));
+      }
       case TerminalNode leaf -> {
         int type = leaf.getSymbol().getType();
         boolean exact = type == CypherParser.STRING || type == CypherParser.PARAMETER;

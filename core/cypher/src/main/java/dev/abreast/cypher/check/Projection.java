@@ -53,7 +53,13 @@ final class Projection {
   /** The order of the rows after the clauses that have been written so far. */
   private RowSequence sequence;
 
-  Projection(Checker checker, ProjectionContext syntax, Scope before, List<Clause> clauses, RowSequence sequence, boolean isOrderSeen) {
+  Projection(
+      Checker checker,
+      ProjectionContext syntax,
+      Scope before,
+      List<Clause> clauses,
+      RowSequence sequence,
+      boolean isOrderSeen) {
     this.sequence = sequence;
     this.isOrderSeen = isOrderSeen;
     this.checker = checker;
@@ -70,7 +76,8 @@ final class Projection {
 
   private static boolean passesOrderOn(ProjectionContext syntax, boolean isOrderSeenAfter) {
     boolean givesOneRow =
-        syntax.STAR() == null && syntax.item().stream().noneMatch(item -> Calls.aggregatesIn(item).isEmpty());
+        syntax.STAR() == null
+            && syntax.item().stream().noneMatch(item -> Calls.aggregatesIn(item).isEmpty());
     return syntax.ORDER() == null && !givesOneRow && (isOrderSeenAfter || slices(syntax));
   }
 
@@ -88,7 +95,8 @@ final class Projection {
       }
     });
     arrange(visible, where);
-    return new Scope(columns, before.globals(), Map.of()); }
+    return new Scope(columns, before.globals(), Map.of());
+  }
 
   /** Checks it as a RETURN. */
   Body result(boolean needsNames) {
@@ -97,7 +105,8 @@ final class Projection {
       throw Position.of(syntax).bad("RETURN * needs a variable to return");
     }
     List<Variable> values = List.copyOf(columns.values());
- return new Body(clauses, List.copyOf(columns.keySet()), values, sequence.knownBy(values, checker.typing));
+    return new Body(
+        clauses, List.copyOf(columns.keySet()), values, sequence.knownBy(values, checker.typing));
   }
 
   /** Computes the columns, and returns what ORDER BY and WHERE can see. */
@@ -210,7 +219,8 @@ final class Projection {
       }
     }
     // A statistic collects its values too, but must not decide the order of a collect().
-    List<SortKey> collectOrder = new ArrayList<>(collected.isEmpty() ? List.of() : sequence.settledKeys());
+    List<SortKey> collectOrder =
+        new ArrayList<>(collected.isEmpty() ? List.of() : sequence.settledKeys());
     collected.addAll(sampled);
     collectOrder.addAll(Body.ascending(collected));
     flush();

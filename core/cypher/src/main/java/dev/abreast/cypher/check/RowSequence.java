@@ -1,19 +1,19 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.ast.Aggregation;
-import java.util.HashMap;
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Clause;
-import java.util.Objects;
-import java.util.Map;
-import java.util.Set;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Types;
-import java.util.function.Function;
 import java.util.ArrayList;
-import java.util.stream.Stream;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import dev.abreast.cypher.ast.SortKey;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The order that rows are in between two clauses, as sort keys over variables that the query may no

@@ -1,12 +1,10 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param grouped after an aggregation, the variables that hold its keys and its aggregates
  */
 record Scope(
-    Map<String, Variable> locals,
-    Map<String, Variable> globals,
-    Map<Phrase, Variable> grouped) {
+    Map<String, Variable> locals, Map<String, Variable> globals, Map<Phrase, Variable> grouped) {
 
   static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of());
 

@@ -1,23 +1,22 @@
 package dev.abreast.cypher.check;
 
-import java.util.LinkedHashSet;
-import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.ast.Block;
-import java.util.Comparator;
-import dev.abreast.cypher.grammar.CypherParser.UnionContext;
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.grammar.CypherParser.BranchContext;
-import dev.abreast.cypher.grammar.CypherParser.StatementContext;
-import java.util.Set;
-import java.util.ArrayList;
-import dev.abreast.cypher.ast.SortKey;
-import dev.abreast.cypher.syntax.Position;
-import dev.abreast.cypher.value.Types;
-import java.util.List;
-
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr.Literal;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.grammar.CypherParser.BranchContext;
+import dev.abreast.cypher.grammar.CypherParser.StatementContext;
+import dev.abreast.cypher.grammar.CypherParser.UnionContext;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.Order;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Checks statements: a sequence of clauses, or a union of several. */
 final class Statements {
@@ -49,7 +48,8 @@ final class Statements {
     }
     List<Part> parts = parts(syntax, outer, use, isOrderSeen);
     List<String> names = parts.getFirst().body().names();
-    List<Variable> columns = names.stream().map(_ -> checker.variable(null, Types.ANY, syntax)).toList();
+    List<Variable> columns =
+        names.stream().map(_ -> checker.variable(null, Types.ANY, syntax)).toList();
     List<KeyColumn> hidden = isOrderSeen ? keyColumns(parts) : List.of();
     List<SortKey> keys =
         hidden.stream()
@@ -61,20 +61,27 @@ final class Statements {
     for (Part part : parts) {
       branches.add(branch(part, branches.size(), names, hidden, stage, syntax));
     }
-    List<Variable> yielded = RowSequence.concat(columns, keys.stream().map(SortKey::variable).toList());
+    List<Variable> yielded =
+        RowSequence.concat(columns, keys.stream().map(SortKey::variable).toList());
     List<Clause> clauses = new ArrayList<>();
     clauses.add(new Clause.Union(stage, List.copyOf(branches), yielded));
 
-    boolean isPartial = parts.stream().map(part -> part.body().sequence()).allMatch(each -> each.isPartial() || (each.keys().isEmpty() && !each.identity().isEmpty()));
+    boolean isPartial =
+        parts.stream()
+            .map(part -> part.body().sequence())
+            .allMatch(
+                each -> each.isPartial() || (each.keys().isEmpty() && !each.identity().isEmpty()));
     RowSequence sequence = new RowSequence(keys, columns, true, isPartial && isOrderSeen);
     if (!all && !columns.isEmpty()) {
-      Clause.Aggregate distinct = new Clause.Aggregate(checker.stage(syntax), columns, List.of(), List.of());
+      Clause.Aggregate distinct =
+          new Clause.Aggregate(checker.stage(syntax), columns, List.of(), List.of());
       sequence = sequence.group(distinct, clauses, like -> checker.variableLike(like, syntax));
     }
     return new Body(clauses, names, columns, sequence);
   }
 
-  private List<Part> parts(StatementContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
+  private List<Part> parts(
+      StatementContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
     List<Part> parts = new ArrayList<>();
     for (BranchContext branch : syntax.branch()) {
       int firstSlot = checker.nextSlot();
@@ -100,7 +107,13 @@ final class Statements {
   }
 
   /** A branch that yields the named columns, and then the hidden ones. */
-  private Block branch(Part part, long number, List<String> names, List<KeyColumn> hidden, int stage, StatementContext syntax) {
+  private Block branch(
+      Part part,
+      long number,
+      List<String> names,
+      List<KeyColumn> hidden,
+      int stage,
+      StatementContext syntax) {
     Body body = part.body();
     List<Clause> clauses = new ArrayList<>(body.clauses());
     List<Variable> columns = new ArrayList<>();
@@ -111,7 +124,8 @@ final class Statements {
       clauses.add(new Clause.Let(stage, List.of(new Binding(constant, new Literal(number)))));
       List<SortKey> keys = body.sequence().keys();
       for (KeyColumn column : hidden) {
-        SortKey key = column.index() >= 0 && column.index() < keys.size() ? keys.get(column.index()) : null;
+        SortKey key =
+            column.index() >= 0 && column.index() < keys.size() ? keys.get(column.index()) : null;
         columns.add(key != null && key.order() == column.order() ? key.variable() : constant);
       }
     }

@@ -1,9 +1,5 @@
 package dev.abreast.cypher.syntax;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
-
 import static dev.abreast.cypher.grammar.CypherParser.ALL;
 import static dev.abreast.cypher.grammar.CypherParser.AND;
 import static dev.abreast.cypher.grammar.CypherParser.AS;
@@ -73,10 +69,12 @@ import static dev.abreast.cypher.grammar.CypherParser.WHERE;
 import static dev.abreast.cypher.grammar.CypherParser.WITH;
 import static dev.abreast.cypher.grammar.CypherParser.XOR;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.IntervalSet;
-import dev.abreast.cypher.grammar.CypherParser;
 
 /**
  * Lets a reserved word be a variable, as in {@code MATCH (case:Case) RETURN case.id}. It is one
@@ -92,18 +90,45 @@ final class Keywords {
 
   /** The keywords after which no operand is due. */
   private static final IntervalSet BEFORE_KEYWORD =
-      new IntervalSet(ORDER, OPTIONAL, STARTS, ENDS, UNION, ALL, DISTINCT, END, ASC, DESC, IS, NOT, NULL);
+      new IntervalSet(
+          ORDER, OPTIONAL, STARTS, ENDS, UNION, ALL, DISTINCT, END, ASC, DESC, IS, NOT, NULL);
 
-  private static final IntervalSet BEFORE_SUBQUERY = new IntervalSet(CALL, EXISTS, COUNT, COLLECT, CLOSE);
-  private static final IntervalSet OPERAND_END = new IntervalSet(INTEGER, FLOAT, STRING, PARAMETER, CLOSE, CLOSE_BRACKET, CLOSE_BRACE);
-  private static final IntervalSet BEFORE_DECLARED = new IntervalSet(OPEN, OPEN_BRACKET, COMMA, MATCH);
-  private static final IntervalSet AFTER_DECLARED = new IntervalSet(COLON, CLOSE, CLOSE_BRACKET, OPEN_BRACE, STAR, IN, WHERE, EQ);
+  private static final IntervalSet BEFORE_SUBQUERY =
+      new IntervalSet(CALL, EXISTS, COUNT, COLLECT, CLOSE);
+  private static final IntervalSet OPERAND_END =
+      new IntervalSet(INTEGER, FLOAT, STRING, PARAMETER, CLOSE, CLOSE_BRACKET, CLOSE_BRACE);
+  private static final IntervalSet BEFORE_DECLARED =
+      new IntervalSet(OPEN, OPEN_BRACKET, COMMA, MATCH);
+  private static final IntervalSet AFTER_DECLARED =
+      new IntervalSet(COLON, CLOSE, CLOSE_BRACKET, OPEN_BRACE, STAR, IN, WHERE, EQ);
 
   /** The symbols that can follow an operand, and can start none. */
   private static final IntervalSet ONLY_AFTER =
-      new IntervalSet(COMMA, CLOSE, CLOSE_BRACKET, CLOSE_BRACE, DOT, DOTS, COLON, SEMICOLON, BAR, CONCATENATE, MATCHES, EQ, NE, LT, LE, GT, GE, SLASH, PERCENT, CARET, Token.EOF);
+      new IntervalSet(
+          COMMA,
+          CLOSE,
+          CLOSE_BRACKET,
+          CLOSE_BRACE,
+          DOT,
+          DOTS,
+          COLON,
+          SEMICOLON,
+          BAR,
+          CONCATENATE,
+          MATCHES,
+          EQ,
+          NE,
+          LT,
+          LE,
+          GT,
+          GE,
+          SLASH,
+          PERCENT,
+          CARET,
+          Token.EOF);
 
-  private static final IntervalSet BEFORE_OR_AFTER = new IntervalSet(PLUS, MINUS, STAR, OPEN_BRACKET, OPEN_BRACE);
+  private static final IntervalSet BEFORE_OR_AFTER =
+      new IntervalSet(PLUS, MINUS, STAR, OPEN_BRACKET, OPEN_BRACE);
 
   private final List<CommonToken> tokens;
   private final Set<String> declared = new HashSet<>();
@@ -122,7 +147,8 @@ final class Keywords {
   private void findDeclared() {
     for (int i = 0; i < tokens.size(); i++) {
       boolean declares =
-          type(i - 1) == AS || (BEFORE_DECLARED.contains(type(i - 1)) && AFTER_DECLARED.contains(type(i + 1)));
+          type(i - 1) == AS
+              || (BEFORE_DECLARED.contains(type(i - 1)) && AFTER_DECLARED.contains(type(i + 1)));
       if (declares && NAME.contains(type(i)) && !LITERAL.contains(type(i))) {
         declared.add(tokens.get(i).getText());
       }
@@ -165,13 +191,41 @@ final class Keywords {
     if (!PREFIX.contains(type) || ONLY_AFTER.contains(next)) {
       return canFollowOperand(next);
     }
-    boolean nextIsOperand = isDeclared(index + 1) && (canFollowOperand(type(index + 2)) || BEFORE_OR_AFTER.contains(type(index + 2)));
+    boolean nextIsOperand =
+        isDeclared(index + 1)
+            && (canFollowOperand(type(index + 2)) || BEFORE_OR_AFTER.contains(type(index + 2)));
     return canFollowOperand(next) && !nextIsOperand && !(type == CASE && next == WHEN);
   }
 
   private static boolean canFollowOperand(int type) {
     return switch (type) {
-      case AS, AND, OR, XOR, IN, IS, STARTS, ENDS, CONTAINS, WHEN, THEN, ELSE, END, WHERE, ORDER, ASC, DESC, SKIP_ROWS, LIMIT, MATCH, OPTIONAL, WITH, UNWIND, CALL, RETURN, UNION -> true;
+      case AS,
+          AND,
+          OR,
+          XOR,
+          IN,
+          IS,
+          STARTS,
+          ENDS,
+          CONTAINS,
+          WHEN,
+          THEN,
+          ELSE,
+          END,
+          WHERE,
+          ORDER,
+          ASC,
+          DESC,
+          SKIP_ROWS,
+          LIMIT,
+          MATCH,
+          OPTIONAL,
+          WITH,
+          UNWIND,
+          CALL,
+          RETURN,
+          UNION ->
+          true;
       default -> ONLY_AFTER.contains(type);
     };
   }

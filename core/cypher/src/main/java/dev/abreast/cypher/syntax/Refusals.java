@@ -27,7 +27,7 @@ public final class Refusals {
           case "rand", "randomuuid" ->
               "a result may depend only on the query, its parameters and the revision; pass a"
                   + " random value as a parameter";
-          
+
           case "valuetype" -> "use a conversion such as toIntegerOrNull()";
           default -> null;
         };

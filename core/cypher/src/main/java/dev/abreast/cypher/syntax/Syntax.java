@@ -86,10 +86,13 @@ public final class Syntax {
     };
   }
 
-  /** Counts the rules through which the grammar recurses, and stops before the stack is deep or the tree large. */
+  /**
+   * Counts the rules through which the grammar recurses, and stops before the stack is deep or the
+   * tree large.
+   */
   private static final class ShallowParser extends CypherParser {
     private int nesting;
- private int operands;
+    private int operands;
 
     ShallowParser(TokenStream tokens) {
       super(tokens);
@@ -101,7 +104,8 @@ public final class Syntax {
         throw Position.of(getCurrentToken()).tooMany(QueryLimits.NESTING, "levels of nesting");
       }
       if (ruleIndex == RULE_signed && ++operands > QueryLimits.PARSED_OPERANDS) {
-        throw Position.of(getCurrentToken()).tooMany(QueryLimits.PARSED_OPERANDS, "operands outside lists of constants");
+        throw Position.of(getCurrentToken())
+            .tooMany(QueryLimits.PARSED_OPERANDS, "operands outside lists of constants");
       }
       super.enterRule(rule, state, ruleIndex);
     }
@@ -115,7 +119,10 @@ public final class Syntax {
     }
 
     private static boolean recurses(int rule) {
-      return rule == RULE_expression || rule == RULE_statement || rule == RULE_anyLabel || rule == RULE_datum;
+      return rule == RULE_expression
+          || rule == RULE_statement
+          || rule == RULE_anyLabel
+          || rule == RULE_datum;
     }
   }
 }

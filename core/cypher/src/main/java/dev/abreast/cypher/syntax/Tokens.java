@@ -73,7 +73,7 @@ final class Tokens {
       all.add(checked((CommonToken) lexer.nextToken()));
     } while (all.getLast().getType() != Token.EOF);
     Keywords.markVariables(all);
-new Tokens(all).classify();
+    new Tokens(all).classify();
     return all;
   }
 
@@ -114,7 +114,9 @@ new Tokens(all).classify();
         tokens.get(ends[i]).setType(LINKED_CLOSE);
       } else if (type(i) == OPEN_BRACKET && isComprehension(i)) {
         tokens.get(i).setType(COMPREHENSION_OPEN);
-        markBar(i); } }
+        markBar(i);
+      }
+    }
     for (int i = 0; i < tokens.size(); i++) {
       if (type(i) == OPEN_BRACKET && isLongData(i)) {
         tokens.get(i).setType(CypherParser.DATA_OPEN);
@@ -136,8 +138,11 @@ new Tokens(all).classify();
             case COMMA, CLOSE_BRACKET, CLOSE_BRACE -> true;
             case COLON -> NAME.contains(before);
             case OPEN_BRACKET, OPEN_BRACE -> isValueDue;
-            case MINUS -> isValueDue && (type(i + 1) == CypherParser.INTEGER || type(i + 1) == CypherParser.FLOAT);
-            default -> LITERAL.contains(type(i)) || (NAME.contains(type(i)) && type(i + 1) == COLON);
+            case MINUS ->
+                isValueDue
+                    && (type(i + 1) == CypherParser.INTEGER || type(i + 1) == CypherParser.FLOAT);
+            default ->
+                LITERAL.contains(type(i)) || (NAME.contains(type(i)) && type(i + 1) == COLON);
           };
       if (!fits) {
         return false;
@@ -229,9 +234,11 @@ new Tokens(all).classify();
     return -1;
   }
 
-  private int type(int index) { return type(tokens, index); }
+  private int type(int index) {
+    return type(tokens, index);
+  }
 
- static int type(List<CommonToken> tokens, int index) {
+  static int type(List<CommonToken> tokens, int index) {
     return index >= 0 && index < tokens.size() ? tokens.get(index).getType() : Token.EOF;
   }
 }

@@ -1,7 +1,6 @@
 package dev.abreast.cypher.value;
 
 import java.util.LinkedHashMap;
-
 import java.util.List;
 import java.util.Map;
 

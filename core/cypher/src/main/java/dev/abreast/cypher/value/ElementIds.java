@@ -1,15 +1,14 @@
 package dev.abreast.cypher.value;
 
-import java.nio.ByteBuffer;
-import dev.abreast.model.EdgeId;
-import dev.abreast.model.VertexId;
-import java.util.ArrayList;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * elementId() and id(). Both follow from what names a vertex or an edge in a commit, so they are
@@ -52,7 +51,10 @@ final class ElementIds {
           inLabel ^= text.charAt(at) == '`';
         }
         String id = text.substring(Math.min(at + 1, text.length()));
-        Object value = id.length() > 1 && id.startsWith("'") ? id.substring(1, id.length() - 1).replace("''", "'") : Conversions.toInteger(id);
+        Object value =
+            id.length() > 1 && id.startsWith("'")
+                ? id.substring(1, id.length() - 1).replace("''", "'")
+                : Conversions.toInteger(id);
         if (value != null) {
           ids.add(value);
         }
@@ -62,12 +64,15 @@ final class ElementIds {
   }
 
   private static String text(VertexId vertex) {
-    return name(vertex.label()) + ":" + (vertex.id() instanceof String id ? quoted(id, "'") : vertex.id());
+    return name(vertex.label())
+        + ":"
+        + (vertex.id() instanceof String id ? quoted(id, "'") : vertex.id());
   }
 
   /** Only ASCII goes unquoted, since what counts as a letter beyond it depends on the JDK. */
   private static String name(String name) {
-    boolean isPlain = name.chars().allMatch(c -> c < 0x80 && (c == '_' || Character.isLetterOrDigit(c)));
+    boolean isPlain =
+        name.chars().allMatch(c -> c < 0x80 && (c == '_' || Character.isLetterOrDigit(c)));
     return isPlain ? name : quoted(name, "`");
   }
 

@@ -81,8 +81,8 @@ public enum ScalarFunction {
   PROPERTIES("properties()", MAP, 1, KEYED),
   LABELS("labels()", LIST, 1, VERTEX),
   TYPE("type()", STRING, 1, EDGE),
- ELEMENT_ID("elementId()", STRING, 1, Types.ENTITY),
- ID("id()", INTEGER, 1, Types.ENTITY),
+  ELEMENT_ID("elementId()", STRING, 1, Types.ENTITY),
+  ID("id()", INTEGER, 1, Types.ENTITY),
   START_NODE("startNode()", VERTEX, 1, EDGE),
   END_NODE("endNode()", VERTEX, 1, EDGE),
   NODES("nodes()", LIST, 1, PATH),
@@ -100,8 +100,8 @@ public enum ScalarFunction {
   /** A named path: its first vertex, and a list with each hop's edge or list of edges. */
   PATH_OF("a path", PATH, 2, VERTEX, LIST),
   /** The vertex ids within an elementId(), or within a list of them. A plan seeks these. */
- IDS_OF_ELEMENTS("IN", LIST, 1, ANY),
-SAMPLE_DEVIATION("stDev", FLOAT, 1, LIST),
+  IDS_OF_ELEMENTS("IN", LIST, 1, ANY),
+  SAMPLE_DEVIATION("stDev", FLOAT, 1, LIST),
   POPULATION_DEVIATION("stDevP", FLOAT, 1, LIST),
   CONTINUOUS_PERCENTILE("percentileCont", FLOAT, 2, LIST, NUMBER),
   DISCRETE_PERCENTILE("percentileDisc", NUMBER, 2, LIST, NUMBER);
@@ -225,9 +225,9 @@ SAMPLE_DEVIATION("stDev", FLOAT, 1, LIST),
       case LABELS -> List.of(((VertexHandle) in.get(0)).id().label());
       case TYPE -> ((EdgeHandle) in.get(0)).id().type();
       case ELEMENT_ID -> ElementIds.text((Entity) in.get(0));
-case ID -> ElementIds.number((Entity) in.get(0));
-case IDS_OF_ELEMENTS -> ElementIds.vertexIds(in.get(0));
-case START_NODE -> ((EdgeHandle) in.get(0)).from();
+      case ID -> ElementIds.number((Entity) in.get(0));
+      case IDS_OF_ELEMENTS -> ElementIds.vertexIds(in.get(0));
+      case START_NODE -> ((EdgeHandle) in.get(0)).from();
       case END_NODE -> ((EdgeHandle) in.get(0)).to();
       case NODES -> ((PathValue) in.get(0)).vertices();
       case RELATIONSHIPS -> ((PathValue) in.get(0)).edges();

@@ -1,19 +1,17 @@
 package dev.abreast.view.operator;
 
-import java.util.Arrays;
-
-import dev.abreast.view.row.Row;
-import dev.abreast.view.eval.Sizes;
-
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.view.eval.PlainList;
+import dev.abreast.view.eval.Sizes;
+import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBag;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -42,7 +42,7 @@ public record Aggregator(
       case SUM, AVG -> new Accumulator.Sum(kind == Kind.AVG, distinct);
       case MIN, MAX -> new Accumulator.Extreme(kind == Kind.MAX);
       case FIRST -> new Accumulator.First(requireNonNull(listing));
-case COLLECT -> new Accumulator.Collect(requireNonNull(listing), distinct);
+      case COLLECT -> new Accumulator.Collect(requireNonNull(listing), distinct);
     };
   }
 }

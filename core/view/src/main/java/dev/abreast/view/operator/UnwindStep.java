@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class UnwindStep extends StatefulStep {
   private static final int NO_POSITION = -1;
 
-private final Code list;
+  private final Code list;
   private final int element;
- private int position;
+  private int position;
   private final Operator operator = Operator.keepingNothing(Unwind::new);
 
   /** The list's code neither fails nor is tracked. */
@@ -30,8 +30,12 @@ private final Code list;
 
   @Override
   BitSet require(BitSet later) {
-    if (position != NO_POSITION && later.get(position)) { later.clear(position); } else { position = NO_POSITION; }
-later.clear(element);
+    if (position != NO_POSITION && later.get(position)) {
+      later.clear(position);
+    } else {
+      position = NO_POSITION;
+    }
+    later.clear(element);
     later.or(list.reads());
     return later;
   }
@@ -60,7 +64,9 @@ later.clear(element);
       for (long end = run.sliceEnd(); run.work() < end && next < values.size(); next++) {
         run.charge(1);
         run.set(element, values.get(next));
- if (position != NO_POSITION) { run.set(position, (long) next); }
+        if (position != NO_POSITION) {
+          run.set(position, (long) next);
+        }
         emit(run, row.weight);
       }
       elements = next < values.size() ? values : null;

@@ -124,7 +124,8 @@ final class Clauses {
       flow.draft.showAs(unwind.position(), "the position of " + Text.of(unwind.element()));
       flow.bind(unwind.position(), new Binding.Stored(position, Kind.PLAIN));
     }
-    flow.append(new UnwindStep(Code.ofSlot(flow.store(unwind.stage(), list.code())), element, position),
+    flow.append(
+        new UnwindStep(Code.ofSlot(flow.store(unwind.stage(), list.code())), element, position),
         "unwind " + Text.of(unwind.list()) + " as " + Text.of(unwind.element()));
     flow.bind(unwind.element(), new Binding.Stored(element, list.kind().derived()));
   }
@@ -151,7 +152,9 @@ final class Clauses {
 
   /** The aggregates that the query's text has. */
   private static List<Aggregation> asked(Clause.Aggregate clause) {
-    return clause.aggregations().stream().filter(each -> each.kind() != Aggregation.Kind.FIRST).toList();
+    return clause.aggregations().stream()
+        .filter(each -> each.kind() != Aggregation.Kind.FIRST)
+        .toList();
   }
 
   /** Adds one aggregator for all the FIRSTs, and returns what takes their values out of its row. */
@@ -162,14 +165,16 @@ final class Clauses {
     Layout layout = new Layout(clause.firstOrder(), List.of(), flow);
     int row = flow.newSlot();
     Listing listing = layout.listing(clause.firstOrder().getFirst().variable());
-    aggregators.add(new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, row));
+    aggregators.add(
+        new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, row));
     List<Assignment> assignments = new ArrayList<>();
     for (Aggregation each : clause.aggregations()) {
       if (each.kind() == Aggregation.Kind.FIRST) {
         Variable argument = requireNonNull(each.argument());
         int position = layout.listing(argument).position();
         int slot = flow.newSlot();
-        Code value = Code.pure(frame -> ((List<?>) requireNonNull(frame.get(row))).get(position), row);
+        Code value =
+            Code.pure(frame -> ((List<?>) requireNonNull(frame.get(row))).get(position), row);
         assignments.add(new Assignment(slot, value));
         flow.draft.showAs(each.result(), Text.of(each));
         flow.bind(each.result(), new Binding.Stored(slot, flow.binding(argument).kind()));
@@ -207,13 +212,17 @@ final class Clauses {
 
   private static String describe(Clause.Aggregate aggregate) {
     String keys = Text.of(aggregate.keys(), ", ");
-    String order = aggregate.firstOrder().isEmpty() ? "" : ", keeping the order by " + Text.ofOrder(aggregate.firstOrder());
+    String order =
+        aggregate.firstOrder().isEmpty()
+            ? ""
+            : ", keeping the order by " + Text.ofOrder(aggregate.firstOrder());
     if (asked(aggregate).isEmpty()) {
       return "distinct " + keys + order;
     }
     return asked(aggregate).stream()
         .map(Text::of)
-        .collect(Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys + order));
+        .collect(
+            Collectors.joining(", ", "aggregate ", keys.isEmpty() ? "" : " by " + keys + order));
   }
 
   private void union(Clause.Union union) {

@@ -35,7 +35,7 @@ final class Clock {
 
   private static boolean moves(Expr expr, Flow flow, int depth) {
     flow.draft.charge(1);
-if (depth == 0) {
+    if (depth == 0) {
       return false;
     }
     return switch (expr) {
@@ -62,7 +62,8 @@ if (depth == 0) {
 
   /** Whether it has neither the clock nor a subquery in it. */
   private static boolean isFixed(Expr expr, Flow flow) {
-    return flow.draft.within(expr)
+    return flow.draft
+        .within(expr)
         .noneMatch(part ->
             part instanceof Expr.Timestamp
                 || part instanceof Expr.Subquery

@@ -1,11 +1,9 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.cypher.ast.Expr;
-import java.util.stream.Stream;
-
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Step;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A plan while it is being made: its steps so far, and a line of text for most of them. */
 final class Draft {
@@ -22,9 +21,7 @@ final class Draft {
 
   private static final int MAX_MEANING_CHARS = 80;
 
-  /**
-   * The limit of work on one plan, in units of about one look at a node of the query's tree.
-   */
+  /** The limit of work on one plan, in units of about one look at a node of the query's tree. */
   private static final long MAX_WORK = 20_000_000;
 
   /** What it costs to make something that the plan keeps. So the limit bounds memory too. */
@@ -57,7 +54,8 @@ final class Draft {
 
   /** A draft for another piece of the same query. */
   Draft sibling() {
-    return new Draft(this); }
+    return new Draft(this);
+  }
 
   /** Counts work, and refuses the query once there has been too much. */
   void charge(long units) {
@@ -65,7 +63,9 @@ final class Draft {
     if (first.work > MAX_WORK) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
-          "the query takes more than " + MAX_WORK + " steps to plan; split it, or pass its data as parameters");
+          "the query takes more than "
+              + MAX_WORK
+              + " steps to plan; split it, or pass its data as parameters");
     }
   }
 
@@ -94,8 +94,8 @@ final class Draft {
   /** With an empty text, the step is left out of the explanation. */
   void add(Step step, int depth, String text) {
     // A step keeps lists of slots.
- charge(COMPILING_WORK + slots + text.length());
-lines.add(new Line(depth, text, step));
+    charge(COMPILING_WORK + slots + text.length());
+    lines.add(new Line(depth, text, step));
   }
 
   Plan finish() {

@@ -40,7 +40,7 @@ final class Expressions {
   }
 
   Typed compile(Expr expr) {
- flow.draft.charge(Draft.COMPILING_WORK);
+    flow.draft.charge(Draft.COMPILING_WORK);
     return switch (expr) {
       case Expr.Literal(var value) -> new Typed(Code.pure(_ -> value), Kind.PLAIN);
       case Expr.Parameter(int index) ->

@@ -1,8 +1,5 @@
 package dev.abreast.view.plan;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.QueryError;
@@ -13,7 +10,9 @@ import dev.abreast.view.operator.LookupStep;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions of one clause. Each is tested as soon as its variables are bound. */
@@ -51,7 +50,10 @@ final class Filters {
    */
   void append(@Nullable LookupStep lookup, String text, List<Code> own) {
     Map<Boolean, List<Expr>> byReadiness =
-        waiting.stream().collect(Collectors.partitioningBy(each -> flow.draft.within(each).noneMatch(unbound::contains)));
+        waiting.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    each -> flow.draft.within(each).noneMatch(unbound::contains)));
     List<Expr> ready = byReadiness.getOrDefault(true, List.of());
     waiting.clear();
     waiting.addAll(byReadiness.getOrDefault(false, List.of()));

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How far the planning of one block has come: the steps to go on from, and the variables. */
@@ -47,8 +46,9 @@ final class Flow {
   private final @Nullable Flow outer;
   private final int depth;
   private final Map<Variable, Binding> bindings;
+
   /** The outer variables, as they are bound in the row that this block starts from. */
- private final Map<Variable, Binding> inherited;
+  private final Map<Variable, Binding> inherited;
 
   /** The flow of a whole query, which begins with one empty row. */
   Flow(Draft draft) {
@@ -72,7 +72,7 @@ final class Flow {
     this.errorScope = errorScope;
     this.bindings = new LinkedHashMap<>(outer.bindings);
     this.inherited = new HashMap<>(outer.bindings);
- draft.charge(bindings.size());
+    draft.charge(bindings.size());
     this.lookups = scope == outer.scope ? outer.lookups : new ArrayList<>();
     this.heads = outer.heads;
     this.tails = outer.tails;
@@ -149,7 +149,8 @@ final class Flow {
    */
   void seal() {
     bindings.replaceAll((variable, binding) ->
-        inherited.containsKey(variable) ? inherited.get(variable)
+        inherited.containsKey(variable)
+            ? inherited.get(variable)
             : switch (binding) {
               case Binding.Found found -> new Binding.Stored(found.value(), found.kind());
               case Binding.Stored stored -> new Binding.Stored(stored.slot(), stored.kind());

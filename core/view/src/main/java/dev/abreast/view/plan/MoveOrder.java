@@ -1,7 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.value.ScalarFunction;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -11,6 +9,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +42,7 @@ final class MoveOrder {
 
   private final Clause.Match match;
   private final Statistics statistics;
- private final Draft draft;
+  private final Draft draft;
   private final Map<Variable, Node> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
   private final Map<Expr, Move.Range> ranges = new LinkedHashMap<>();
@@ -58,7 +57,10 @@ final class MoveOrder {
     }
   }
 
-  private MoveOrder(Clause.Match match, Draft draft) { this.match = match; this.draft = draft; this.statistics = draft.statistics;
+  private MoveOrder(Clause.Match match, Draft draft) {
+    this.match = match;
+    this.draft = draft;
+    this.statistics = draft.statistics;
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     for (Expr condition : match.conditions()) {
       if (condition instanceof Expr.Or(var operands)) {
@@ -83,7 +85,8 @@ final class MoveOrder {
     }
   }
 
-  static List<Move> of(Clause.Match match, Draft draft) { MoveOrder order = new MoveOrder(match, draft);
+  static List<Move> of(Clause.Match match, Draft draft) {
+    MoveOrder order = new MoveOrder(match, draft);
     return order.new Attempt()
         .options().stream()
             .limit(FIRST_MOVES_TRIED)
@@ -102,7 +105,8 @@ final class MoveOrder {
   }
 
   private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
-    if (side instanceof Expr.Call(var function, var arguments) && function == ScalarFunction.ELEMENT_ID) {
+    if (side instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.ELEMENT_ID) {
       // The condition itself is still tested, and rules out the same id under another label.
       Expr id = new Expr.Property(arguments.getFirst(), Entities.ID);
       addAnchor(condition, id, new Expr.Call(ScalarFunction.IDS_OF_ELEMENTS, List.of(value)), true);
@@ -167,7 +171,7 @@ final class MoveOrder {
   }
 
   private double visits(Move.Seek seek) {
- draft.charge(Statistics.SAMPLE);
+    draft.charge(Statistics.SAMPLE);
     double each =
         seek.property().equals(Entities.ID)
             ? 1
@@ -193,7 +197,7 @@ final class MoveOrder {
     /** The possible moves, cheapest first. */
     List<Option> options() {
       List<Option> options = new ArrayList<>();
- draft.charge(hops.size() + anchors.size() + ranges.size() + nodes.size());
+      draft.charge(hops.size() + anchors.size() + ranges.size() + nodes.size());
       for (Hop hop : hops) {
         addFollow(hop, true, options);
         addFollow(hop, false, options);
@@ -233,7 +237,7 @@ final class MoveOrder {
       }
       boolean closes = !unbound.contains(far.variable());
       draft.charge(hop.types().size());
-double degree = statistics.degree(near.label(), hop.types());
+      double degree = statistics.degree(near.label(), hop.types());
       degree *= hop.direction() == Hop.Direction.EITHER ? 2 : 1;
       Hop.Length length = hop.length();
       // A closing hop watches the edges of its near end, so that should be the quieter one.

@@ -1,8 +1,5 @@
 package dev.abreast.view.plan;
 
-import java.util.Set;
-import java.util.HashSet;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -20,7 +17,9 @@ import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.UnwindStep;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one MATCH: a lookup for each of its moves. */
@@ -200,8 +199,8 @@ final class Patterns {
   private List<Code> testsOfReuse(Hop hop, Code handle) {
     List<Code> tests = new ArrayList<>();
     Set<String> types = new HashSet<>(hop.types());
- for (Used earlier : used) {
- flow.draft.charge(1 + earlier.types.size());
+    for (Used earlier : used) {
+      flow.draft.charge(1 + earlier.types.size());
       if (hop.types().isEmpty()
           || earlier.types.isEmpty()
           || !Collections.disjoint(types, earlier.types)) {

@@ -71,7 +71,7 @@ final class Syntax {
       }
       case Clause.Unwind unwind -> {
         found.add(unwind.element());
- expr(unwind.position());
+        expr(unwind.position());
         expr(unwind.list());
       }
       case Clause.Aggregate aggregate -> {
@@ -81,7 +81,7 @@ final class Syntax {
           expr(aggregation.argument());
         }
         order(aggregate.collectOrder());
- order(aggregate.firstOrder());
+        order(aggregate.firstOrder());
       }
       case Clause.Slice slice -> {
         order(slice.order());

@@ -1,16 +1,15 @@
 package dev.abreast.view.tck;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.abreast.model.Member;
-import dev.abreast.model.Rows;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.abreast.model.MemberResult;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import dev.abreast.view.ThreeWays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Answers that the checker alone decides, so that no comparison with the naive evaluator can tell
@@ -82,15 +81,42 @@ final class AnswersTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "and", "as", "case", "distinct", "else", "in", "is", "match", "not", "or", "return", "then",
-        "union", "unwind", "when", "where", "with", "xor", "order", "end", "limit", "count", "call"
+        "and",
+        "as",
+        "case",
+        "distinct",
+        "else",
+        "in",
+        "is",
+        "match",
+        "not",
+        "or",
+        "return",
+        "then",
+        "union",
+        "unwind",
+        "when",
+        "where",
+        "with",
+        "xor",
+        "order",
+        "end",
+        "limit",
+        "count",
+        "call"
       })
   void aKeywordCanNameAVariable(String word) {
     check("WITH [1, 2] AS # RETURN size(#)".replace("#", word), "[2]");
-    check("UNWIND [1, 2] AS # WITH # WHERE # > 1 AND # IN [2] RETURN 1 + # ORDER BY # DESC".replace("#", word), "[3]");
+    check(
+        "UNWIND [1, 2] AS # WITH # WHERE # > 1 AND # IN [2] RETURN 1 + # ORDER BY # DESC"
+            .replace("#", word),
+        "[3]");
     check("MATCH (#:Boat) WITH # MATCH (#)<--(c {id: 1}) RETURN #.knots".replace("#", word), "[4]");
     check("MATCH ()-[#:SAILS]->() RETURN count(DISTINCT #)".replace("#", word), "[5]");
-    check("RETURN [# IN [1, 2] WHERE NOT # = 1 | CASE WHEN # IS NULL THEN 0 ELSE # END]".replace("#", word), "[[2]]");
+    check(
+        "RETURN [# IN [1, 2] WHERE NOT # = 1 | CASE WHEN # IS NULL THEN 0 ELSE # END]"
+            .replace("#", word),
+        "[[2]]");
     check("WITH 1 AS # RETURN # UNION RETURN 2 AS #".replace("#", word), "[1, 2]");
   }
 

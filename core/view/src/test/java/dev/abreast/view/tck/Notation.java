@@ -63,7 +63,7 @@ final class Notation {
       case Map<?, ?> map -> {
         Map<Object, Object> converted = new TreeMap<>();
         map.forEach((key, element) -> converted.put(key, of(element)));
- converted.values().removeIf(Setup::isMadeUp);
+        converted.values().removeIf(Setup::isMadeUp);
         yield converted;
       }
       // The TCK writes both zeros as 0.0.

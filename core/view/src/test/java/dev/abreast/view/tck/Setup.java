@@ -1,11 +1,10 @@
 package dev.abreast.view.tck;
 
-import dev.abreast.cypher.syntax.Literals;
-
 import dev.abreast.cypher.grammar.CypherParser.DetailContext;
 import dev.abreast.cypher.grammar.CypherParser.FillerContext;
 import dev.abreast.cypher.grammar.CypherParser.MapContext;
 import dev.abreast.cypher.grammar.CypherParser.PathContext;
+import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Syntax;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -156,7 +155,8 @@ final class Setup {
     Map<String, Object> visible = properties(node.map(), row);
     Map<String, Object> stored = new HashMap<>(visible);
     Object given = stored.remove("id");
-    String label = node.labels() == null ? NO_LABEL : Literals.name(node.labels().anyLabel(0).getText());
+    String label =
+        node.labels() == null ? NO_LABEL : Literals.name(node.labels().anyLabel(0).getText());
     VertexId id = new VertexId(label, given == null ? MADE_UP + changes.size() : given);
     if (!vertices.add(id)) {
       throw new Misfit("two vertices with the same label and id");

@@ -27,7 +27,8 @@ final class TckTest {
       Pattern.compile("(\\[[\\w:|]*\\*)(?:(\\d*)\\.\\.)?(?=\\s*[\\]{])");
 
   /** They expect {@code a.id} to be null, or {@code keys(n)} to be without it. */
-  private static final Pattern NEEDS_NO_ID = Pattern.compile("Return3.feature \\[1\\]|Graph8.feature \\[[1-4]\\]");
+  private static final Pattern NEEDS_NO_ID =
+      Pattern.compile("Return3.feature \\[1\\]|Graph8.feature \\[[1-4]\\]");
 
   @Test
   void everyScenarioPassesOrIsRefusedByName() throws IOException, URISyntaxException {
@@ -64,7 +65,8 @@ final class TckTest {
                 1,
                 "a vertex with several labels",
                 13,
-                "a vertex with no id", 5));
+                "a vertex with no id",
+                5));
   }
 
   /** Says that it passed, or why it does not apply. Throws if it fails. */
