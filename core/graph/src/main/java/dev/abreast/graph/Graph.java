@@ -22,6 +22,7 @@ public final class Graph implements AutoCloseable {
   private final WriterLock lock = new WriterLock();
   private final Store store;
   private final Writer writer;
+  private final long capacityBytes;
 
   /** An empty graph at revision 0, with the default history. */
   public Graph() {
@@ -34,11 +35,13 @@ public final class Graph implements AutoCloseable {
   }
 
   public Graph(GraphOptions options, FeatureLevel level) {
+    capacityBytes = options.capacityBytes();
     store = new Store(options, Head.EMPTY, level, 0);
     writer = new Writer(store, new RetryTable(store, 0, 0), 0);
   }
 
-  private Graph(Store store, Writer writer) {
+  private Graph(Store store, Writer writer, GraphOptions options) {
+    capacityBytes = options.capacityBytes();
     this.store = store;
     this.writer = writer;
   }
@@ -58,7 +61,7 @@ public final class Graph implements AutoCloseable {
       throws IOException {
     CheckpointLoader loader = new CheckpointLoader(channel, options);
     try {
-      return new Graph(loader.store, loader.load(helpers));
+      return new Graph(loader.store, loader.load(helpers), options);
     } catch (IOException failure) {
       loader.store.close();
       throw failure;
@@ -89,6 +92,11 @@ public final class Graph implements AutoCloseable {
   public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
     return apply(
         new Stamp(level(), leaderTimeMillis, leaderTimeMillis, limitBytes()), commits, () -> {});
+  }
+
+  /** The size of the largest graph that this node has room for. */
+  public long capacityBytes() {
+    return capacityBytes;
   }
 
   /** The size past which the graph may not grow, or {@link Stamp#NO_LIMIT}. Only voters know it. */
@@ -231,6 +239,8 @@ public final class Graph implements AutoCloseable {
     return new GraphStats(
         store.labels.totalCount(),
         store.types.totalCount(),
+        writer.limit.usedBytes(),
+        writer.retries.names.count(),
         store.memory.bytesInUse(),
         store.history.bytes(),
         Math.max(0, revision() - oldestRevision() + 1),

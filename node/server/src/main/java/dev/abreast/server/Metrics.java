@@ -1,5 +1,6 @@
 package dev.abreast.server;
 
+import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphStats;
 import dev.abreast.live.LiveStats;
 import dev.abreast.replication.Replication;
@@ -54,7 +55,7 @@ final class Metrics {
     backend.engine().observePushDelay(millis -> pushSeconds.observe(Unit.millisToSeconds(millis)));
     register(this::node);
     register(() -> voter(backend.replication().voterStats()));
-    register(() -> graph(backend.replication().graph().stats()));
+    register(() -> graph(backend.replication().graph()));
     register(() -> feed(backend.replication().stats()));
     register(() -> live(backend.engine().stats()));
   }
@@ -108,11 +109,17 @@ final class Metrics {
         counter("checkpoints", "Checkpoints written", log.checkpoints()));
   }
 
-  private static List<MetricSnapshot> graph(GraphStats graph) {
+  private static List<MetricSnapshot> graph(Graph held) {
+    GraphStats graph = held.stats();
     return List.of(
         gauge("vertices", "Vertices in the graph", graph.vertices()),
         gauge("edges", "Edges in the graph", graph.edges()),
         gauge("graph_bytes", "Memory outside the Java heap, history included", graph.memoryBytes()),
+        gauge("graph_size_bytes", "What counts against the graph's limit", graph.sizeBytes()),
+        gauge("graph_limit_bytes", "On a voter, the size past which growth is refused", Capacity.limitBytes(held)),
+        gauge("graph_capacity_bytes", "The size that this node has room for", held.capacityBytes()),
+        gauge("writers", "Writer names used in the last 24 hours", graph.writers()),
+        gauge("feature_level", "The rules by which the log is applied", held.level().number()),
         gauge("history_bytes", "Memory that old revisions hold", graph.historyBytes()),
         gauge("history_revisions", "Old revisions that can be read", graph.historyRevisions()),
         gauge("retry_outcomes", "Outcomes kept for retries", graph.retryOutcomes()),

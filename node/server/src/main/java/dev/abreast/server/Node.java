@@ -70,6 +70,8 @@ public final class Node implements AutoCloseable {
     LiveEngine engine = coupling.startEngine(replication, threads.host());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
+    Capacity capacity = new Capacity();
+    threads.every(Capacity.WATCH_MILLIS, () -> capacity.watch(replication.graph()));
     Gate gate =
         new Gate(
             secret == null ? null : new Tokens(secret, InstantSource.system()),

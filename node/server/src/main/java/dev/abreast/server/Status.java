@@ -17,6 +17,8 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param cluster null until the node has joined one
  * @param waitingFor why the node is not ready, or null
+ * @param warning what is amiss with the graph's size, or null
+ * @param featureLevel null from a node of release 0.2.0
  */
 public record Status(
     @Nullable String cluster,
@@ -24,6 +26,8 @@ public record Status(
     String role,
     boolean ready,
     @Nullable String waitingFor,
+    @Nullable String warning,
+    @Nullable Integer featureLevel,
     long revision,
     long lagMs,
     long groups,
@@ -91,6 +95,8 @@ public record Status(
         self.role(),
         backend.isReady(),
         replication.waitingFor(),
+        Capacity.warning(replication.graph()),
+        replication.graph().level().number(),
         self.revision(),
         self.lagMs(),
         backend.engine().stats().groups(),

@@ -1,5 +1,6 @@
 package dev.abreast.cli;
 
+import dev.abreast.server.Capacity;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.graph.GraphOptions;
@@ -109,6 +110,13 @@ final class NodeCommand implements Callable<Integer> {
       description = "How much memory they may take (default: ${DEFAULT-VALUE}).")
   private int historyMib = (int) (GraphOptions.DEFAULT.historyBytes() >> 20);
 
+  @Option(
+      names = "--graph-mib",
+      paramLabel = "N",
+      description =
+          "The largest graph that this node has room for (default: from its memory). The smallest voter's is the graph's limit.")
+  private @Nullable Integer graphMib;
+
   static final class TlsFiles {
     @Option(
         names = "--tls-cert",
@@ -142,10 +150,12 @@ final class NodeCommand implements Callable<Integer> {
     if (Set.copyOf(voters).size() < voters.size()) {
       throw new IllegalArgumentException("--voters names an address twice: " + voters);
     }
-    if (maxGroups < 0 || historySeconds < 1 || historyMib < 1) {
+    if (maxGroups < 0 || historySeconds < 1 || historyMib < 1 || (graphMib != null && graphMib < 1)) {
       throw new IllegalArgumentException(
-          "--max-groups must be 0 or more, and --history-seconds and --history-mib 1 or more");
+          "--max-groups must be 0 or more, and --history-seconds, --history-mib and --graph-mib 1 or more");
     }
+    long historyBytes = (long) historyMib << 20;
+    long capacityBytes = graphMib != null ? (long) graphMib << 20 : Capacity.defaultBytes(historyBytes);
     Address self = requireNonNullElse(advertise, listen);
     return new NodeConfig(
         requireNonNullElse(name, self.toString()),
@@ -158,7 +168,7 @@ final class NodeCommand implements Callable<Integer> {
         tls == null ? null : new NodeConfig.Tls(tls.certificateChain, tls.privateKey),
         allowedOrigins,
         maxGroups,
-        new GraphOptions(TimeUnit.SECONDS.toMillis(historySeconds), (long) historyMib << 20));
+        new GraphOptions(TimeUnit.SECONDS.toMillis(historySeconds), historyBytes, capacityBytes));
   }
 
   /** A node in an unknown state must not answer again, nor run the hook that drains it. */

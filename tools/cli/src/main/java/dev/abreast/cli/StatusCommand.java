@@ -53,7 +53,7 @@ final class StatusCommand implements Callable<Integer> {
                 n.groups()));
     int unlisted = all.replicas() - all.worstReplicas().size();
     return """
-    %s: %s, %s
+    %s: %s, %s%s
     cluster %s at revision %d: %,d vertices, %,d edges
     voters: %s
     %,d nodes heard from, %,d ready; %,d of %d voters and %,d replicas, %d deep; %,d consoles, %,d groups
@@ -66,6 +66,7 @@ final class StatusCommand implements Callable<Integer> {
             node.ready()
                 ? "ready"
                 : "NOT READY: " + (node.waitingFor() == null ? "stopping" : node.waitingFor()),
+            node.warning() == null ? "" : "\nWARNING: " + node.warning(),
             node.cluster() == null ? "(none yet)" : node.cluster(),
             node.revision(),
             node.vertices(),

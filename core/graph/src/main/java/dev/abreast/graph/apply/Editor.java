@@ -59,8 +59,12 @@ final class Editor {
     members = new TreeEditor(store.parts);
   }
 
-  /** Returns null if the changes applied, else why the data at {@code revision} refused them. */
-  @Nullable Failure apply(EncodedCommit commit, long revision) {
+  /**
+   * Returns null if the changes applied, else why the data at {@code revision} refused them.
+   *
+   * @param limit null for changes that the voters have already accepted
+   */
+  @Nullable Failure apply(EncodedCommit commit, long revision, @Nullable Limit limit) {
     int count = commit.changeCount;
     commit.in.seek(commit.changesAt);
     changesLeft = Limits.CHANGES_IN_COMMIT - count;
@@ -77,6 +81,10 @@ final class Editor {
         store.undoStep();
         return refusal.at(index, revision);
       }
+    }
+    if (limit != null && limit.isExceededByStep()) {
+      store.undoStep();
+      return limit.refuseGrowth(revision);
     }
     store.keepStep();
     return null;

@@ -37,7 +37,6 @@ final class EncodedCommit {
   int writerFrom;
   int writerTo;
   long seq;
-  int keyHash;
 
   /** As in {@link RetryKey}. */
   long follows;
@@ -91,7 +90,6 @@ final class EncodedCommit {
       writerTo = in.at;
       seq = in.readVarlong();
       contentHash = in.readLong();
-      keyHash = (int) Hashes.combine(Hashes.of(commit, writerFrom, writerTo), seq);
     }
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
     readBody();
@@ -114,6 +112,11 @@ final class EncodedCommit {
     in.wrap(block).seek(offset);
     hasRetryKey = false;
     readBody();
+  }
+
+  /** A hash of the writer and the seq. */
+  int keyHash() {
+    return (int) Hashes.combine(Hashes.of(in.data, writerFrom, writerTo), seq);
   }
 
   /** Whether it is {@link CommitCodec#ownEmptyCommit}. */

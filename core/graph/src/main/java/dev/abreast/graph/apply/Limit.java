@@ -28,6 +28,25 @@ public final class Limit {
     return bytes;
   }
 
+  /** What counts against the limit: the data and the writer names. Other threads see it late. */
+  public long usedBytes() {
+    return store.size.keptBytes() + names.bytes();
+  }
+
+  /** Whether the commit being applied makes the graph larger, and leaves it past the limit. */
+  boolean isExceededByStep() {
+    long growth = store.size.growthInStep();
+    return growth > 0 && usedBytes() + growth > bytes;
+  }
+
+  Failure refuseGrowth(long revision) {
+    String message =
+        ("this commit would take the graph past its limit of %d MiB: delete data, or give every"
+                + " voter more memory or a higher --graph-mib")
+            .formatted(bytes >> 20);
+    return new Failure(ErrorCode.GRAPH_FULL, message, Failure.NONE, revision, Failure.NONE);
+  }
+
   /** Names have a cap of their own, so that a new client may still delete from a full graph. */
   boolean hasRoomForName() {
     return names.bytes() < bytes / NAMES_SHARE;
@@ -37,7 +56,7 @@ public final class Limit {
     return new Failure(
         ErrorCode.GRAPH_FULL,
         ("the %d writer names used in the last 24 hours take a quarter of the graph's limit, so"
-                + " new ones are refused: use a known name, or none, or raise the limit")
+                + " new ones are refused: use a known name, or none, or raise --graph-mib")
             .formatted(names.count()));
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.memory.KeyedHash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.FeatureLevel;
@@ -148,7 +149,7 @@ public final class RetryTable {
   }
 
   void warm(EncodedCommit commit, CacheWarmer pending) {
-    index.warm(commit.keyHash, pending);
+    index.warm(KeyedHash.of(names.find(commit), commit.seq), pending);
   }
 
   /** The answer that the commit's key gives it, or null: then {@link #remember} must follow. */
@@ -159,7 +160,7 @@ public final class RetryTable {
     }
     int found =
         index.find(
-            commit.keyHash,
+            KeyedHash.of(currentWriter, commit.seq),
             place ->
                 outcomes.get(position(place) + SEQ_AT) == commit.seq
                     && writerOf(position(place)) == currentWriter);
@@ -202,7 +203,9 @@ public final class RetryTable {
       names.setDecidedSeq(commit.seq);
     }
     long position = outcomes.head();
-    outcomes.append(Node.key(commit.keyHash, currentWriter));
+    // Release 0.2.0 indexes a checkpoint's outcomes by this hash.
+    int keyHash = store.level == FeatureLevel.ONE ? commit.keyHash() : 0;
+    outcomes.append(Node.key(keyHash, currentWriter));
     outcomes.append(commit.seq);
     outcomes.append((commit.contentHash & ~AGE_MASK) | (ageMillis & AGE_MASK));
     switch (outcome) {
@@ -271,7 +274,7 @@ public final class RetryTable {
   }
 
   private int hashAt(long position) {
-    return Node.high(outcomes.get(position + KEY_AT));
+    return KeyedHash.of(writerOf(position), outcomes.get(position + SEQ_AT));
   }
 
   /** No outcome gets older than a few bits can tell: each entry forgets all that are due. */

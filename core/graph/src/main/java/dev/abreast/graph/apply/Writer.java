@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import org.jspecify.annotations.Nullable;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -136,7 +137,7 @@ public final class Writer {
       }
       prefetcher.run();
       for (int i = 0; i < count; i++) {
-        if (change(window[i]) instanceof Failure failure) {
+        if (change(window[i], null) instanceof Failure failure) {
           throw new BrokenInvariant("this node's data refuses " + next + ": " + failure.message());
         }
       }
@@ -184,15 +185,15 @@ public final class Writer {
           "the deadline was " + commit.deadlineMillis + ", and the time is " + clockMillis);
     }
     Failure failure = guards.check(commit, revision);
-    Outcome outcome = failure != null ? failure : change(commit);
+    Outcome outcome = failure != null ? failure : change(commit, limit);
     if (outcome instanceof Committed) {
       block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
     }
     return outcome;
   }
 
-  private Outcome change(EncodedCommit commit) {
-    Failure failure = editor.apply(commit, revision);
+  private Outcome change(EncodedCommit commit, @Nullable Limit within) {
+    Failure failure = editor.apply(commit, revision, within);
     if (failure != null) {
       return failure;
     }

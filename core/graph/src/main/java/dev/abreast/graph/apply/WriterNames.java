@@ -99,14 +99,19 @@ public final class WriterNames {
     }
   }
 
+  /** The cell of the commit's writer, or 0. */
+  int find(EncodedCommit commit) {
+    identity.clear().write(commit.in.data, commit.writerFrom, commit.writerTo);
+    return entities.find(identity, Cells.NEWEST, record);
+  }
+
   /**
    * Notes that the commit's writer is active, and makes it the one that later calls are about.
    *
    * @return its cell, or 0 if it is new and may not be added
    */
   int activate(EncodedCommit commit, boolean mayAdd) {
-    identity.clear().write(commit.in.data, commit.writerFrom, commit.writerTo);
-    cell = entities.find(identity, Cells.NEWEST, record);
+    cell = find(commit);
     if (cell == 0 || idleMillis() > LIFE_MILLIS) {
       if (!mayAdd) {
         return 0;

@@ -1,5 +1,7 @@
 package dev.abreast.replication.storage;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import java.io.IOException;
@@ -8,6 +10,8 @@ import java.util.concurrent.ForkJoinPool;
 
 /** A graph, and which of the node's checkpoints it can add an increment to. */
 public final class StoredGraph {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredGraph.class);
+
   private final Graph graph;
   private volatile long parent;
 
@@ -17,6 +21,14 @@ public final class StoredGraph {
   }
 
   public static StoredGraph load(Checkpoint checkpoint, GraphOptions options) throws IOException {
+    // Loading may run out of memory before the node can say anything else.
+    if (checkpoint.fileBytes() > options.capacityBytes()) {
+      LOG.warn(
+          "This node may be too small for the graph: it has room for {} MiB, and is loading a"
+              + " checkpoint of {} MiB. Give it more memory.",
+          options.capacityBytes() >> 20,
+          checkpoint.fileBytes() >> 20);
+    }
     StoredGraph loaded =
         new StoredGraph(Graph.read(checkpoint, options, ForkJoinPool.commonPool()));
     loaded.parent = checkpoint.number();

@@ -55,7 +55,7 @@ final class GraphMachine implements StateMachine {
   @Override
   public void load(Checkpoint checkpoint) throws IOException {
     Graph old = graph();
-    if (checkpoint.fileBytes() >= LARGE_CHECKPOINT_BYTES) {
+    if (checkpoint.fileBytes() >= Math.min(LARGE_CHECKPOINT_BYTES, options.capacityBytes() / 4)) {
       old.close();
     }
     stored = StoredGraph.load(checkpoint, options);

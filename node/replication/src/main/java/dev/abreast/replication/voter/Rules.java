@@ -86,10 +86,17 @@ final class Rules {
     return raft.ask(node).thenAccept(answer -> answer.ifPresent(abilities -> vet(node, abilities)));
   }
 
-  private static void vet(Address node, Abilities abilities) {
+  private void vet(Address node, Abilities abilities) {
     if (abilities.level() < FeatureLevel.NEWEST.number()) {
       throw new AbreastException(
           ErrorCode.BAD_REQUEST, node + " runs an older release than the leader: upgrade it first");
+    }
+    long sizeBytes = graph.get().stats().sizeBytes();
+    if (abilities.capacityBytes() < sizeBytes) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST,
+          "%s is too small: it has room for %d MiB, and the graph takes %d MiB"
+              .formatted(node, abilities.capacityBytes() >> 20, sizeBytes >> 20));
     }
   }
 

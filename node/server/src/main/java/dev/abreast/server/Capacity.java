@@ -1,0 +1,102 @@
+package dev.abreast.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Stamp;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How large a graph this node has room for, and what it tells the operator as that runs out. */
+public final class Capacity {
+  /** How often {@link #watch} should be called. */
+  static final long WATCH_MILLIS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Capacity.class);
+
+  /** The JVM's own code and threads, network buffers, and the outcomes of recent commits. */
+  private static final long RESERVED_BYTES = 384L << 20;
+
+  private static final Pattern DATA_LIMIT = Pattern.compile("Max data size +(\\d{1,18}) ");
+
+  private Pressure logged = Pressure.NONE;
+
+  private enum Pressure {
+    NONE(""),
+    NEAR_LIMIT(
+        "the graph takes %d MiB of its limit of %d MiB, past which it can't grow: delete data, or"
+            + " give every voter more memory or a higher --graph-mib"),
+    NEAR_CAPACITY(
+        "the graph takes %d MiB of the %d MiB that this node has room for: give it more memory"),
+    TOO_SMALL(
+        "this node is too small for the graph, which takes %d MiB where it has room for %d MiB:"
+            + " give it more memory before it runs out");
+
+    private final String advice;
+
+    Pressure(String advice) {
+      this.advice = advice;
+    }
+
+    static Pressure of(Graph graph) {
+      long size = graph.stats().sizeBytes();
+      if (size < roomIn(graph) / 5 * 4) {
+        return NONE;
+      } else if (graph.limitBytes() <= graph.capacityBytes() && size <= graph.capacityBytes()) {
+        return NEAR_LIMIT;
+      }
+      return size > graph.capacityBytes() ? TOO_SMALL : NEAR_CAPACITY;
+    }
+  }
+
+  Capacity() {}
+
+  /**
+   * Four fifths of the memory that the heap, the feed and history leave, since indexes and part-used
+   * pages don't count in a graph's size. A machine too small for all of those at their limits still
+   * gets a sixteenth of its memory.
+   */
+  public static long defaultBytes(long historyBytes) throws IOException {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    Matcher limit = DATA_LIMIT.matcher(Files.readString(Path.of("/proc/self/limits")));
+    if (limit.find()) {
+      memory = Math.min(memory, Long.parseLong(limit.group(1)));
+    }
+    long heap = Runtime.getRuntime().maxMemory();
+    long spare = memory - heap - heap / 8 - historyBytes - RESERVED_BYTES;
+    return Math.max(spare / 5 * 4, memory / 16);
+  }
+
+  /** What the operator should know about the graph's size, or null if there is ample room. */
+  static @Nullable String warning(Graph graph) {
+    Pressure pressure = Pressure.of(graph);
+    return pressure == Pressure.NONE
+        ? null
+        : pressure.advice.formatted(graph.stats().sizeBytes() >> 20, roomIn(graph) >> 20);
+  }
+
+  /** The graph's limit, or 0 where none is known. */
+  static long limitBytes(Graph graph) {
+    return graph.limitBytes() == Stamp.NO_LIMIT ? 0 : graph.limitBytes();
+  }
+
+  /** Logs each new warning. One thread calls it. */
+  void watch(Graph graph) {
+    Pressure pressure = Pressure.of(graph);
+    if (pressure != logged && pressure != Pressure.NONE) {
+      LOG.warn("Short of memory: {}.", warning(graph));
+    }
+    logged = pressure;
+  }
+
+  private static long roomIn(Graph graph) {
+    return Math.min(graph.limitBytes(), graph.capacityBytes());
+  }
+}
