@@ -58,9 +58,9 @@ public final class Capacity {
   Capacity() {}
 
   /**
-   * Four fifths of the memory that the heap, the feed and history leave, since indexes and part-used
-   * pages don't count in a graph's size. A machine too small for all of those at their limits still
-   * gets a sixteenth of its memory.
+   * Four fifths of the memory that the heap, the feed and history leave, since indexes and
+   * part-used pages don't count in a graph's size. A machine too small for all of those at their
+   * limits still gets a sixteenth of its memory.
    */
   public static long defaultBytes(long historyBytes) throws IOException {
     long memory =

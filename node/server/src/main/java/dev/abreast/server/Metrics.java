@@ -116,7 +116,10 @@ final class Metrics {
         gauge("edges", "Edges in the graph", graph.edges()),
         gauge("graph_bytes", "Memory outside the Java heap, history included", graph.memoryBytes()),
         gauge("graph_size_bytes", "What counts against the graph's limit", graph.sizeBytes()),
-        gauge("graph_limit_bytes", "On a voter, the size past which growth is refused", Capacity.limitBytes(held)),
+        gauge(
+            "graph_limit_bytes",
+            "On a voter, the size past which growth is refused",
+            Capacity.limitBytes(held)),
         gauge("graph_capacity_bytes", "The size that this node has room for", held.capacityBytes()),
         gauge("writers", "Writer names used in the last 24 hours", graph.writers()),
         gauge("feature_level", "The rules by which the log is applied", held.level().number()),

@@ -1,10 +1,10 @@
 package dev.abreast.cli;
 
-import dev.abreast.server.Capacity;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.server.Capacity;
 import dev.abreast.server.Node;
 import dev.abreast.server.NodeConfig;
 import dev.abreast.server.access.Secret;
@@ -150,12 +150,16 @@ final class NodeCommand implements Callable<Integer> {
     if (Set.copyOf(voters).size() < voters.size()) {
       throw new IllegalArgumentException("--voters names an address twice: " + voters);
     }
-    if (maxGroups < 0 || historySeconds < 1 || historyMib < 1 || (graphMib != null && graphMib < 1)) {
+    if (maxGroups < 0
+        || historySeconds < 1
+        || historyMib < 1
+        || (graphMib != null && graphMib < 1)) {
       throw new IllegalArgumentException(
           "--max-groups must be 0 or more, and --history-seconds, --history-mib and --graph-mib 1 or more");
     }
     long historyBytes = (long) historyMib << 20;
-    long capacityBytes = graphMib != null ? (long) graphMib << 20 : Capacity.defaultBytes(historyBytes);
+    long capacityBytes =
+        graphMib != null ? (long) graphMib << 20 : Capacity.defaultBytes(historyBytes);
     Address self = requireNonNullElse(advertise, listen);
     return new NodeConfig(
         requireNonNullElse(name, self.toString()),

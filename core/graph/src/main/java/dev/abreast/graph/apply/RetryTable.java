@@ -1,6 +1,5 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.memory.KeyedHash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.FeatureLevel;
@@ -9,6 +8,7 @@ import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.memory.HashIndex;
+import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;

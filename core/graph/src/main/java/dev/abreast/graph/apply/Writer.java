@@ -1,6 +1,5 @@
 package dev.abreast.graph.apply;
 
-import org.jspecify.annotations.Nullable;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Turns log entries and blocks into revisions. Its caller holds the graph's lock. */
 public final class Writer {
@@ -126,6 +126,8 @@ public final class Writer {
       store.level = next.level();
     }
     raiseLevel(next.level());
+    // A checkpoint may have brought a limit, which no block would ever correct.
+    limit.set(Stamp.NO_LIMIT);
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {

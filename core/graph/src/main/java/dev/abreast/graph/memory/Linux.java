@@ -33,7 +33,8 @@ final class Linux {
   static MemorySegment map(long bytes) {
     long address = call(MMAP, 0L, bytes, READ_AND_WRITE, PRIVATE_ANONYMOUS_NO_RESERVE, -1, 0L);
     if (address == -1) {
-      throw new OutOfMemoryError("this node is too small for the graph: the system refused " + bytes + " more bytes");
+      throw new OutOfMemoryError(
+          "this node is too small for the graph: the system refused " + bytes + " more bytes");
     }
     return MemorySegment.ofAddress(address)
         .reinterpret(bytes, Arena.ofAuto(), _ -> call(MUNMAP, address, bytes));

@@ -1,12 +1,12 @@
 package dev.abreast.replication.storage;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.concurrent.ForkJoinPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A graph, and which of the node's checkpoints it can add an increment to. */
 public final class StoredGraph {
