@@ -24,8 +24,14 @@ public record Address(String host, int port) {
       int colon = authority == null ? -1 : authority.lastIndexOf(':');
       if (colon > 0 && text.strip().equals(authority)) {
         int port = Integer.parseInt(authority.substring(colon + 1));
+        String host = authority.substring(0, colon);
+        if (host.contains(":") && !host.startsWith("[")) {
+          throw new IllegalArgumentException(
+              "'%s' is not HOST:PORT: put an IPv6 address in brackets, as in [::1]:7400"
+                  .formatted(text));
+        }
         if (port >= 1 && port <= HIGHEST_CLIENT_PORT) {
-          return new Address(authority.substring(0, colon), port);
+          return new Address(host, port);
         }
       }
     } catch (URISyntaxException | NumberFormatException e) {

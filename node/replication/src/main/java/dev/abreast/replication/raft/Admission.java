@@ -94,13 +94,18 @@ final class Admission {
     admitted.complete(verdict);
   }
 
-  private String describe(List<Address> unheard) {
-    return unheard.stream()
-        .map(voter ->
-            silences.containsKey(voter) ? voter + " (" + silences.get(voter) + ")" : "" + voter)
-        .collect(
-            Collectors.joining(
-                ", ", "waiting for the other voters to have a leader, or else to hear from ", ""));
+  private String describe(List<Address> silent, List<Address> logged) {
+    String waiting =
+        silent.stream()
+            .map(voter ->
+                silences.containsKey(voter) ? voter + " (" + silences.get(voter) + ")" : "" + voter)
+            .collect(
+                Collectors.joining(
+                    ", ", "waiting for the other voters to have a leader, or else to hear from ", ""));
+    return logged.containsAll(silent)
+        ? waiting
+        : "%s. The logs heard so far name only %s: if no others vote, correct --voters"
+            .formatted(waiting, Peers.list(logged));
   }
 
   /** Asks everyone once. It ends as soon as the voter can be admitted, or when all have replied. */
@@ -167,7 +172,7 @@ final class Admission {
           if (silent.isEmpty()) {
             gapMillis = 0;
           } else {
-            reason = describe(silent);
+            reason = describe(silent, unheard.logged());
           }
         }
       }

@@ -32,7 +32,7 @@ final class Applier extends StateMachineAdapter {
   private final Events events;
   private boolean preloaded;
   private boolean published;
-  private volatile long appliedIndex;
+  private volatile Position applied = Position.NONE;
   private volatile boolean stopping;
   private volatile @Nullable Thread checkpointWriter;
 
@@ -94,8 +94,9 @@ final class Applier extends StateMachineAdapter {
     return published;
   }
 
-  long appliedIndex() {
-    return appliedIndex;
+  /** The last entry or checkpoint that the state machine was given. */
+  Position applied() {
+    return applied;
   }
 
   /** Cuts a long replay or a checkpoint short. Any thread may call it. */
@@ -144,7 +145,7 @@ final class Applier extends StateMachineAdapter {
       published = true;
       machine.publish();
       schedule.onCut(reader.checkpoint().fileBytes());
-      appliedIndex = reader.load().getLastIncludedIndex();
+      applied = Position.of(reader.load());
       return true;
     } catch (IOException | RuntimeException | Error e) {
       events.onFatal(e);
@@ -183,20 +184,21 @@ final class Applier extends StateMachineAdapter {
   private void apply(Iterator entries) throws IOException {
     long startNanos = System.nanoTime();
     ByteBuffer entry = entries.getData().slice();
+    Position position = new Position(entries.getTerm(), entries.getIndex());
     Ticket ticket = (Ticket) entries.done();
     if (OwnEntry.is(entry)) {
       join(OwnEntry.clusterId(entry));
     }
     if (ticket != null) {
       // Followers apply this entry, and the next one travels, while it is applied here.
-      ticket.position = new Position(entries.getTerm(), entries.getIndex());
-      events.onCommitted(ticket.position);
+      ticket.position = position;
+      events.onCommitted(position);
       ticket.proposal.onCommitted();
     }
     if (!OwnEntry.is(entry)) {
       machine.apply(entry, ticket == null ? null : ticket.proposal);
     }
-    appliedIndex = entries.getIndex();
+    applied = position;
     // Otherwise reads and the log's memory would wait for the end of a long run of entries.
     entries.commit();
     schedule.onApplied(LogRecord.HEADER_BYTES + entry.limit(), System.nanoTime() - startNanos);

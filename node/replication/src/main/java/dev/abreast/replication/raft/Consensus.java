@@ -38,7 +38,7 @@ final class Consensus {
   /** A leader keeps what it hasn't flushed in memory, and refuses commits once that is full. */
   private static final long STALLED_DISK_NANOS = SECONDS.toNanos(5);
 
-  private static final long HAND_OVER_MILLIS = 3L * Patience.ELECTION_TIMEOUT_MILLIS;
+  private static final long HAND_OVER_MILLIS = 3L * ElectionTimeout.USUAL_MILLIS;
 
   private final Address self;
   private final RaftDisk disk;
@@ -49,15 +49,18 @@ final class Consensus {
   private final Consumer<Throwable> onFatal;
   private final List<Address> firstVoters;
   private final NodeImpl node;
+  private final Steering steering;
   private final Exchange exchange;
+  private final VoterChanges changes;
   private final Snapshots snapshots;
   private final CheckpointSchedule schedule;
   private final Applier applier;
-  private final Succession succession;
-  private final Relief relief;
+  private final FastFailover failover;
+  private final Takeover takeover;
   private volatile List<Address> voters;
   private volatile @Nullable Address followed;
   private volatile boolean stopped;
+  private volatile boolean applyingAsLeader;
 
   /** The term in which this voter takes proposals, or 0. */
   private volatile long leadingTerm;
@@ -86,25 +89,28 @@ final class Consensus {
     this.firstVoters = firstVoters;
     voters = firstVoters;
     node = new NodeImpl(Exchange.GROUP, Peers.id(self));
-    exchange = new Exchange(self, node, disk, admission, transport, workers);
     snapshots = new Snapshots(self, disk, firstVoters, transport);
     schedule =
         new CheckpointSchedule(disk.folder().checkpoints(), parts.config().checkpointLogBytes());
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
-    succession = new Succession(self, disk, transport, this::voters, exchange::stand);
-    relief = new Relief(node, disk, transport, exchange::stand);
+    steering = new Steering(self, node);
+    exchange = new Exchange(parts, node, steering, applier::applied);
+    changes = new VoterChanges(parts, node, this::handOver);
+    failover = new FastFailover(self, disk, transport, this::voters, exchange::stand);
+    takeover = new Takeover(node, disk, transport, exchange::stand);
   }
 
   void start() throws IOException {
-    NodeOptions options = exchange.options();
+    NodeOptions options = new RpcPlugin.Options(exchange, exchange.timeout(), changes::catchUpMargin);
     Tuning.apply(options, workers);
     options.setFsm(applier);
     options.setInitialConf(new Configuration(Peers.ids(firstVoters)));
-    options.setServiceFactory(new Stores(self, disk, snapshots, this::hasCaughtUp, onFatal));
+    options.setServiceFactory(new Stores(self, disk, snapshots, exchange::mayStand, onFatal));
     NodeManager.getInstance().addAddress(Peers.id(self).getEndpoint());
     if (!node.init(options)) {
       throw new IOException("Raft could not start on " + disk.folder().path());
     }
+    steering.onStarted();
   }
 
   /**
@@ -127,11 +133,16 @@ final class Consensus {
     return voters;
   }
 
+  /** As of the last tick, because asking JRaft may mean waiting for its lock. */
+  boolean isApplyingAsLeader() {
+    return applyingAsLeader;
+  }
+
   RaftStats stats() {
     return new RaftStats(
         disk.vote().term(),
         disk.position().index(),
-        applier.appliedIndex(),
+        applier.applied().index(),
         disk.log().bytes(),
         schedule.written());
   }
@@ -145,15 +156,22 @@ final class Consensus {
     }
     if (hasCaughtUp()) {
       disk.vote().setWhole(true);
-      relief.tick();
+      takeover.tick();
+    }
+    applyingAsLeader = hasCommitsToApplyAsLeader();
+    snapshots.tick();
+    changes.tick();
+    if (changes.isAdding()) {
+      // JRaft sees that a newcomer has caught up only in its answer to an append.
+      var _ = barrier();
     }
     if (leadingTerm != 0
         && disk.log().flushingNanos() > STALLED_DISK_NANOS
-        && applier.appliedIndex() > disk.position().index()) {
+        && applier.applied().index() > disk.position().index()) {
       LOG.warn("This disk has stalled while the other voters' go on, so one of them will lead.");
       var _ = handOver();
     }
-    if (snapshots.isDamaged() && applier.appliedIndex() == disk.checkpointPosition().index()) {
+    if (snapshots.isDamaged() && applier.applied().index() == disk.checkpointPosition().index()) {
       // JRaft writes no second checkpoint of the same entry.
       var _ = barrier();
     } else if (schedule.begin(snapshots.isDamaged(), snapshots.isBeingFetched())) {
@@ -163,11 +181,10 @@ final class Consensus {
 
   void onRequest(Address from, Object request, Consumer<Object> reply) {
     switch (request) {
-      case Wire.Ask _ -> {
-        var _ =
-            barrier().whenComplete((at, e) -> reply.accept(e == null ? at : Wire.refusal("" + e)));
-      }
-      case Wire.LeaderLost loss -> succession.onReport(from, loss);
+      case Wire.Ask ask when ask == Wire.Ask.REMOVAL ->
+          workers.execute(() -> answer(changeVoter(from, false).thenApply(_ -> disk.position()), reply));
+      case Wire.Ask _ -> answer(barrier(), reply);
+      case Wire.LeaderLost loss -> failover.onReport(from, loss);
       case GetFileRequest chunk -> workers.execute(() -> reply.accept(snapshots.serve(chunk)));
       default -> exchange.receive(request, reply);
     }
@@ -175,7 +192,7 @@ final class Consensus {
 
   void onHangUp(Address from) {
     if (Peers.id(from).equals(node.getLeaderId()) && hasCaughtUp()) {
-      succession.onLeaderHungUp(from);
+      failover.onLeaderHungUp(from);
     }
   }
 
@@ -205,42 +222,8 @@ final class Consensus {
     return confirmed;
   }
 
-  /** Changes one voter at a time, which JRaft's read index needs: it asks only the new voters. */
   CompletableFuture<Void> changeVoter(Address voter, boolean votes) {
-    CompletableFuture<Void> changed = new CompletableFuture<>();
-    Set<Address> next;
-    List<Address> alive;
-    try {
-      next = new LinkedHashSet<>(Peers.addresses(node.listPeers()));
-      alive =
-          Peers.addresses(node.listAlivePeers()).stream()
-              .filter(each -> each.equals(self) || transport.isOpen(each, Transport.Lane.CONTROL))
-              .toList();
-    } catch (IllegalStateException notLeader) {
-      return RaftNode.notLeader();
-    }
-    if (votes == next.contains(voter)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Closure done =
-        status ->
-            settle(
-                changed,
-                status,
-                status.getRaftError() == RaftError.ECATCHUP
-                    ? voter + " must be running, with itself among its voters"
-                    : "the voters may not have changed");
-    if (votes) {
-      node.addPeer(Peers.id(voter), done);
-      return changed;
-    }
-    next.remove(voter);
-    if (next.stream().filter(alive::contains).count() < Peers.majorityOf(next)) {
-      String problem = "without %s, too few voters would be up to commit".formatted(voter);
-      return CompletableFuture.failedFuture(new AbreastException(ErrorCode.BAD_REQUEST, problem));
-    }
-    node.removePeer(Peers.id(voter), done);
-    return changed;
+    return changes.change(voter, votes);
   }
 
   synchronized CompletableFuture<Void> handOver() {
@@ -269,7 +252,16 @@ final class Consensus {
     stop();
     node.shutdown();
     node.join();
+    snapshots.dropPartial();
     NodeManager.getInstance().removeAddress(Peers.id(self).getEndpoint());
+  }
+
+  private boolean hasCommitsToApplyAsLeader() {
+    try {
+      return node.isLeader(false) && node.getLastCommittedIndex() > node.getLastAppliedLogIndex();
+    } catch (IllegalStateException stopping) {
+      return false;
+    }
   }
 
   private void transfer(long term) {
@@ -323,12 +315,16 @@ final class Consensus {
     return true;
   }
 
+  private static void answer(CompletableFuture<Position> result, Consumer<Object> reply) {
+    var _ = result.whenComplete((at, e) -> reply.accept(e == null ? at : Wire.refusal("" + e)));
+  }
+
   private static void failHandOver(CompletableFuture<Void> handOver) {
     handOver.completeExceptionally(
         new AbreastException(ErrorCode.UNAVAILABLE, "no other voter took over"));
   }
 
-  private static void settle(CompletableFuture<Void> future, Status status, String problem) {
+  static void settle(CompletableFuture<Void> future, Status status, String problem) {
     if (status.isOk()) {
       future.complete(null);
     } else {

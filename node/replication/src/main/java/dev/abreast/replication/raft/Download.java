@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the leader's checkpoint on a thread of its own, and makes it this voter's. As a JRaft
- * status, it says how that went. After a failure the leader offers it again.
+ * status, it says how that went. After a failure the leader offers it again, and the next download goes on where this one stopped.
  */
 final class Download extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(Download.class);
@@ -45,8 +45,13 @@ final class Download extends SnapshotCopier {
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable CompletableFuture<Object> awaited;
 
-  /** A checkpoint that the leader holds open, as it travels in the URI of JRaft's request. */
-  record Offer(Address leader, long handle, long chunks, String clusterId, SnapshotMeta label) {
+  /**
+   * A checkpoint that the leader holds open, as it travels in the URI of JRaft's request.
+   *
+   * @param source drawn by each process, whose checkpoints with the same label have the same bytes
+   */
+  record Offer(
+      Address leader, long handle, long chunks, String clusterId, SnapshotMeta label, long source) {
     static Offer parse(String text) {
       String[] fields = text.split(" ", -1);
       try {
@@ -55,7 +60,9 @@ final class Download extends SnapshotCopier {
             Long.parseLong(fields[1]),
             Long.parseLong(fields[2]),
             fields[3],
-            SnapshotMeta.parseFrom(Base64.getDecoder().decode(fields[4])));
+            SnapshotMeta.parseFrom(Base64.getDecoder().decode(fields[4])),
+ // Version 0.2.0 names no source, so each of its offers counts as new.
+ Long.parseLong(fields[fields.length > 5 ? 5 : 1]));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -63,7 +70,22 @@ final class Download extends SnapshotCopier {
 
     String format() {
       String encoded = Base64.getEncoder().encodeToString(label.toByteArray());
-      return String.join(" ", "" + leader, "" + handle, "" + chunks, clusterId, encoded);
+      return String.join(" ", "" + leader, "" + handle, "" + chunks, clusterId, encoded, "" + source);
+    }
+
+    boolean hasSameBytesAs(Offer other) {
+      return source == other.source && label.equals(other.label);
+    }
+  }
+
+  /** The first chunks of a checkpoint, left by a download that was cut off. */
+  record Partial(Offer offer, CheckpointDraft draft, long chunks, long stoppedNanos) {
+    void drop() {
+      try {
+        draft.close();
+      } catch (IOException e) {
+        LOG.warn("Could not delete a part of a checkpoint: {}", e.toString());
+      }
     }
   }
 
@@ -86,7 +108,7 @@ final class Download extends SnapshotCopier {
 
   @Override
   public void cancel() {
-    Object refusal = Wire.refusal("the leader changed");
+    Object refusal = Wire.refusal("this voter lost touch with the leader");
     cancelled.complete(refusal);
     CompletableFuture<Object> chunk = awaited;
     if (chunk != null) {
@@ -103,8 +125,6 @@ final class Download extends SnapshotCopier {
   public void close() {}
 
   private void run() {
-    long mebibytes = (offer.chunks() * Checkpoint.CHUNK_BYTES) >> 20;
-    LOG.info("Too far behind for the log: fetching {} MiB from {}.", mebibytes, offer.leader());
     // Any code but EIO, on which JRaft would stop the node.
     setError(RaftError.EAGAIN, "the checkpoint did not arrive");
     try {
@@ -120,22 +140,45 @@ final class Download extends SnapshotCopier {
 
   private void fetch() throws IOException {
     disk.folder().adopt(offer.clusterId());
-    Checkpoints checkpoints = disk.folder().checkpoints();
-    try (CheckpointDraft draft =
-        checkpoints.begin(offer.clusterId(), offer.label().toByteArray())) {
+    Partial start = begin();
+    CheckpointDraft draft = start.draft();
+    long mebibytes = ((offer.chunks() - start.chunks()) * Checkpoint.CHUNK_BYTES) >> 20;
+    LOG.info("Too far behind for the log: fetching {} MiB from {}.", mebibytes, offer.leader());
+    boolean kept = false;
+    try {
       Queue<CompletableFuture<Object>> window = new ArrayDeque<>();
-      long asked = 0;
-      GetFileResponse chunk;
-      do {
-        while (window.size() < CHUNKS_IN_FLIGHT && asked < offer.chunks()) {
-          window.add(ask(asked++));
+      for (long next = start.chunks(); next < offer.chunks(); next++) {
+        while (window.size() < CHUNKS_IN_FLIGHT && next + window.size() < offer.chunks()) {
+          window.add(ask(next + window.size()));
         }
-        chunk = await(window.remove());
-        draft.write(chunk.getData().asReadOnlyByteBuffer());
-      } while (!chunk.getEof());
+        Object answer = await(window.remove());
+        if (answer instanceof ErrorResponse refusal) {
+          kept = true;
+          snapshots.keep(new Partial(offer, draft, next, System.nanoTime()));
+          throw new IOException(refusal.getErrorMsg());
+        }
+        draft.write(((GetFileResponse) answer).getData().asReadOnlyByteBuffer());
+      }
       draft.commit();
+    } finally {
+      if (!kept) {
+        draft.close();
+      }
     }
     disk.onCheckpoint(offer.label());
+  }
+
+  private Partial begin() throws IOException {
+    Partial earlier = snapshots.takePartial();
+    if (earlier != null) {
+      if (earlier.offer().hasSameBytesAs(offer)) {
+        return earlier;
+      }
+      earlier.drop();
+    }
+    Checkpoints checkpoints = disk.folder().checkpoints();
+    return new Partial(
+        offer, checkpoints.begin(offer.clusterId(), offer.label().toByteArray()), 0, 0);
   }
 
   private CompletableFuture<Object> ask(long chunk) {
@@ -152,12 +195,8 @@ final class Download extends SnapshotCopier {
     return answer;
   }
 
-  private GetFileResponse await(CompletableFuture<Object> chunk) throws IOException {
+  private Object await(CompletableFuture<Object> chunk) {
     awaited = chunk;
-    Object answer = (cancelled.isDone() ? cancelled : chunk).join();
-    if (answer instanceof ErrorResponse refusal) {
-      throw new IOException(refusal.getErrorMsg());
-    }
-    return (GetFileResponse) answer;
+    return (cancelled.isDone() ? cancelled : chunk).join();
   }
 }

@@ -1,7 +1,6 @@
 package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -14,21 +13,20 @@ import com.google.protobuf.Message;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a JRaft node's messages in and out, and holds it to the floor: no request for a vote
- * passes, either way, from a candidate below it.
+ * Carries a JRaft node's messages in and out, and holds it to what this voter knows and JRaft
+ * doesn't. No request for a vote passes, either way, from a candidate below the floor, the
+ * checkpoint or the applied state, and no append passes that contradicts the applied state.
  */
 final class Exchange implements RpcPlugin.Outbox {
   static final String GROUP = "abreast";
 
   private static final long VOTE_TIMEOUT_MILLIS = 10_000;
-
-  /** Well under the length of JRaft's queue for the apply thread, which {@link Tuning} sets. */
-  private static final long MOST_UNAPPLIED_NOTICES = 1_024;
 
   private final Address self;
   private final NodeImpl node;
@@ -36,26 +34,43 @@ final class Exchange implements RpcPlugin.Outbox {
   private final Admission admission;
   private final Transport transport;
   private final Executor workers;
-  private final Patience patience = new Patience();
+  private final Consumer<Throwable> onFatal;
+  private final Supplier<Position> applied;
+  private final Steering steering;
+  private final ChangeGate gate;
+  private final ElectionTimeout timeout = new ElectionTimeout();
+  private final Object heartbeatAnswers = new Object();
 
-  Exchange(
-      Address self,
-      NodeImpl node,
-      RaftDisk disk,
-      Admission admission,
-      Transport transport,
-      Executor workers) {
-    this.self = self;
+  /** Whether a leader's offer of its checkpoint is still being fetched or loaded. */
+  private final AtomicBoolean installing = new AtomicBoolean();
+
+  Exchange(Consensus.Parts parts, NodeImpl node, Steering steering, Supplier<Position> applied) {
+    self = parts.config().self();
+    disk = parts.disk();
+    admission = parts.admission();
+    transport = parts.transport();
+    workers = parts.workers();
+    onFatal = parts.onFatal();
     this.node = node;
-    this.disk = disk;
-    this.admission = admission;
-    this.transport = transport;
-    this.workers = workers;
+    this.steering = steering;
+    this.applied = applied;
+    gate = new ChangeGate(self, disk, transport, steering::membership);
   }
 
-  /** Options that make a JRaft node send through this. */
-  NodeOptions options() {
-    return new RpcPlugin.Options(this, patience);
+  ElectionTimeout timeout() {
+    return timeout;
+  }
+
+  /**
+   * Whether this voter may be a candidate. JRaft would stand on the log and the voters that a
+   * checkpoint is about to replace. A voter that is leaving may be named by no other log, so a
+   * starting voter would not ask it what it has counted.
+   */
+  boolean mayStand() {
+    Membership members = disk.membership();
+    return admission.allows(disk.position())
+        && !installing.get()
+        && (members == null || members.voters().contains(self));
   }
 
   @Override
@@ -63,21 +78,24 @@ final class Exchange implements RpcPlugin.Outbox {
     Consumer<Object> onAnswer = answer -> workers.execute(() -> callback.complete(answer, null));
     Transport.Lane lane = Transport.Lane.CONTROL;
     switch (request) {
-      case RequestVoteRequest vote when !admission.allows(Position.of(vote)) -> {
-        onAnswer.accept(Wire.refusal("this voter is below its floor"));
+      case RequestVoteRequest vote when !mayStand() || !mayBack(Position.of(vote)) -> {
+        onAnswer.accept(Wire.refusal("this voter may not stand yet"));
         return;
       }
-      // Only a heartbeat has no data, not even empty.
-      case AppendEntriesRequest append when append.hasData() -> {
-        patience.note(append);
-        lane = Transport.Lane.BULK;
+      case AppendEntriesRequest append when append.hasData() || append.getEntriesCount() > 0 -> {
+        timeout.note(append);
         if (append.getPrevLogIndex() >= append.getCommittedIndex() - 1) {
           // This answer may commit an entry, and what follows it is in memory: spare it a hop.
           onAnswer = answer -> callback.complete(answer, null);
         }
+        gate.send(to, append, timeoutMillis, onAnswer);
+        return;
       }
-      // JRaft would discard a slow answer, though it proves that the follower is there.
-      case AppendEntriesRequest _ -> timeoutMillis = patience.quorumTimeoutMillis();
+      // A heartbeat. JRaft would discard a slow answer, though it proves the follower is there.
+      case AppendEntriesRequest _ -> {
+        timeoutMillis = timeout.quorumTimeoutMillis();
+        onAnswer = answer -> workers.execute(() -> completeInTurn(callback, answer));
+      }
       case InstallSnapshotRequest _ -> lane = Transport.Lane.BULK;
       // The vote timer says when a vote is too late.
       case RequestVoteRequest vote when !vote.getPreVote() -> timeoutMillis = VOTE_TIMEOUT_MILLIS;
@@ -93,55 +111,31 @@ final class Exchange implements RpcPlugin.Outbox {
     RpcRequestClosure done = new RpcRequestClosure(new Reply(reply));
 
     switch (request) {
-      case AppendEntriesRequest append -> {
-        patience.note(append);
-        answer(done, node.handleAppendEntriesRequest(sparingTheQueue(append), done));
-      }
-      case RequestVoteRequest vote when !admission.allows(Position.of(vote)) ->
+      case AppendEntriesRequest append -> append(append, done);
+      case RequestVoteRequest vote when !mayBack(Position.of(vote)) ->
           reply.accept(Wire.refusal("the candidate is below this voter's floor"));
       // JRaft's leader would back a rival whenever its slowest follower was late.
       case RequestVoteRequest vote when vote.getPreVote() && node.isLeader(false) ->
           reply.accept(Wire.refusal("this voter leads"));
       case RequestVoteRequest vote when vote.getPreVote() ->
-          aside(done, () -> node.handlePreVoteRequest(vote));
+          aside(done, () -> node.handlePreVoteRequest(steering.fromAKnownVoter(vote)));
       case RequestVoteRequest vote -> aside(done, () -> node.handleRequestVoteRequest(vote));
-      case TimeoutNowRequest stand when admission.allows(disk.position()) ->
+      case TimeoutNowRequest stand when mayStand() ->
           aside(done, () -> node.handleTimeoutNowRequest(stand, done));
-      case InstallSnapshotRequest install ->
-          aside(done, () -> node.handleInstallSnapshot(install, done));
+      // JRaft takes a second offer for a retry, and throws if the first is already being loaded.
+      case InstallSnapshotRequest offer when !installing.getAndSet(true) -> install(offer, reply);
       default -> reply.accept(Wire.refusal("this voter can't do that now"));
     }
   }
 
   /** Starts an election with no pre-vote, unless {@code term} has ended. */
   void stand(long term) {
-    String name = self.toString();
-    receive(
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(GROUP)
-            .setServerId(name)
-            .setPeerId(name)
-            .setTerm(term)
-            .build(),
-        _ -> {});
+    receive(steering.orderToStand(term), _ -> {});
   }
 
-  /**
-   * Tells the followers that an entry of this leader's has committed. JRaft would leave that to the
-   * next heartbeat, or to the flush of the next append. This is a heartbeat that wants no answer,
-   * sent behind the entry itself.
-   */
+  /** Tells the followers that an entry of this leader's has committed, behind the entry itself. */
   void announce(Position committed, List<Address> voters) {
-    AppendEntriesRequest notice =
-        AppendEntriesRequest.newBuilder()
-            .setGroupId(GROUP)
-            .setServerId(self.toString())
-            .setPeerId("")
-            .setTerm(committed.term())
-            .setPrevLogTerm(committed.term())
-            .setPrevLogIndex(committed.index())
-            .setCommittedIndex(committed.index())
-            .build();
+    AppendEntriesRequest notice = steering.commitNotice(committed);
     for (Address voter : voters) {
       if (transport.isOpen(voter, Transport.Lane.BULK)) {
         transport.tell(voter, Transport.Lane.BULK, notice);
@@ -149,22 +143,71 @@ final class Exchange implements RpcPlugin.Outbox {
     }
   }
 
-  /** On a late pre-vote, JRaft would depose a leader that it has begun to follow since it asked. */
-  private Object unlessLed(Object preVote) {
-    return node.getLeaderId() == null ? preVote : Wire.refusal("there is a leader now");
+  /**
+   * A fetched checkpoint lifts the floor once it is on disk, but JRaft votes by its old log until
+   * the checkpoint has loaded. The floor is read first, so that one of the two always holds.
+   */
+  private boolean mayBack(Position candidate) {
+    return admission.allows(candidate)
+        && !candidate.isBelow(disk.checkpointPosition())
+        && !candidate.isBelow(applied.get());
+  }
+
+  private void append(AppendEntriesRequest append, RpcRequestClosure done) {
+    Position own = applied.get();
+    Position contradiction = contradiction(append, own);
+    // A deposed leader may well hold entries that never committed.
+    if (contradiction != null && append.getTerm() >= disk.vote().term()) {
+      onFatal.accept(new DivergedException("this voter has applied %s, but the log of the leader %s holds %s".formatted(own, append.getServerId(), contradiction), Address.parse(append.getServerId())));
+      return;
+    }
+    timeout.note(append);
+    if (append.getEntriesCount() > 0) {
+      steering.makeRoomFor(append, disk.log());
+    }
+    answer(done, node.handleAppendEntriesRequest(steering.sparingTheApplyQueue(append), done));
   }
 
   /**
-   * Withholds news of commits while the apply thread is busy far behind them. Each would take a
-   * place in its queue. With that full, JRaft waits for room while it holds the node's lock, so the
-   * voter could neither vote nor follow a new leader until its replay was over.
+   * The last entry that an append names up to the applied one, if no log could hold both. JRaft
+   * would acknowledge it unread.
    */
-  private AppendEntriesRequest sparingTheQueue(AppendEntriesRequest append) {
-    long applied = node.getLastAppliedLogIndex();
-    return append.getCommittedIndex() - applied > MOST_UNAPPLIED_NOTICES
-            && node.getLastCommittedIndex() > applied
-        ? append.toBuilder().setCommittedIndex(0).build()
-        : append;
+  private static @Nullable Position contradiction(AppendEntriesRequest append, Position applied) {
+    long overlap = Math.min(applied.index() - append.getPrevLogIndex(), append.getEntriesCount());
+    if (overlap < 0) {
+      return null;
+    }
+    Position theirs = Position.in(append, (int) overlap);
+    boolean fits =
+        theirs.index() == applied.index()
+            ? theirs.term() == applied.term()
+            : theirs.term() <= applied.term();
+    return fits ? null : theirs;
+  }
+
+  private void install(InstallSnapshotRequest offer, Consumer<Object> reply) {
+    Consumer<Object> ending =
+        answer -> {
+          installing.set(false);
+          reply.accept(answer);
+        };
+    RpcRequestClosure done = new RpcRequestClosure(new Reply(ending));
+    aside(done, () -> node.handleInstallSnapshot(offer, done));
+  }
+
+  /**
+   * The heartbeats of one read index share a closure, in which JRaft stores each answer before it
+   * takes the closure's lock. Two at once could count a refusal as a yes.
+   */
+  private void completeInTurn(InvokeCallback callback, Object answer) {
+    synchronized (heartbeatAnswers) {
+      callback.complete(answer, null);
+    }
+  }
+
+  /** On a late pre-vote, JRaft would depose a leader that it has begun to follow since it asked. */
+  private Object unlessLed(Object preVote) {
+    return node.getLeaderId() == null ? preVote : Wire.refusal("there is a leader now");
   }
 
   /** Runs one of JRaft's handlers that waits for the disk. */

@@ -22,6 +22,11 @@ record Membership(List<Address> voters, List<Address> outgoing) {
         Peers.parse(checkpoint.getPeersList()), Peers.parse(checkpoint.getOldPeersList()));
   }
 
+  /** Those who vote both before and after any change that is under way. */
+  List<Address> staying() {
+    return outgoing.isEmpty() ? voters : voters.stream().filter(outgoing::contains).toList();
+  }
+
   List<Address> everyone() {
     return Stream.concat(voters.stream(), outgoing.stream()).distinct().toList();
   }

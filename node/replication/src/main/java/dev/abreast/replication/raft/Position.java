@@ -1,5 +1,6 @@
 package dev.abreast.replication.raft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -28,8 +29,23 @@ record Position(long term, long index) implements Comparable<Position> {
     return new Position(request.getLastLogTerm(), request.getLastLogIndex());
   }
 
+  /** Where the leader's log stands after this many of an append's entries. */
+  static Position in(AppendEntriesRequest append, int entries) {
+    long term = entries == 0 ? append.getPrevLogTerm() : append.getEntries(entries - 1).getTerm();
+    return new Position(term, append.getPrevLogIndex() + entries);
+  }
+
+  static Position endOf(AppendEntriesRequest append) {
+    return in(append, append.getEntriesCount());
+  }
+
   boolean isBelow(Position other) {
     return compareTo(other) < 0;
+  }
+
+  @Override
+  public String toString() {
+    return "entry %d of term %d".formatted(index, term);
   }
 
   @Override

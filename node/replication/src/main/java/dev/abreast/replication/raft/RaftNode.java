@@ -125,6 +125,12 @@ public final class RaftNode implements AutoCloseable {
         said instanceof Standing standing ? Optional.of(standing.abilities()) : Optional.empty());
   }
 
+  /** Whether this voter leads a majority, and has committed entries left to apply. */
+  public boolean isApplyingAsLeader() {
+    Consensus running = consensus;
+    return running != null && running.isApplyingAsLeader();
+  }
+
   public List<Address> voters() {
     Consensus running = consensus;
     return running == null ? config.voters() : running.voters();
@@ -231,16 +237,18 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private Standing standing(RaftDisk disk) {
-    Membership members = disk.membership();
+    Membership members =
+        Objects.requireNonNullElse(disk.membership(), new Membership(config.voters(), List.of()));
     return new Standing(
         nonce,
         disk.vote().term(),
         disk.position(),
-        members == null ? config.voters() : members.everyone(),
+        members.everyone(),
         Objects.requireNonNullElse(config.folder().clusterId(), ""),
         disk.isWhole(),
         leads(),
-        machine.abilities());
+        machine.abilities(),
+        Peers.majorityOf(members.staying()));
   }
 
   /** Tells the operator and the machine what has changed. */

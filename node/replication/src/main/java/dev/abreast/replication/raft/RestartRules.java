@@ -1,5 +1,6 @@
 package dev.abreast.replication.raft;
 
+import java.util.LinkedHashSet;
 import dev.abreast.replication.peer.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, from two successive rounds of asking every voter, what a starting voter must assume that
- * it promised before. It is a pure function. {@code testing/spec/restart.pml} checks the rules.
+ * it promised before. It is a pure function. {@code testing/spec/} checks the rules.
  *
  * <p>One round is not enough: while it runs, an entry can move from a voter not yet asked to one
  * already asked, and the first can then lose it. The same nonces in both rounds show that nobody
@@ -30,8 +31,12 @@ final class RestartRules {
   record Admit(long term, Position floor, List<Address> voters, String clusterId)
       implements Verdict {}
 
-  /** These have yet to answer in both rounds. */
-  record Unheard(List<Address> voters) implements Verdict {}
+  /**
+   * These have yet to answer in both rounds.
+   *
+   * @param logged the voters that the longest log names
+   */
+  record Unheard(List<Address> voters, List<Address> logged) implements Verdict {}
 
   /** Everyone has answered, and it takes an operator to go on. */
   record Stuck(String reason) implements Verdict {}
@@ -54,8 +59,10 @@ final class RestartRules {
       }
     }
     List<Address> voters = highest.voters();
-    // A disk from when this voter was alone would otherwise ask nobody.
-    List<Address> needed = voters.equals(List.of(self)) ? configured : voters;
+    Set<Address> needed = new LinkedHashSet<>(voters);
+    if (mayBeOutgrown(highest, configured, second)) {
+      needed.addAll(configured);
+    }
     List<Address> unheard = new ArrayList<>();
     long term = highest.term();
     for (Address voter : needed) {
@@ -68,7 +75,7 @@ final class RestartRules {
       }
     }
     if (!unheard.isEmpty()) {
-      return new Unheard(unheard);
+      return new Unheard(unheard, voters);
     }
     List<String> clusters =
         second.values().stream()
@@ -89,6 +96,23 @@ final class RestartRules {
         ? stuck
         : new Admit(
             term, highest.position(), voters, clusters.isEmpty() ? "" : clusters.getFirst());
+  }
+
+  /**
+   * Whether the cluster may have gone on to the configured voters, and left no trace among those
+   * that the longest log names. A quorum of them would have logged the change. But a minority of the
+   * configured voters may be on old disks, and a voter that was removed may have been emptied.
+   * Otherwise the log is trusted, so that a list that still names a dead voter stops nothing.
+   */
+  private static boolean mayBeOutgrown(
+      Standing highest, List<Address> configured, Map<Address, Standing> heard) {
+    long emptied =
+        highest.voters().stream()
+            .filter(voter -> !configured.contains(voter))
+            .map(heard::get)
+            .filter(standing -> standing != null && !standing.whole())
+            .count();
+    return highest.quorum() - emptied <= Math.max(1, (configured.size() - 1) / 2);
   }
 
   private static @Nullable Stuck lostMajority(List<Address> voters, Map<Address, Standing> heard) {

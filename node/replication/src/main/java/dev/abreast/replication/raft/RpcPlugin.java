@@ -1,5 +1,6 @@
 package dev.abreast.replication.raft;
 
+import java.util.function.IntSupplier;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -25,23 +26,31 @@ public final class RpcPlugin implements RaftRpcFactory {
   /** JRaft's options are all that it hands to a client, so they carry the node's outbox. */
   static final class Options extends NodeOptions {
     private final Outbox outbox;
-    private final Patience patience;
+    private final ElectionTimeout timeout;
+    private final IntSupplier catchUpMargin;
 
-    Options(Outbox outbox, Patience patience) {
+    Options(Outbox outbox, ElectionTimeout timeout, IntSupplier catchUpMargin) {
+      this.catchUpMargin = catchUpMargin;
       this.outbox = outbox;
-      this.patience = patience;
+      this.timeout = timeout;
     }
 
     /** JRaft asks each time that it checks on the leader. */
     @Override
     public int getElectionTimeoutMs() {
-      return patience.electionTimeoutMillis();
+      return timeout.electionTimeoutMillis();
+    }
+
+    /** JRaft asks each time that it checks on a newcomer. */
+    @Override
+    public int getCatchupMargin() {
+      return catchUpMargin.getAsInt();
     }
 
     /** JRaft has no setting for more than the election timeout, which only lease reads need. */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-      return patience.quorumTimeoutMillis();
+      return timeout.quorumTimeoutMillis();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.abreast.replication.raft;
 
+import java.util.concurrent.atomic.AtomicReference;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
@@ -37,11 +39,17 @@ import org.slf4j.LoggerFactory;
 final class Snapshots implements SnapshotStorage {
   private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
 
+  /** How long a download that was cut off can go on where it stopped. */
+  private static final long RESUME_NANOS = SECONDS.toNanos(60);
+
   private final Address self;
   private final RaftDisk disk;
   private final List<Address> founders;
   private final Transport transport;
   private final Map<Long, Checkpoint> offered = new ConcurrentHashMap<>();
+  private final long source = ThreadLocalRandom.current().nextLong();
+  private final AtomicReference<Download.@Nullable Partial> partial = new AtomicReference<>();
+  private volatile long expectedUntilNanos = System.nanoTime();
   private volatile boolean damaged;
 
   /** The founders stand in where a checkpoint names no voters. */
@@ -65,7 +73,32 @@ final class Snapshots implements SnapshotStorage {
 
   /** Whether another voter is fetching the checkpoint, and will need the log after it. */
   boolean isBeingFetched() {
-    return !offered.isEmpty();
+    return !offered.isEmpty() || System.nanoTime() - expectedUntilNanos < 0;
+  }
+
+  /** Keeps what a failed download had fetched, for the next. */
+  void keep(Download.Partial fetched) {
+    partial.set(fetched);
+  }
+
+  /** Hands over what was kept, if anything. */
+  Download.@Nullable Partial takePartial() {
+    return partial.getAndSet(null);
+  }
+
+  void dropPartial() {
+    Download.Partial kept = takePartial();
+    if (kept != null) {
+      kept.drop();
+    }
+  }
+
+  /** To be called a few times a second. */
+  void tick() {
+    Download.Partial kept = partial.get();
+    if (kept != null && System.nanoTime() - kept.stoppedNanos() > RESUME_NANOS) {
+      dropPartial();
+    }
   }
 
   /** Whether the checkpoint has turned out unreadable, so that a new one is needed. */
@@ -81,8 +114,10 @@ final class Snapshots implements SnapshotStorage {
     }
     try {
       ByteBuffer chunk = checkpoint.chunk(request.getOffset());
+      boolean last = request.getOffset() == checkpoint.chunks() - 1;
+      expectedUntilNanos = System.nanoTime() + (last ? 0 : RESUME_NANOS);
       return GetFileResponse.newBuilder()
-          .setEof(request.getOffset() == checkpoint.chunks() - 1)
+          .setEof(last)
           .setData(ByteString.copyFrom(chunk))
           .build();
     } catch (IOException e) {
@@ -163,7 +198,7 @@ final class Snapshots implements SnapshotStorage {
     @Override
     public String generateURIForCopy() {
       offered.put(handle, checkpoint);
-      return new Download.Offer(self, handle, checkpoint.chunks(), checkpoint.clusterId(), load())
+      return new Download.Offer(self, handle, checkpoint.chunks(), checkpoint.clusterId(), load(), source)
           .format();
     }
 

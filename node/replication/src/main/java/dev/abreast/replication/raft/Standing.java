@@ -12,6 +12,7 @@ import java.util.List;
  * @param clusterId empty until it has joined one
  * @param whole false if it started empty or damaged, and has not caught up since
  * @param leads whether it is the leader
+ * @param quorum the fewest of those voters that can have committed a change that it has missed
  */
 record Standing(
     long nonce,
@@ -21,7 +22,8 @@ record Standing(
     String clusterId,
     boolean whole,
     boolean leads,
-    Abilities abilities) {
+    Abilities abilities,
+    int quorum) {
 
   /** Whether it holds commits, or held some and has lost them. */
   boolean showsHistory() {

@@ -37,8 +37,7 @@ final class Tuning {
     raft.setDisruptorBufferSize(4096);
     // Each may be one commit of the largest size, held in memory until the follower answers.
     raft.setMaxReplicatorInflightMsgs(4);
-    // A follower with this much to flush or apply takes no more. It must exceed what a leader can
-    // leave uncommitted, or the next leader's first entry would never fit.
+    // A follower with this much to flush or apply takes no more, except as Steering says.
     raft.setMaxLogsInMemoryBytes(96 << 20);
   }
 }

@@ -58,10 +58,13 @@ final class Wire {
   /** The first message on a link: who dialled, and whom it meant to reach. */
   record Hello(Address from, Address to) {}
 
-  /** What a starting voter asks for. A barrier is answered with its {@link Position}. */
+  /** What a voter asks of another. A barrier or a removal is answered with a {@link Position}. */
   enum Ask {
     STANDING,
-    BARRIER
+    BARRIER,
+
+    /** That the sender, which has just handed over, lose its vote. */
+    REMOVAL
   }
 
   /** The leader of this term has closed its link to the sender, whose log ends here. */
@@ -182,17 +185,24 @@ final class Wire {
     out.writeBoolean(standing.leads());
     out.writeInt(standing.abilities().level());
     out.writeLong(standing.abilities().capacityBytes());
+    out.writeInt(standing.quorum());
   }
 
   private static Standing readStanding(DataInputStream in) throws IOException {
+    long nonce = in.readLong();
+    long term = in.readLong();
+    Position position = readPosition(in);
+    List<Address> voters = Peers.parse(List.of(in.readUTF().split(",", -1)));
+    // Version 0.2.0 ends the message before the abilities, and ignores whatever follows.
     return new Standing(
-        in.readLong(),
-        in.readLong(),
-        readPosition(in),
-        Peers.parse(List.of(in.readUTF().split(",", -1))),
+        nonce,
+        term,
+        position,
+        voters,
         in.readUTF(),
         in.readBoolean(),
         in.readBoolean(),
-        in.available() == 0 ? Abilities.UNREPORTED : new Abilities(in.readInt(), in.readLong()));
+        in.available() == 0 ? Abilities.UNREPORTED : new Abilities(in.readInt(), in.readLong()),
+        in.available() > 0 ? in.readInt() : Peers.majorityOf(voters));
   }
 }

@@ -128,6 +128,7 @@ class PeerNetworkTest {
     for (String bad : List.of("", "db", ":1", "db:", "db:65534", "http://db:1", "db:1/x")) {
       assertThatThrownBy(() -> Address.parse(bad)).hasMessageContaining("HOST:PORT");
     }
+    assertThatThrownBy(() -> Address.parse("::1:7400")).hasMessageContaining("in brackets");
   }
 
   private Address echo(PeerSecurity security, String clusterId) throws IOException {

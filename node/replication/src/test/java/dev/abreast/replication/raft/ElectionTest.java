@@ -21,11 +21,10 @@ class ElectionTest extends PlayedVotersTestBase {
   private Played second;
 
   @BeforeEach
-  void startInANewCluster() throws IOException {
+  void startAmongTwoOthers() throws IOException {
     first = play(2);
     second = others.getLast();
-    others.forEach(played -> played.position = Position.NONE);
-    start();
+    startInANewCluster();
   }
 
   @Test
@@ -35,11 +34,11 @@ class ElectionTest extends PlayedVotersTestBase {
       if (asked.request() instanceof AppendEntriesRequest) {
         return;
       } else if (isPreVote(asked.request())) {
-        grant(asked);
+        asked.agree();
       } else {
         assertThat(++votes).as("candidacies").isLessThan(10);
         CompletableFuture.delayedExecutor(SLOW_VOTE_MILLIS, MILLISECONDS)
-            .execute(() -> grant(asked));
+            .execute(asked::agree);
       }
     }
   }
@@ -49,7 +48,7 @@ class ElectionTest extends PlayedVotersTestBase {
     Asked preVote = first.await(ElectionTest::isPreVote);
     assertThat(second.isFollowed(1)).isTrue();
 
-    grant(preVote);
+    preVote.agree();
 
     leadForAWhile(second, second.transport);
   }
@@ -59,19 +58,13 @@ class ElectionTest extends PlayedVotersTestBase {
     for (int heartbeats = 0; heartbeats < 40; ) {
       Asked asked = first.await(_ -> true);
       if (asked.request() instanceof AppendEntriesRequest append) {
-        asked
-            .reply()
-            .accept(
-                AppendEntriesResponse.newBuilder()
-                    .setTerm(append.getTerm())
-                    .setSuccess(true)
-                    .build());
+        asked.agree();
         heartbeats++;
         boolean backed =
             second.winsPreVote(append.getTerm() + 1, new Position(append.getTerm(), 100));
         assertThat(backed && self.equals(node.leader())).isFalse();
       } else {
-        grant(asked);
+        asked.agree();
       }
     }
   }
@@ -101,12 +94,6 @@ class ElectionTest extends PlayedVotersTestBase {
   }
 
   private static boolean isPreVote(Object request) {
-    return request instanceof RequestVoteRequest vote && vote.getPreVote();
-  }
-
-  private static void grant(Asked asked) {
-    var vote = (RequestVoteRequest) asked.request();
-    long term = vote.getPreVote() ? vote.getTerm() - 1 : vote.getTerm();
-    asked.reply().accept(RequestVoteResponse.newBuilder().setTerm(term).setGranted(true).build());
+    return isVote(request, true);
   }
 }

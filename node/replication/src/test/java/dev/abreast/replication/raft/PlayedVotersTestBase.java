@@ -1,5 +1,13 @@
 package dev.abreast.replication.raft;
 
+import java.nio.channels.Channels;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.protobuf.ByteString;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import static com.alipay.sofa.jraft.entity.EnumOutter.EntryType.ENTRY_TYPE_CONFIGURATION;
+import static com.alipay.sofa.jraft.entity.EnumOutter.EntryType.ENTRY_TYPE_DATA;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,10 +43,44 @@ abstract class PlayedVotersTestBase {
   @TempDir Path root;
   final Address self = Ports.free();
   final List<Played> others = new ArrayList<>();
-  private DataFolder folder;
+  DataFolder folder;
+  final Machine machine = new Machine();
   RaftNode node;
 
-  record Asked(Object request, Consumer<Object> reply) {}
+  record Asked(Object request, Consumer<Object> reply) {
+    /** Grants a vote, or acknowledges an append. */
+    void agree() {
+      if (request instanceof RequestVoteRequest vote) {
+        long term = vote.getPreVote() ? vote.getTerm() - 1 : vote.getTerm();
+        reply.accept(RequestVoteResponse.newBuilder().setTerm(term).setGranted(true).build());
+      } else if (request instanceof AppendEntriesRequest append) {
+        reply.accept(
+            AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(true).build());
+      }
+    }
+  }
+
+  /** A log entry for a played leader to send. */
+  record Entry(EntryMeta meta, ByteString data) {
+    static Entry of(long term, int bytes) {
+      byte[] data = new byte[bytes];
+      data[0] = 1;
+      return new Entry(
+          EntryMeta.newBuilder().setTerm(term).setType(ENTRY_TYPE_DATA).setDataLen(bytes).build(),
+          ByteString.copyFrom(data));
+    }
+
+    static Entry voters(long term, List<Address> voters, List<Address> outgoing) {
+      return new Entry(
+          EntryMeta.newBuilder()
+              .setTerm(term)
+              .setType(ENTRY_TYPE_CONFIGURATION)
+              .addAllPeers(Peers.texts(voters))
+              .addAllOldPeers(Peers.texts(outgoing))
+              .build(),
+          ByteString.EMPTY);
+    }
+  }
 
   /** A voter that says what it is told to, and notes what else it is sent. */
   final class Played implements Transport.Handler {
@@ -51,6 +93,9 @@ abstract class PlayedVotersTestBase {
     volatile long term = 1;
     volatile Position position = new Position(1, 5);
     volatile Position barrier;
+
+    /** The requests that it agrees to at once. */
+    volatile Predicate<Object> obeys = _ -> false;
 
     Played() throws IOException {
       transport = newLinks();
@@ -66,7 +111,11 @@ abstract class PlayedVotersTestBase {
     @Override
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
       if (!(request instanceof Wire.Ask)) {
-        requests.add(new Asked(request, reply));
+        Asked next = new Asked(request, reply);
+        requests.add(next);
+        if (obeys.test(request)) {
+          next.agree();
+        }
       } else if (request == Wire.Ask.BARRIER) {
         reply.accept(barrier);
       } else {
@@ -79,7 +128,7 @@ abstract class PlayedVotersTestBase {
                 "id",
                 true,
                 barrier != null,
-                Abilities.UNREPORTED);
+                Abilities.UNREPORTED, Peers.majorityOf(everyone()));
         reply.accept(up ? standing : Wire.refusal("down"));
         asked.release();
       }
@@ -133,22 +182,30 @@ abstract class PlayedVotersTestBase {
     }
 
     boolean isFollowed(long inTerm, Transport links) {
-      Object answer =
-          call(
-              links,
-              AppendEntriesRequest.newBuilder()
-                  .setGroupId(Exchange.GROUP)
-                  .setServerId(address.toString())
-                  .setPeerId(self.toString())
-                  .setTerm(inTerm)
-                  .setPrevLogTerm(0)
-                  .setPrevLogIndex(0)
-                  .setCommittedIndex(0)
-                  .build());
-      return answer instanceof AppendEntriesResponse response && response.getSuccess();
+      return isSuccess(call(links, appending(inTerm, Position.NONE, 0, List.of())));
     }
 
-    private Object call(Transport links, Object request) {
+    /** Sends an append as the leader of a term, and says whether the voter took it. */
+    boolean appends(long inTerm, Position previous, long committed, List<Entry> entries) {
+      return isSuccess(call(transport, appending(inTerm, previous, committed, entries)));
+    }
+
+    AppendEntriesRequest appending(
+        long inTerm, Position previous, long committed, List<Entry> entries) {
+      return AppendEntriesRequest.newBuilder()
+          .setGroupId(Exchange.GROUP)
+          .setServerId(address.toString())
+          .setPeerId(self.toString())
+          .setTerm(inTerm)
+          .setPrevLogTerm(previous.term())
+          .setPrevLogIndex(previous.index())
+          .setCommittedIndex(committed)
+          .addAllEntries(entries.stream().map(Entry::meta).toList())
+          .setData(ByteString.copyFrom(entries.stream().map(Entry::data).toList()))
+          .build();
+    }
+
+    CompletableFuture<Object> send(Transport links, Object request) {
       CompletableFuture<Object> answer = new CompletableFuture<>();
       links.call(
           self,
@@ -156,15 +213,25 @@ abstract class PlayedVotersTestBase {
           request,
           SECONDS.toMillis(PATIENCE_SECONDS),
           answer::complete);
-      return answer.join();
+      return answer;
+    }
+
+    private Object call(Transport links, Object request) {
+      return send(links, request).join();
+    }
+
+    private static boolean isSuccess(Object answer) {
+      return answer instanceof AppendEntriesResponse response && response.getSuccess();
     }
   }
 
   @AfterEach
   void stop() throws IOException {
+    machine.mayGoOn.complete(null);
     node.close();
     others.forEach(played -> played.transport.close());
     folder.close();
+    assertThat(machine.failures).isEmpty();
   }
 
   Played play(int count) throws IOException {
@@ -175,14 +242,14 @@ abstract class PlayedVotersTestBase {
     return others.getFirst();
   }
 
-  private List<Address> everyone() {
+  List<Address> everyone() {
     return Stream.concat(Stream.of(self), others.stream().map(played -> played.address)).toList();
   }
 
   void start() throws IOException {
     node =
         new RaftNode(
-            new RaftConfig(self, self, everyone(), folder, PeerSecurity.none()), new Idle());
+            new RaftConfig(self, self, everyone(), folder, PeerSecurity.none(), System::currentTimeMillis, 1L << 40), machine);
     node.start();
   }
 
@@ -198,25 +265,65 @@ abstract class PlayedVotersTestBase {
     }
   }
 
-  /** No entry ever commits in these tests. */
-  private static final class Idle implements StateMachine {
+  /** Starts the voter among others whose logs are empty too, and waits until it may vote. */
+  void startInANewCluster() throws IOException {
+    others.forEach(played -> played.position = Position.NONE);
+    start();
+    await(() -> node.waitingFor() == null);
+  }
+
+  /** Starts the voter in a new cluster, all of whose other voters do as it says. */
+  void startAsLeader() throws IOException {
+    others.forEach(played -> played.obeys = _ -> true);
+    folder.adopt("id");
+    startInANewCluster();
+    await(() -> self.equals(node.leader()));
+  }
+
+  static void await(BooleanSupplier condition) {
+    long end = System.nanoTime() + SECONDS.toNanos(PATIENCE_SECONDS);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).as("the time waited").isLessThan(end);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  static boolean isVote(Object request, boolean preVote) {
+    return request instanceof RequestVoteRequest vote && vote.getPreVote() == preVote;
+  }
+
+  /** Counts what it is given, and can be held at that. */
+  static final class Machine implements StateMachine {
+    final AtomicInteger applied = new AtomicInteger();
+    final AtomicInteger loads = new AtomicInteger();
+    final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    volatile CompletableFuture<Void> mayGoOn = CompletableFuture.completedFuture(null);
+    volatile byte[] loaded;
+
     @Override
     public Abilities abilities() {
       return Abilities.UNREPORTED;
     }
 
     @Override
-    public void load(Checkpoint checkpoint) {}
+    public void load(Checkpoint checkpoint) throws IOException {
+      loads.incrementAndGet();
+      mayGoOn.join();
+      loaded = Channels.newInputStream(checkpoint).readAllBytes();
+    }
 
     @Override
     public void publish() {}
 
     @Override
-    public void apply(ByteBuffer entry, Proposal proposal) {}
+    public void apply(ByteBuffer entry, Proposal proposal) {
+      mayGoOn.join();
+      applied.incrementAndGet();
+    }
 
     @Override
     public Capture capture() {
-      throw new AssertionError();
+      throw new AssertionError("no checkpoint is due");
     }
 
     @Override
@@ -224,7 +331,7 @@ abstract class PlayedVotersTestBase {
 
     @Override
     public void onFatal(Throwable cause) {
-      throw new AssertionError(cause);
+      failures.add(cause);
     }
   }
 }

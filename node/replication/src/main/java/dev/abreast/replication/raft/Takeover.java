@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * log may be the longest. Once it has shared that log, a follower that has applied it all stands.
  * This decides only when an ordinary election starts. The state belongs to the transport's thread.
  */
-final class Relief {
-  private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
+final class Takeover {
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
   private static final long ANSWER_TIMEOUT_MILLIS = 1_000;
 
   /** A leader that is up to date opens within a tick or two, even on a busy machine. */
@@ -32,7 +32,7 @@ final class Relief {
   private boolean asking;
 
   /** {@code stand} starts an election, unless the term that it is given has ended. */
-  Relief(NodeImpl node, RaftDisk disk, Transport transport, LongConsumer stand) {
+  Takeover(NodeImpl node, RaftDisk disk, Transport transport, LongConsumer stand) {
     this.node = node;
     this.disk = disk;
     this.transport = transport;

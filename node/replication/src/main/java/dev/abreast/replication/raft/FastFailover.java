@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * an ordinary election starts, so a mistake here costs time and nothing else. The state belongs to
  * the transport's thread.
  */
-final class Succession {
-  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+final class FastFailover {
+  private static final Logger LOG = LoggerFactory.getLogger(FastFailover.class);
 
   /** Lets the last entries reach the disk, and the last reports arrive. */
   private static final long SETTLE_MILLIS = 15;
@@ -40,7 +40,7 @@ final class Succession {
   private record Report(Address voter, Wire.LeaderLost loss, long heardNanos) {}
 
   /** {@code stand} starts an election, unless the term that it is given has ended. */
-  Succession(
+  FastFailover(
       Address self,
       RaftDisk disk,
       Transport transport,

@@ -6,16 +6,16 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 
 /**
  * How long a silent voter is waited for. The end of a leader's process is noticed sooner, by {@link
- * Succession}. Any thread may call it.
+ * FastFailover}. Any thread may call it.
  *
  * <p>A commit of many megabytes can keep a small machine's collector busy for longer than we would
  * like to wait for a dead one, so for a while after such an entry every voter waits longer.
  */
-final class Patience {
+final class ElectionTimeout {
   /** Heartbeats are a tenth of this apart. */
-  static final int ELECTION_TIMEOUT_MILLIS = 700;
+  static final int USUAL_MILLIS = 700;
 
-  private static final int BULK_ELECTION_TIMEOUT_MILLIS = 2_500;
+  private static final int BULK_MILLIS = 2_500;
   private static final int BULK_BYTES = 2 << 20;
   private static final long BULK_NANOS = SECONDS.toNanos(10);
 
@@ -31,8 +31,8 @@ final class Patience {
   /** How long a follower waits for its leader. */
   int electionTimeoutMillis() {
     return System.nanoTime() - bulkUntilNanos < 0
-        ? BULK_ELECTION_TIMEOUT_MILLIS
-        : ELECTION_TIMEOUT_MILLIS;
+        ? BULK_MILLIS
+        : USUAL_MILLIS;
   }
 
   /**

@@ -1,0 +1,141 @@
+package dev.abreast.replication.raft;
+
+import java.util.concurrent.Executor;
+import com.alipay.sofa.jraft.entity.PeerId;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.replication.peer.Address;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Adds and removes voters, on the leader. It changes one at a time, which JRaft's read index needs:
+ * that asks only the new voters. Any thread may call it.
+ */
+final class VoterChanges {
+  /** A newcomer may lack what the log has gained in this many ticks, so commits wait no longer. */
+  private static final int MARGIN_TICKS = 2;
+
+  private static final int MOST_MARGIN = 1_000;
+  private static final long REMOVAL_MILLIS = 5_000;
+  private static final long RETRY_MILLIS = 50;
+
+  private final Address self;
+  private final NodeImpl node;
+  private final RaftDisk disk;
+  private final Transport transport;
+  private final Executor workers;
+  private final Supplier<CompletableFuture<Void>> handOver;
+  private final Deque<Long> recentEnds = new ArrayDeque<>();
+  private final AtomicInteger adding = new AtomicInteger();
+  private volatile int margin;
+
+  VoterChanges(
+      Consensus.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
+    self = parts.config().self();
+    disk = parts.disk();
+    transport = parts.transport();
+    workers = parts.workers();
+    this.node = node;
+    this.handOver = handOver;
+  }
+
+  /** To be called a few times a second, by one thread. */
+  void tick() {
+    long end = disk.position().index();
+    recentEnds.add(end);
+    long earlier = recentEnds.size() > MARGIN_TICKS ? recentEnds.remove() : recentEnds.element();
+    margin = Math.clamp(end - Math.max(earlier, disk.checkpointPosition().index()), 0, MOST_MARGIN);
+  }
+
+  /** How many entries a newcomer may lack when it gets its vote. The checkpoint is never one. */
+  int catchUpMargin() {
+    return margin;
+  }
+
+  /** Whether a newcomer is being waited for. */
+  boolean isAdding() {
+    return adding.get() > 0;
+  }
+
+  CompletableFuture<Void> change(Address voter, boolean votes) {
+    Set<Address> next;
+    List<Address> alive;
+    try {
+      next = new LinkedHashSet<>(Peers.addresses(node.listPeers()));
+      alive =
+          Peers.addresses(node.listAlivePeers()).stream()
+              .filter(each -> each.equals(self) || transport.isOpen(each, Transport.Lane.CONTROL))
+              .toList();
+    } catch (IllegalStateException notLeader) {
+      return RaftNode.notLeader();
+    }
+    if (votes == next.contains(voter)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> changed = new CompletableFuture<>();
+    Closure done =
+        status ->
+            Consensus.settle(
+                changed,
+                status,
+                status.getRaftError() == RaftError.ECATCHUP
+                    ? voter + " must be running, with itself among its voters"
+                    : "the voters may not have changed");
+    if (votes) {
+      node.addPeer(Peers.id(voter), done);
+      adding.incrementAndGet();
+      return changed.whenComplete((_, _) -> adding.decrementAndGet());
+    }
+    next.remove(voter);
+    if (next.stream().filter(alive::contains).count() < Peers.majorityOf(next)) {
+      String problem = "without %s, too few voters would be up to commit".formatted(voter);
+      return CompletableFuture.failedFuture(new AbreastException(ErrorCode.BAD_REQUEST, problem));
+    }
+    if (voter.equals(self)) {
+      // JRaft's leader would count itself in a read index while it is no longer a voter.
+      return handOver.get().thenComposeAsync(_ -> askForRemoval(System.nanoTime() + MILLISECONDS.toNanos(REMOVAL_MILLIS)), workers);
+    }
+    node.removePeer(Peers.id(voter), done);
+    return changed;
+  }
+
+  /** Has the leader that this voter has handed over to remove it. */
+  private CompletableFuture<Void> askForRemoval(long deadlineNanos) {
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    PeerId leader = node.getLeaderId();
+    if (leader == null) {
+      answer.complete(Wire.refusal("there is no leader"));
+    } else {
+      Address to = Peers.address(leader.getEndpoint());
+      transport.call(
+          to, Transport.Lane.CONTROL, Wire.Ask.REMOVAL, REMOVAL_MILLIS, answer::complete);
+    }
+    return answer.thenCompose(said -> {
+      if (!(said instanceof ErrorResponse refusal)) {
+        return CompletableFuture.completedFuture(null);
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new AbreastException(
+            ErrorCode.UNAVAILABLE,
+            "this voter has handed over, but may not have been removed (%s): ask the new leader"
+                .formatted(refusal.getErrorMsg()));
+      }
+      // A new leader changes no voter until its first entry has committed.
+      return new CompletableFuture<Void>()
+          .completeOnTimeout(null, RETRY_MILLIS, MILLISECONDS)
+          .thenComposeAsync(_ -> askForRemoval(deadlineNanos), workers);
+    });
+  }
+}

@@ -1,0 +1,63 @@
+package dev.abreast.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.replication.peer.Address;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whom voter {@code a} must hear when its list differs from the log's. Each letter is a voter. */
+class RestartRulesTest {
+  @ParameterizedTest
+  @CsvSource({
+    // The logs may be from before the cluster grew.
+    "ab, a, '', '', b",
+    "abc, a, '', '', bc",
+    "abcde, ab, '', '', cde",
+    "abcde, abc, '', '', de",
+    // They may be from the middle of a change, after which one voter could decide alone.
+    "acd, a, ab, '', cd",
+    // A voter that was removed and emptied is no witness.
+    "acd, ab, '', b, cd",
+    // A list that was not corrected after one change stops nothing.
+    "abc, abd, '', '', ''",
+    "abc, ab, '', '', ''",
+    "abcd, abd, '', '', ''",
+    "abcde, abcd, '', '', ''",
+    "abcde, abcdf, '', a, ''",
+  })
+  void configuredVotersAreAskedIfAMinorityCouldHideAChange(
+      String configured, String logged, String outgoing, String emptied, String unheard) {
+    Membership members = new Membership(voters(logged), voters(outgoing));
+    Map<Address, Standing> answers = new HashMap<>();
+    for (Address voter : members.everyone()) {
+      answers.put(
+          voter,
+          new Standing(
+              1,
+              2,
+              new Position(2, 9),
+              members.everyone(),
+              "id",
+              !voters(emptied).contains(voter),
+              false,
+              Abilities.UNREPORTED,
+              Peers.majorityOf(members.staying())));
+    }
+
+    var verdict = RestartRules.judge(voters("a").getFirst(), voters(configured), answers, answers);
+
+    if (unheard.isEmpty()) {
+      assertThat(verdict).isInstanceOf(RestartRules.Admit.class);
+    } else {
+      assertThat(verdict).isEqualTo(new RestartRules.Unheard(voters(unheard), members.everyone()));
+    }
+  }
+
+  private static List<Address> voters(String letters) {
+    return letters.chars().mapToObj(name -> new Address(Character.toString(name), 7400)).toList();
+  }
+}

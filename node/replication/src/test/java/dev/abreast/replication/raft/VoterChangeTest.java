@@ -1,0 +1,108 @@
+package dev.abreast.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class VoterChangeTest extends PlayedVotersTestBase {
+  private Played first;
+  private Played second;
+
+  @BeforeEach
+  void playTwoVoters() throws IOException {
+    first = play(2);
+    second = others.getLast();
+  }
+
+  @Test
+  void aNewVoterGetsTheChangeOnlyAfterAMajorityOfTheOthers() throws Exception {
+    startAsLeader();
+    others.forEach(played -> played.obeys = request -> !hasSeenTheChange(played) || isHeartbeat(request));
+    Played newcomer = newcomer();
+    newcomer.obeys = _ -> true;
+
+    CompletableFuture<Void> added = node.addVoter(newcomer.address);
+    await(() -> hasSeenTheChange(first));
+    long heartbeats = heartbeats(newcomer);
+    await(() -> heartbeats(newcomer) > heartbeats + 2);
+
+    assertThat(hasSeenTheChange(newcomer)).isFalse();
+    first.obeys = _ -> true;
+    first.requests.forEach(Asked::agree);
+    added.join();
+  }
+
+  @Test
+  void aNewcomerThatAnswersButHoldsNothingGetsNoVote() throws Exception {
+    startAsLeader();
+    Played newcomer = newcomer();
+    CompletableFuture<Void> added = node.addVoter(newcomer.address);
+
+    for (int heartbeats = 0; heartbeats < 5; ) {
+      Asked asked = newcomer.await(AppendEntriesRequest.class::isInstance);
+      var append = (AppendEntriesRequest) asked.request();
+      if (append.getPrevLogIndex() > 0) {
+        var empty = AppendEntriesResponse.newBuilder().setSuccess(false).setLastLogIndex(0);
+        asked.reply().accept(empty.setTerm(append.getTerm()).build());
+      } else if (append.getEntriesCount() == 0) {
+        asked.agree();
+        heartbeats += append.hasData() ? 0 : 1;
+      }
+    }
+
+    assertThat(hasSeenTheChange(first)).isFalse();
+    assertThat(added.isDone() && !added.isCompletedExceptionally()).isFalse();
+  }
+
+  @Test
+  void aLeaderHandsOverRatherThanLogItsOwnRemoval() throws Exception {
+    startAsLeader();
+
+    var _ = node.removeVoter(self);
+
+    await(() ->
+        others.stream()
+            .flatMap(played -> played.requests.stream())
+            .anyMatch(asked -> asked.request() instanceof TimeoutNowRequest));
+    assertThat(hasSeenTheChange(first)).isFalse();
+  }
+
+  @Test
+  void aVoterThatIsLeavingDoesNotStand() throws Exception {
+    startInANewCluster();
+    Entry leaving = Entry.voters(1, List.of(first.address, second.address), everyone());
+    assertThat(first.appends(1, Position.NONE, 0, List.of(leaving))).isTrue();
+
+    Object answer = first.send(first.transport, new Steering(self, null).orderToStand(1)).join();
+
+    assertThat(answer).isInstanceOf(ErrorResponse.class);
+  }
+
+  private Played newcomer() throws IOException {
+    others.add(new Played());
+    return others.getLast();
+  }
+
+  private static long heartbeats(Played voter) {
+    return voter.requests.stream().filter(asked -> isHeartbeat(asked.request())).count();
+  }
+
+  private static boolean isHeartbeat(Object request) {
+    return request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0;
+  }
+
+  private static boolean hasSeenTheChange(Played voter) {
+    return voter.requests.stream()
+        .anyMatch(asked ->
+            asked.request() instanceof AppendEntriesRequest append
+                && append.getEntriesList().stream().anyMatch(each -> each.getOldPeersCount() > 0));
+  }
+}
