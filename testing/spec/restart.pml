@@ -12,7 +12,18 @@
  *
  * All that concerns a voter is in its own record, so sorting the records after each step merges
  * the states that differ only in the voters' names.
+ *
+ * With OLD or NEW set, the voters change once, by joint consensus, from the first OLD of the records
+ * to the first NEW. Entry 0 is the joint entry, so a log that holds it has begun the change, and one
+ * that holds any of `finals` has ended it.
  */
+
+#ifndef OLD
+#define OLD VOTERS
+#endif
+#ifndef NEW
+#define NEW VOTERS
+#endif
 
 #define MAJORITY      (VOTERS / 2 + 1)
 #define ENTRIES       (TERMS * PER_TERM)
@@ -34,7 +45,11 @@ typedef Voter {
   unsigned damaged : 1;  /* its disk went back, and its log has not reached the floor since */
   unsigned votes : 3;    /* the campaigns that count its vote */
   unsigned acks : 6;     /* the entries for which their leader counts it */
-  unsigned heard : 5     /* the starts whose present round it has answered */
+  unsigned heard : 5;    /* the starts whose present round it has answered */
+  unsigned loading : 1;  /* its log is a fetched checkpoint, which Raft doesn't know of yet */
+  unsigned owner : 1;    /* it has left the token */
+  unsigned named : 1;    /* it was given the token */
+  unsigned holds : 1     /* in memory: it has not spent the token */
 };
 
 typedef Start {
@@ -49,9 +64,13 @@ Start start[VOTERS + 1];
 byte written[TERMS + 1]; /* the log of each term's leader, flushed or not */
 byte committed;
 byte restarts;
+byte finals;             /* the entries that end the change */
+byte released;           /* the entries that a voter which joins or leaves may be sent */
+byte plain;              /* the entries that are neither a barrier nor a leader's first */
+byte stoppedLog, stoppedTerm; /* the disk of the token's owner when it stopped */
 
 hidden Voter spare;
-hidden byte a, b, n, best, used;
+hidden byte a, b, n, best, used, set, down, electable;
 
 #define HAS(set, number)  ((set) & BIT((number) - 1))
 #define FLOOR(i)          start[v[i].start].floor
@@ -60,21 +79,72 @@ hidden byte a, b, n, best, used;
 #else
 #define BACKS(i, j)       (v[j].log >= FLOOR(i))
 #endif
+#ifdef VOTES_WHILE_LOADING
+#define VOTES_BY(i)       (v[i].loading -> 0 : v[i].log)
+#else
+#define VOTES_BY(i)       v[i].log
+#endif
 #define KEY(i) \
   (v[i].log | v[i].term << 6 | v[i].voted << 8 | v[i].leads << 9 | v[i].campaign << 10 | \
    v[i].start << 12 | v[i].silent << 15 | v[i].damaged << 16 | v[i].votes << 17 | \
-   v[i].acks << 20 | v[i].heard << 26)
+   v[i].acks << 20 | v[i].heard << 26 ^ v[i].loading << 30 ^ v[i].owner << 29 ^ v[i].named << 28)
 #if VOTERS == 5
-#define SUM(field)        ((v[0].field) + (v[1].field) + (v[2].field) + (v[3].field) + (v[4].field))
+#define EACH(f, x)        (f(0, x) + f(1, x) + f(2, x) + f(3, x) + f(4, x))
+#elif VOTERS == 4
+#define EACH(f, x)        (f(0, x) + f(1, x) + f(2, x) + f(3, x))
 #else
-#define SUM(field)        ((v[0].field) + (v[1].field) + (v[2].field))
+#define EACH(f, x)        (f(0, x) + f(1, x) + f(2, x))
 #endif
+#define VALUE(k, field)   (v[k].field)
+#define MEMBER(k, field)  (((v[k].field) != 0) << k)
+#define ONE(k, voters)    ((voters) >> k & 1)
+#define SUM(field)        EACH(VALUE, field)
+#define WHO(field)        EACH(MEMBER, field) /* a set of voters, as bits */
+#define SIZE(voters)      EACH(ONE, voters)
+#define FIRST(count)      (BIT(count) - 1)
 #define COUNT(condition)  n = 0; for (a : 0 .. VOTERS - 1) { n = n + ((condition) != 0) }
 #define FIRST_FREE(field) \
   used = 0; for (a : 0 .. VOTERS - 1) { used = used | BIT(v[a].field) }; \
   n = 1; do :: used & BIT(n) -> n++ :: else -> break od
 
+/* ---- Who votes, by a log ---- */
+
+#define JOINT             (OLD != NEW)
+#define FEWER             (OLD < NEW -> OLD : NEW)
+#define BY(log, old, joint, new) ((log) & finals -> new : ((log) & JOINT -> joint : old))
+#define NAMED(log)        BY(log, OLD, VOTERS, NEW)
+#define STAYING(log)      BY(log, OLD, FEWER, NEW)
+#define MOST(voters, of)  (2 * SIZE((voters) & FIRST(of)) > (of))
+#define QUORUM(voters, log) (MOST(voters, NAMED(log)) && MOST(voters, STAYING(log)))
+#define MINORITY(of)      MAX(1, ((of) - 1) / 2)
+
+#ifdef LEAVER_STANDS
+#define MAY_STAND(i)      (i < NAMED(v[i].log))
+#else
+#define MAY_STAND(i)      (i < BY(v[i].log, OLD, NEW, NEW))
+#endif
+
+#ifdef NO_GATE
+#define MAY_SEND(i, log, e) true
+#else
+#define MAY_SEND(i, log, e) (released & BIT(e) || i < STAYING(log) || i < STAYING((log) & UP_TO(e)))
+#endif
+
+#ifdef NO_STRANGERS
+#define PRE_VOTES(i, j)   (j < NAMED(v[i].log))
+#else
+#define PRE_VOTES(i, j)   true
+#endif
+
 /* ---- Raft ---- */
+
+inline spendOnOwnEntry(i) {
+#ifdef KEPT_PAST_BARRIER
+  skip
+#else
+  v[i].holds = 0
+#endif
+}
 
 inline stepDown(i) {
   for (a : 0 .. VOTERS - 1) {
@@ -93,7 +163,7 @@ inline enter(i, T) {
 
 inline stand(i, T) {
   d_step {
-    !v[i].silent && BACKS(i, i) && v[i].term < T && T <= TERMS &&
+    !v[i].silent && !v[i].loading && MAY_STAND(i) && BACKS(i, i) && v[i].term < T && T <= TERMS &&
     SUM(campaign != 0) - (v[i].campaign != 0) < CAMPAIGNS ->
     printf("%d stands in term %d\n", i, T);
     enter(i, T);
@@ -106,29 +176,39 @@ inline stand(i, T) {
 
 inline vote(i, j) {
   d_step {
-    j < VOTERS && v[j].campaign && !v[i].silent && v[j].log >= v[i].log && BACKS(i, j) &&
+    j < VOTERS && v[j].campaign && !v[i].silent && v[j].log >= VOTES_BY(i) && BACKS(i, j) &&
     (v[j].term > v[i].term || v[j].term == v[i].term && !v[i].voted) ->
     printf("%d votes for %d\n", i, j);
     enter(i, v[j].term);
     v[i].voted = 1;
     v[i].votes = v[i].votes | BIT(v[j].campaign - 1);
-    COUNT(HAS(v[a].votes, v[j].campaign));
+    set = WHO(votes & BIT(v[j].campaign - 1));
     if
-    :: n >= MAJORITY ->
+    :: QUORUM(set, v[j].log) ->
        assert(written[v[j].term] == 0); /* one leader a term */
        stepDown(j);
        v[j].leads = 1;
+       spendOnOwnEntry(j);
        written[v[j].term] = v[j].log | BIT((v[j].term - 1) * PER_TERM)
     :: else
     fi
   }
 }
 
+#define MAY_LOG(i, e) (v[i].leads && TERM_OF(e) == v[i].term && written[v[i].term] >> (e - 1) == 1)
+
+/* This entry ends the change, once the leader has committed one under the joint voters. */
 inline propose(i, e) {
   d_step {
-    v[i].leads && TERM_OF(e) == v[i].term && written[v[i].term] >> (e - 1) == 1 ->
+    MAY_LOG(i, e) ->
     printf("%d logs entry %d\n", i, e);
-    written[v[i].term] = written[v[i].term] | BIT(e)
+    if
+    :: written[v[i].term] & JOINT && !(written[v[i].term] & finals) && committed & BIT(e - 1) ->
+       finals = finals | BIT(e)
+    :: else
+    fi;
+    written[v[i].term] = written[v[i].term] | BIT(e);
+    spendOnOwnEntry(i)
   }
 }
 
@@ -138,13 +218,33 @@ inline store(i, T, e) {
   enter(i, T);
   if :: v[i].campaign -> stepDown(i) :: else fi;
   best = written[T] & UP_TO(e);
+  if :: best & ~v[i].log & ~plain -> spendOnOwnEntry(i) :: else fi;
   if :: (v[i].log & best) != best -> v[i].log = best :: else fi;
   COUNT(v[a].leads && v[a].term == T);
   if :: n -> v[i].acks = v[i].acks | best & OWNED_BY(T) :: else fi
 }
 
+#define TAKES(i, T, e) \
+  (T <= TERMS && written[T] & BIT(e) && !v[i].silent && !v[i].loading && T >= v[i].term)
+
 inline append(i, T, e) {
-  d_step { T <= TERMS && written[T] & BIT(e) && !v[i].silent && T >= v[i].term -> store(i, T, e) }
+  d_step { TAKES(i, T, e) && MAY_SEND(i, written[T], e) -> store(i, T, e) }
+}
+
+/* ---- Checkpoints ---- */
+
+/* A checkpoint cut at entry e is on disk, and so counts towards the floor, before it has loaded. */
+inline fetch(i, T, e) {
+  d_step {
+    TAKES(i, T, e) && committed & BIT(e) & ~v[i].log && !v[i].leads ->
+    store(i, T, e);
+    printf("  as a checkpoint\n");
+    v[i].loading = 1
+  }
+}
+
+inline load(i) {
+  d_step { v[i].loading -> v[i].loading = 0 }
 }
 
 /* ---- Restarts ---- */
@@ -168,6 +268,14 @@ inline reboot(i) {
   restarts++;
 #endif
   stepDown(i);
+  v[i].loading = 0;
+  v[i].holds = 0;
+  /* A token that its owner never wrote down is worth nothing. */
+  if
+  :: v[i].owner && stoppedTerm == 0 ->
+     for (b : 0 .. VOTERS - 1) { v[b].owner = 0; v[b].named = 0; v[b].holds = 0 }
+  :: else
+  fi;
   if :: v[i].start -> endStart(i) :: else fi;
 #ifndef ONE_ROUND
   /*
@@ -190,7 +298,8 @@ inline reboot(i) {
 #else
 #define MAY_RESTART(i) (SUM(start != 0) - (v[i].start != 0) < STARTING)
 #endif
-#define MAY_LOSE(i)    (MAY_RESTART(i) && (v[i].damaged || SUM(damaged) < VOTERS - MAJORITY))
+#define MAY_LOSE(i) \
+  (MAY_RESTART(i) && (v[i].damaged || SUM(damaged) < MINORITY((committed & finals -> NEW : FEWER))))
 
 inline restart(i) {
   d_step { MAY_RESTART(i) -> reboot(i); skip }
@@ -212,7 +321,9 @@ inline emptyDisk(i) {
 /* Any log that some leader had, up to the voter's term, whether or not this voter ever held it. */
 inline oldDisk(i, e) {
   d_step {
-    TERM_OF(e) <= v[i].term && PREFIX(e) & BIT(e) && MAY_LOSE(i) -> lose(i, PREFIX(e), TERM_OF(e))
+    TERM_OF(e) <= v[i].term && PREFIX(e) & BIT(e) && MAY_LOSE(i) &&
+    MAY_SEND(i, written[TERM_OF(e)], e) ->
+    lose(i, PREFIX(e), TERM_OF(e))
   }
 }
 
@@ -222,14 +333,14 @@ inline admit(i, T, position) {
   printf("%d is admitted with term %d and floor %d\n", i, T, position);
   FLOOR(i) = position;
   v[i].term = MAX(v[i].term, T);
-v[i].silent = 0;
+  v[i].silent = 0;
   start[v[i].start].older = 0
 }
 
 /* A leader has committed entry e, which it logged after voter i restarted. */
 inline barrier(i, e) {
   d_step {
-    v[i].silent && committed & ~start[v[i].start].older & BIT(e) ->
+    v[i].silent && committed & ~start[v[i].start].older & ~plain & BIT(e) ->
     admit(i, TERM_OF(e), PREFIX(e));
     newRound(v[i].start)
   }
@@ -241,10 +352,21 @@ inline barrier(i, e) {
 #define ASKS(i) (v[i].start)
 #endif
 
-#ifdef SOME_ANSWERS
-#define ANSWERS MAJORITY
+#define HEARD(i)    (WHO(heard & BIT(v[i].start - 1)) | BIT(i))
+#define HIGHEST(i)  MAX(start[v[i].start].log, v[i].log)
+#define ALL_OF(i, count) ((HEARD(i) & FIRST(count)) == FIRST(count))
+
+/* A voter's list is the new one from the moment that the change has committed. */
+#define MAY_BE_OUTGROWN(i) (committed & finals && STAYING(HIGHEST(i)) / 2 + 1 <= MINORITY(NEW))
+
+#if defined(SOME_ANSWERS)
+#define HAS_HEARD(i) (SIZE(HEARD(i)) > MAJORITY)
+#elif defined(LOG_ALONE)
+#define HAS_HEARD(i) ALL_OF(i, NAMED(HIGHEST(i)))
+#elif defined(SOME_LISTED)
+#define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!(committed & finals) || MOST(HEARD(i), NEW)))
 #else
-#define ANSWERS (VOTERS - 1)
+#define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!MAY_BE_OUTGROWN(i) || ALL_OF(i, NEW)))
 #endif
 
 /* Voter j tells voter i its term and position. */
@@ -258,6 +380,9 @@ inline answer(i, j) {
     b = v[i].start;
     printf("%d answers %d\n", j, i);
     v[j].heard = v[j].heard | BIT(b - 1);
+#ifndef KEPT_PAST_ROUND
+    if :: v[i].owner -> v[j].holds = 0 :: else fi;
+#endif
     /* Only what can change the verdict is kept. */
     if :: v[i].silent && v[j].term > MAX(start[b].term, v[i].term) -> start[b].term = v[j].term :: else fi;
     if :: v[j].log > MAX(start[b].log, v[i].silent * v[i].log) -> start[b].log = v[j].log :: else fi
@@ -267,7 +392,7 @@ inline answer(i, j) {
 /* The answers may be weighed long after they were given. */
 inline judge(i) {
   d_step {
-    v[i].start && SUM(heard >> (v[i].start - 1) & 1) >= ANSWERS ->
+    v[i].start && HAS_HEARD(i) ->
     b = v[i].start;
     if
     :: v[i].silent -> admit(i, start[b].term, start[b].log)
@@ -278,11 +403,69 @@ inline judge(i) {
   }
 }
 
+/* ---- A clean stop ---- */
+
+#ifdef ANY_HOLDER
+#define HOLDERS      2
+#define UNSPENT      (SUM(holds) > 0)
+#elif defined(ONE_HOLDER)
+#define HOLDERS      1
+#define UNSPENT      (SUM(holds) == HOLDERS)
+#else
+#define HOLDERS      (VOTERS - MAJORITY)
+#define UNSPENT      (SUM(holds) == HOLDERS)
+#endif
+
+inline proposeCommit(i, e) {
+  d_step { MAY_LOG(i, e) -> written[v[i].term] = written[v[i].term] | BIT(e); plain = plain | BIT(e) }
+}
+
+/* Voter i leaves its token with voter j, and may go on for a while. There is one token in all. */
+inline deposit(i, j) {
+  d_step {
+    j < VOTERS && i != j && !v[i].start && !v[j].named && SUM(named) < HOLDERS &&
+    SUM(owner) == v[i].owner && stoppedTerm == 0 ->
+    printf("%d leaves its token with %d\n", i, j);
+    v[i].owner = 1;
+    v[j].named = 1;
+    v[j].holds = 1
+  }
+}
+
+inline stopCleanly(i) {
+  d_step {
+    v[i].owner && !v[i].start && SUM(named) == HOLDERS && stoppedTerm == 0 && MAY_RESTART(i) ->
+    stoppedLog = v[i].log;
+    stoppedTerm = v[i].term + 1;
+    reboot(i); skip
+  }
+}
+
+inline copyOfStoppedDisk(i) {
+  d_step { v[i].owner && stoppedTerm && MAY_LOSE(i) -> lose(i, stoppedLog, stoppedTerm - 1) }
+}
+
+inline redeem(i) {
+  d_step {
+    v[i].owner && v[i].silent && v[i].log == stoppedLog && v[i].term + 1 == stoppedTerm && UNSPENT ->
+    admit(i, v[i].term, v[i].log);
+#ifdef ANY_HOLDER
+    b = 0; do :: !v[b].holds -> b++ :: else -> break od;
+    v[b].holds = 0
+#else
+    for (b : 0 .. VOTERS - 1) { v[b].holds = 0 }; skip
+#endif
+  }
+}
+
 /* ---- After every step ---- */
 
 inline commit() {
   for (b : 0 .. ENTRIES - 1) {
-    if :: SUM(acks >> b & 1) >= MAJORITY -> committed = committed | BIT(b) :: else fi
+    set = WHO(acks & BIT(b));
+    best = PREFIX(b);
+    if :: JOINT && MOST(set, STAYING(best)) -> released = released | best :: else fi;
+    if :: QUORUM(set, best) -> committed = committed | BIT(b) :: else fi
   };
   for (b : 0 .. VOTERS - 1) { v[b].acks = v[b].acks & ~committed }
 }
@@ -330,17 +513,38 @@ inline checkSomeoneCanLead() {
   assert(n >= MAJORITY) /* no deadlock */
 }
 
+/*
+ * The same through a change. The highest log, which may become every floor, is that of a voter that
+ * may stand. And with no voter starting, one can win while any that a quorum can spare is down.
+ */
+inline checkSomeoneCanWin() {
+  COUNT(v[a].log == best && MAY_STAND(a));
+  assert(n > 0); /* the highest log can stand */
+  for (down : 0 .. VOTERS - 1) {
+    electable = SUM(start) != 0 || !QUORUM(FIRST(VOTERS) & ~BIT(down), JOINT);
+    for (b : 0 .. VOTERS - 1) {
+      set = 0;
+      for (a : 0 .. VOTERS - 1) {
+        if :: a != down && v[a].log <= v[b].log && PRE_VOTES(a, b) -> set = set | BIT(a) :: else fi
+      };
+      electable = electable || b != down && MAY_STAND(b) && QUORUM(set, v[b].log)
+    };
+    assert(electable)
+  }
+}
+
 inline copy(into, from) {
   into.log = from.log; into.term = from.term; into.voted = from.voted; into.leads = from.leads;
   into.campaign = from.campaign; into.start = from.start; into.silent = from.silent;
-  into.damaged = from.damaged; into.votes = from.votes; into.acks = from.acks; into.heard = from.heard
+  into.damaged = from.damaged; into.votes = from.votes; into.acks = from.acks; into.heard = from.heard;
+  into.loading = from.loading; into.owner = from.owner; into.named = from.named; into.holds = from.holds
 }
 
 inline sortVoters() {
   for (a : 1 .. VOTERS - 1) {
     b = a;
     do
-    :: b > 0 && KEY(b - 1) > KEY(b) ->
+    :: b > 0 && b != FEWER && KEY(b - 1) > KEY(b) ->
        copy(spare, v[b]); copy(v[b], v[b - 1]); copy(v[b - 1], spare); b--
     :: else -> break
     od
@@ -354,18 +558,45 @@ inline sortVoters() {
   :: answer(i, 0) :: answer(i, 1) :: answer(i, 2) :: answer(i, 3) :: answer(i, 4) :: judge(i) \
   :: restart(i) :: emptyDisk(i) \
   :: propose(i, 1) :: propose(i, 3) :: propose(i, 5) \
+  CHECKPOINT_STEPS(i) TOKEN_STEPS(i) \
   FOR_ENTRY(i, 0) FOR_ENTRY(i, 1) FOR_ENTRY(i, 2) FOR_ENTRY(i, 3) FOR_ENTRY(i, 4) FOR_ENTRY(i, 5)
 #define FOR_ENTRY(i, e) \
   :: append(i, 1, e) :: append(i, 2, e) :: append(i, 3, e) :: oldDisk(i, e) :: barrier(i, e)
 
+#ifdef CHECKPOINTS
+#define CHECKPOINT_STEPS(i) :: load(i) FETCH(i, 0) FETCH(i, 1) FETCH(i, 2) FETCH(i, 3)
+#define FETCH(i, e)         :: fetch(i, 1, e) :: fetch(i, 2, e) :: fetch(i, 3, e)
+#else
+#define CHECKPOINT_STEPS(i)
+#endif
+
+#ifdef TOKEN
+#define TOKEN_STEPS(i) \
+  :: deposit(i, 0) :: deposit(i, 1) :: deposit(i, 2) :: deposit(i, 3) :: deposit(i, 4) \
+  :: stopCleanly(i) :: copyOfStoppedDisk(i) :: redeem(i) :: proposeCommit(i, 1) :: proposeCommit(i, 3)
+#else
+#define TOKEN_STEPS(i)
+#endif
+
 active proctype cluster() {
+#if OLD != NEW
+  /* A voter that stays leads term 1, and has logged the joint entry. */
+  d_step {
+    for (a : 0 .. VOTERS - 1) { v[a].term = 1; v[a].voted = 1 };
+    v[0].leads = 1;
+    written[1] = JOINT
+  };
+#endif
 end:
   do
   :: atomic {
        if
        STEPS(0) STEPS(1) STEPS(2)
-#if VOTERS == 5
-       STEPS(3) STEPS(4)
+#if VOTERS > 3
+       STEPS(3)
+#endif
+#if VOTERS > 4
+       STEPS(4)
 #endif
        fi;
        d_step {
@@ -375,7 +606,12 @@ end:
          takeHarmlessAnswers();
 #endif
          checkNothingIsLost();
+#ifndef SAFETY_ONLY
          checkSomeoneCanLead();
+#if OLD != NEW
+         checkSomeoneCanWin();
+#endif
+#endif
 #ifndef KEEP_NAMES /* for a trail that is easier to read */
          sortVoters()
 #endif

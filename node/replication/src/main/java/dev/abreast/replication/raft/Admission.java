@@ -101,7 +101,9 @@ final class Admission {
                 silences.containsKey(voter) ? voter + " (" + silences.get(voter) + ")" : "" + voter)
             .collect(
                 Collectors.joining(
-                    ", ", "waiting for the other voters to have a leader, or else to hear from ", ""));
+                    ", ",
+                    "waiting for the other voters to have a leader, or else to hear from ",
+                    ""));
     return logged.containsAll(silent)
         ? waiting
         : "%s. The logs heard so far name only %s: if no others vote, correct --voters"

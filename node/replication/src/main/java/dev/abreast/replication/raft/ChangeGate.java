@@ -1,6 +1,5 @@
 package dev.abreast.replication.raft;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Sends a leader's appends. A voter that is joining or leaving gets an entry only once a majority
  * of the voters that stay have it on disk. Any thread may call it.
  *
- * <p>A starting voter asks only those that the longest log names. Without this gate a newcomer could
- * stand, and count a vote that has been forgotten, while no other log names it. And a leaving voter,
- * which may not stand, could have the longest log, and leave nobody who can win. {@code
+ * <p>A starting voter asks only those that the longest log names. Without this gate a newcomer
+ * could stand, and count a vote that has been forgotten, while no other log names it. And a leaving
+ * voter, which may not stand, could have the longest log, and leave nobody who can win. {@code
  * testing/spec/} finds both.
  */
 final class ChangeGate {
@@ -43,8 +43,7 @@ final class ChangeGate {
       long sinceNanos,
       Consumer<Object> onAnswer) {}
 
-  ChangeGate(
-      Address self, RaftDisk disk, Transport transport, Supplier<Membership> membership) {
+  ChangeGate(Address self, RaftDisk disk, Transport transport, Supplier<Membership> membership) {
     this.self = self;
     this.disk = disk;
     this.transport = transport;

@@ -2,7 +2,6 @@ package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -10,7 +9,6 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import dev.abreast.model.AbreastException;
@@ -20,10 +18,8 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -101,7 +97,8 @@ final class Consensus {
   }
 
   void start() throws IOException {
-    NodeOptions options = new RpcPlugin.Options(exchange, exchange.timeout(), changes::catchUpMargin);
+    NodeOptions options =
+        new RpcPlugin.Options(exchange, exchange.timeout(), changes::catchUpMargin);
     Tuning.apply(options, workers);
     options.setFsm(applier);
     options.setInitialConf(new Configuration(Peers.ids(firstVoters)));
@@ -182,7 +179,8 @@ final class Consensus {
   void onRequest(Address from, Object request, Consumer<Object> reply) {
     switch (request) {
       case Wire.Ask ask when ask == Wire.Ask.REMOVAL ->
-          workers.execute(() -> answer(changeVoter(from, false).thenApply(_ -> disk.position()), reply));
+          workers.execute(
+              () -> answer(changeVoter(from, false).thenApply(_ -> disk.position()), reply));
       case Wire.Ask _ -> answer(barrier(), reply);
       case Wire.LeaderLost loss -> failover.onReport(from, loss);
       case GetFileRequest chunk -> workers.execute(() -> reply.accept(snapshots.serve(chunk)));

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the leader's checkpoint on a thread of its own, and makes it this voter's. As a JRaft
- * status, it says how that went. After a failure the leader offers it again, and the next download goes on where this one stopped.
+ * status, it says how that went. After a failure the leader offers it again, and the next download
+ * goes on where this one stopped.
  */
 final class Download extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(Download.class);
@@ -61,8 +62,8 @@ final class Download extends SnapshotCopier {
             Long.parseLong(fields[2]),
             fields[3],
             SnapshotMeta.parseFrom(Base64.getDecoder().decode(fields[4])),
- // Version 0.2.0 names no source, so each of its offers counts as new.
- Long.parseLong(fields[fields.length > 5 ? 5 : 1]));
+            // Version 0.2.0 names no source, so each of its offers counts as new.
+            Long.parseLong(fields[fields.length > 5 ? 5 : 1]));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -70,7 +71,8 @@ final class Download extends SnapshotCopier {
 
     String format() {
       String encoded = Base64.getEncoder().encodeToString(label.toByteArray());
-      return String.join(" ", "" + leader, "" + handle, "" + chunks, clusterId, encoded, "" + source);
+      return String.join(
+          " ", "" + leader, "" + handle, "" + chunks, clusterId, encoded, "" + source);
     }
 
     boolean hasSameBytesAs(Offer other) {

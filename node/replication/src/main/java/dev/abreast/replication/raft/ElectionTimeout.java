@@ -30,9 +30,7 @@ final class ElectionTimeout {
 
   /** How long a follower waits for its leader. */
   int electionTimeoutMillis() {
-    return System.nanoTime() - bulkUntilNanos < 0
-        ? BULK_MILLIS
-        : USUAL_MILLIS;
+    return System.nanoTime() - bulkUntilNanos < 0 ? BULK_MILLIS : USUAL_MILLIS;
   }
 
   /**

@@ -158,7 +158,11 @@ final class Exchange implements RpcPlugin.Outbox {
     Position contradiction = contradiction(append, own);
     // A deposed leader may well hold entries that never committed.
     if (contradiction != null && append.getTerm() >= disk.vote().term()) {
-      onFatal.accept(new DivergedException("this voter has applied %s, but the log of the leader %s holds %s".formatted(own, append.getServerId(), contradiction), Address.parse(append.getServerId())));
+      onFatal.accept(
+          new DivergedException(
+              "this voter has applied %s, but the log of the leader %s holds %s"
+                  .formatted(own, append.getServerId(), contradiction),
+              Address.parse(append.getServerId())));
       return;
     }
     timeout.note(append);

@@ -1,8 +1,8 @@
 package dev.abreast.replication.raft;
 
-import java.util.LinkedHashSet;
 import dev.abreast.replication.peer.Address;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,8 +100,8 @@ final class RestartRules {
 
   /**
    * Whether the cluster may have gone on to the configured voters, and left no trace among those
-   * that the longest log names. A quorum of them would have logged the change. But a minority of the
-   * configured voters may be on old disks, and a voter that was removed may have been emptied.
+   * that the longest log names. A quorum of them would have logged the change. But a minority of
+   * the configured voters may be on old disks, and a voter that was removed may have been emptied.
    * Otherwise the log is trusted, so that a list that still names a dead voter stops nothing.
    */
   private static boolean mayBeOutgrown(

@@ -1,6 +1,5 @@
 package dev.abreast.replication.raft;
 
-import java.util.function.IntSupplier;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -13,6 +12,7 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import dev.abreast.replication.peer.Address;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes JRaft send through {@link Transport}. It is public only for JRaft's service loader. */

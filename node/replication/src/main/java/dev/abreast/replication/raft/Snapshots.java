@@ -1,7 +1,7 @@
 package dev.abreast.replication.raft;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,10 +117,7 @@ final class Snapshots implements SnapshotStorage {
       ByteBuffer chunk = checkpoint.chunk(request.getOffset());
       boolean last = request.getOffset() == checkpoint.chunks() - 1;
       expectedUntilNanos = System.nanoTime() + (last ? 0 : RESUME_NANOS);
-      return GetFileResponse.newBuilder()
-          .setEof(last)
-          .setData(ByteString.copyFrom(chunk))
-          .build();
+      return GetFileResponse.newBuilder().setEof(last).setData(ByteString.copyFrom(chunk)).build();
     } catch (IOException e) {
       if (e instanceof DamagedFileException && !damaged) {
         damaged = true;
@@ -198,7 +196,8 @@ final class Snapshots implements SnapshotStorage {
     @Override
     public String generateURIForCopy() {
       offered.put(handle, checkpoint);
-      return new Download.Offer(self, handle, checkpoint.chunks(), checkpoint.clusterId(), load(), source)
+      return new Download.Offer(
+              self, handle, checkpoint.chunks(), checkpoint.clusterId(), load(), source)
           .format();
     }
 

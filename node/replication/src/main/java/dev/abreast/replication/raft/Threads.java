@@ -1,8 +1,8 @@
 package dev.abreast.replication.raft;
 
-import dev.abreast.replication.peer.Fatal;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.abreast.replication.peer.Fatal;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -19,9 +19,9 @@ final class Threads {
   }
 
   /**
-   * A pool that starts a thread whenever none is idle, up to a bound, and drops tasks once it is shut
-   * down. Each voter has only a few requests open with another, so a full queue means that every
-   * thread has been stuck for minutes, and it stops the node.
+   * A pool that starts a thread whenever none is idle, up to a bound, and drops tasks once it is
+   * shut down. Each voter has only a few requests open with another, so a full queue means that
+   * every thread has been stuck for minutes, and it stops the node.
    */
   static ThreadPoolExecutor onDemand(String job) {
     Backlog backlog = new Backlog();
@@ -38,7 +38,8 @@ final class Threads {
           }
           backlog.put(task);
           if (backlog.size() > MOST_WAITING) {
-            Fatal.escalate(new IllegalStateException("Raft's " + job + " threads are stuck: " + pool));
+            Fatal.escalate(
+                new IllegalStateException("Raft's " + job + " threads are stuck: " + pool));
           }
         });
   }

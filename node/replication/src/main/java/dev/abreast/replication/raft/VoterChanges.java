@@ -1,10 +1,10 @@
 package dev.abreast.replication.raft;
 
-import java.util.concurrent.Executor;
-import com.alipay.sofa.jraft.entity.PeerId;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import dev.abreast.model.AbreastException;
@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
@@ -41,8 +42,7 @@ final class VoterChanges {
   private final AtomicInteger adding = new AtomicInteger();
   private volatile int margin;
 
-  VoterChanges(
-      Consensus.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
+  VoterChanges(Consensus.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
     self = parts.config().self();
     disk = parts.disk();
     transport = parts.transport();
@@ -105,7 +105,11 @@ final class VoterChanges {
     }
     if (voter.equals(self)) {
       // JRaft's leader would count itself in a read index while it is no longer a voter.
-      return handOver.get().thenComposeAsync(_ -> askForRemoval(System.nanoTime() + MILLISECONDS.toNanos(REMOVAL_MILLIS)), workers);
+      return handOver
+          .get()
+          .thenComposeAsync(
+              _ -> askForRemoval(System.nanoTime() + MILLISECONDS.toNanos(REMOVAL_MILLIS)),
+              workers);
     }
     node.removePeer(Peers.id(voter), done);
     return changed;

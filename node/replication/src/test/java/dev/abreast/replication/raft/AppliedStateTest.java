@@ -40,7 +40,8 @@ class AppliedStateTest extends PlayedVotersTestBase {
 
   @Test
   void aDeposedLeaderIsOnlyRefused() {
-    assertThat(other.appends(1, Position.NONE, 0, Collections.nCopies(5, Entry.of(1, 1)))).isFalse();
+    assertThat(other.appends(1, Position.NONE, 0, Collections.nCopies(5, Entry.of(1, 1))))
+        .isFalse();
   }
 
   @Test

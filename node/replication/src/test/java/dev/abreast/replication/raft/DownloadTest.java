@@ -107,7 +107,8 @@ class DownloadTest extends PlayedVotersTestBase {
             .setPeerId(self.toString())
             .setTerm(TERM)
             .setMeta(label)
-            .setUri(new Download.Offer(leader.address, ++offers, CHUNKS, "id", label, source).format())
+            .setUri(
+                new Download.Offer(leader.address, ++offers, CHUNKS, "id", label, source).format())
             .build());
   }
 
@@ -122,8 +123,8 @@ class DownloadTest extends PlayedVotersTestBase {
   }
 
   private Asked nextChunk() throws InterruptedException {
-    return leader.await(request ->
-        request instanceof GetFileRequest chunk && chunk.getReaderId() == offers);
+    return leader.await(
+        request -> request instanceof GetFileRequest chunk && chunk.getReaderId() == offers);
   }
 
   private static boolean isSuccess(CompletableFuture<Object> answer) {

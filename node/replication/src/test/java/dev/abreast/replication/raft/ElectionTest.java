@@ -4,9 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,8 +34,7 @@ class ElectionTest extends PlayedVotersTestBase {
         asked.agree();
       } else {
         assertThat(++votes).as("candidacies").isLessThan(10);
-        CompletableFuture.delayedExecutor(SLOW_VOTE_MILLIS, MILLISECONDS)
-            .execute(asked::agree);
+        CompletableFuture.delayedExecutor(SLOW_VOTE_MILLIS, MILLISECONDS).execute(asked::agree);
       }
     }
   }

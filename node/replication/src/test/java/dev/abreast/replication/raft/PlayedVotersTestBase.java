@@ -1,20 +1,16 @@
 package dev.abreast.replication.raft;
 
-import java.nio.channels.Channels;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.google.protobuf.ByteString;
-import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import static com.alipay.sofa.jraft.entity.EnumOutter.EntryType.ENTRY_TYPE_CONFIGURATION;
 import static com.alipay.sofa.jraft.entity.EnumOutter.EntryType.ENTRY_TYPE_DATA;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.ByteString;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.replication.storage.Capture;
@@ -22,6 +18,7 @@ import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +26,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -128,7 +128,8 @@ abstract class PlayedVotersTestBase {
                 "id",
                 true,
                 barrier != null,
-                Abilities.UNREPORTED, Peers.majorityOf(everyone()));
+                Abilities.UNREPORTED,
+                Peers.majorityOf(everyone()));
         reply.accept(up ? standing : Wire.refusal("down"));
         asked.release();
       }
@@ -249,7 +250,15 @@ abstract class PlayedVotersTestBase {
   void start() throws IOException {
     node =
         new RaftNode(
-            new RaftConfig(self, self, everyone(), folder, PeerSecurity.none(), System::currentTimeMillis, 1L << 40), machine);
+            new RaftConfig(
+                self,
+                self,
+                everyone(),
+                folder,
+                PeerSecurity.none(),
+                System::currentTimeMillis,
+                1L << 40),
+            machine);
     node.start();
   }
 

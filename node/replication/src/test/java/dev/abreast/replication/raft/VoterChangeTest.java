@@ -25,7 +25,8 @@ class VoterChangeTest extends PlayedVotersTestBase {
   @Test
   void aNewVoterGetsTheChangeOnlyAfterAMajorityOfTheOthers() throws Exception {
     startAsLeader();
-    others.forEach(played -> played.obeys = request -> !hasSeenTheChange(played) || isHeartbeat(request));
+    others.forEach(
+        played -> played.obeys = request -> !hasSeenTheChange(played) || isHeartbeat(request));
     Played newcomer = newcomer();
     newcomer.obeys = _ -> true;
 
