@@ -33,7 +33,7 @@ class DownloadTest extends PlayedVotersTestBase {
 
   @Test
   void whileItLoadsItBacksNobodyBelowTheCheckpointAndDoesNotStand() throws Exception {
-    holdAtTheLoad();
+    var _ = holdAtTheLoad();
     await(() -> node.waitingFor() == null);
     TimeoutNowRequest order = new Steering(self, null).orderToStand(TERM);
 
