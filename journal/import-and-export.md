@@ -23,6 +23,18 @@ Files are read twice. The first pass costs about a quarter of the time, and mean
 column's type doesn't depend on its first rows. Id types are decided value by value, not by column: a column's type could differ
 between the vertex file and an edge file loaded a day later.
 
+## Parallel edges
+
+Version 0.2.0 merged rows with the same ends, and a file of payments lost every repeat. Each row is now an edge, and needs a key.
+
+| Key | Fault |
+| --- | --- |
+| the line number | moves when a line is inserted, so an edited file doubles its edges. Every edge pays for a key, at 65 bytes in place of 11 |
+| a hash of the properties | merges two equal payments, and a corrected amount becomes a second edge |
+| an `id` column, else none for the first row and a count for repeats | two commands that bring different edges without ids still merge them |
+
+The last was built, and the others only considered. A file with no repeats loads as it did.
+
 ## An export that outlasts history
 
 A pinned revision lasts 60 s, and writing 200M edges as JSON takes minutes. Holding history for that long would be unbounded. So the

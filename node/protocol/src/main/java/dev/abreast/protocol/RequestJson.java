@@ -103,7 +103,7 @@ public final class RequestJson {
 
   /** A WebSocket message. */
   public static byte[] encode(Request request) {
-    return JsonOutput.object(out -> {
+    return ShortNumbers.ifNeeded(out -> {
       out.writeStringProperty("op", op(request));
       JsonOutput.id(out, request.id());
       fields(out, request);
@@ -112,12 +112,12 @@ public final class RequestJson {
 
   /** An HTTP body: the request without its op and id. */
   public static byte[] encodeBody(Request request) {
-    return JsonOutput.object(out -> fields(out, request));
+    return ShortNumbers.ifNeeded(out -> fields(out, request));
   }
 
   /** The body of {@code POST /v1/commit}, which is also a line of a file of commits. */
   public static byte[] encodeCommit(Commit commit) {
-    return JsonOutput.object(out -> CommitWriter.fields(out, commit));
+    return ShortNumbers.ifNeeded(out -> CommitWriter.fields(out, commit));
   }
 
   private static String op(Request request) {

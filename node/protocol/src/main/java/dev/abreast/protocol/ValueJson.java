@@ -86,7 +86,7 @@ public final class ValueJson {
   }
 
   static void writeInteger(JsonGenerator out, long number) {
-    if (number >= -PLAIN_LIMIT && number <= PLAIN_LIMIT) {
+    if ((number >= -PLAIN_LIMIT && number <= PLAIN_LIMIT) || out instanceof ShortNumbers) {
       out.writeNumber(number);
     } else {
       writeWrapped(out, WrappedNumber.INT, Long.toString(number));

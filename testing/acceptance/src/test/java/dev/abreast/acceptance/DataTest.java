@@ -22,6 +22,7 @@ import tools.jackson.databind.JsonNode;
 /** Import, export, backup, restore and the change feed, on real clusters. */
 class DataTest extends InShell {
   private static final int ACCOUNTS = 20_000;
+  private static final int TRUCKS = 600_000;
   private static final String COUNT = quoted("{'do':[{'put':['Counter',1],'add':{'n':1}}]}");
 
   @Test
@@ -64,13 +65,18 @@ class DataTest extends InShell {
   }
 
   @Test
-  void anImportStopsAtARefusedLineAndKeepsIdTypesApart() throws Exception {
+  void anImportFindsADanglingEdgeFirstAndKeepsIdTypesApart() throws Exception {
     shell.cluster(port, "--voters", 1);
     write("trucks.csv", 4, i -> i == 0 ? "id" : Integer.toString(i));
     write("tows.csv", 4, i -> List.of("from,to", "1,2", "2,9", "2,3").get(i));
     var refused = shell.abreast("import", url, "--nodes=Truck=trucks.csv", "--edges=TOWS=tows.csv");
     assertThat(refused.exitCode()).isEqualTo(3);
-    assertThat(refused.err()).contains("tows.csv, line 3: [\"Truck\",9] does not exist");
+    assertThat(refused.err()).contains("tows.csv, line 3: [\"Truck\",9] is neither");
+    assertThat(rows(port, "MATCH (v) RETURN v")).isEqualTo("[]");
+    shell.abreast("import", url, "--nodes=Truck=trucks.csv").result();
+    String header = "--header=rows.csv=:START_ID(Truck),:END_ID(Truck)";
+    write("rows.csv", 2, i -> List.of("2,9", "1,2").get(i));
+    shell.abreast("import", url, "--edges=TOWS=rows.csv", header, "--skip-dangling-edges").result();
     assertThat(rows(port, "MATCH (v) OPTIONAL MATCH (v)-->(w) RETURN v.id, w.id"))
         .isEqualTo("[[1,2],[2,null],[3,null]]");
 
@@ -145,6 +151,28 @@ class DataTest extends InShell {
       shell.abreast(command[0], url, command[1]).result();
       assertBalanced(cluster);
     }
+  }
+
+  @Test
+  void aRestoreGoesOnOnlyFromTheFileThatItBeganWith() throws Exception {
+    for (int i = 0; i < 2; i++) {
+      // The same vertices, in another order.
+      var cluster = startCluster("source-" + i, 1);
+      int step = i == 0 ? 1 : 7919;
+      write("trucks.csv", TRUCKS + 1, n -> n == 0 ? "id" : Long.toString((long) n * step % TRUCKS));
+      shell.abreast("import", url, "--nodes=Truck=trucks.csv").result();
+      shell.abreast("backup", url, "backup-" + i).result();
+      cluster.process().destroy();
+      cluster.exitCode();
+    }
+    startCluster("target", 1);
+    var first = shell.abreast("restore", url, "backup-0");
+    Shell.await(() -> status(port).path("revision").asLong() > 0);
+    first.process().destroyForcibly().waitFor();
+    assertThat(shell.abreast("restore", url, "backup-1").awaitOutput("very file").exitCode())
+        .isEqualTo(2);
+    shell.abreast("restore", url, "backup-0").result();
+    assertThat(rows(port, "MATCH (v) RETURN count(v)")).isEqualTo("[[" + TRUCKS + "]]");
   }
 
   @Test

@@ -1,15 +1,20 @@
 package dev.abreast.cli;
 
 import dev.abreast.client.Client;
+import dev.abreast.transfer.FileList;
 import dev.abreast.transfer.IdType;
 import dev.abreast.transfer.Import;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,20 +28,36 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  abreast import --nodes Truck=trucks.csv --nodes Load=loads.csv --edges ON=on.csv",
+      "  abreast import --nodes Truck=trucks.csv --nodes Load=loads.csv --foreign-key Load.truck_id=ON:Truck",
       "  abreast import graph.jsonl.gz"
     })
 final class ImportCommand implements Callable<Integer> {
+  private static final Pattern FOREIGN_KEY = Pattern.compile("([^.]+)\\.(.+)=([^:]+):(.+)");
+
   @Option(
       names = "--nodes",
       paramLabel = "LABEL=FILE",
-      description = "CSV of vertices, with a column called id or NAME:ID.")
+      description =
+          "CSV of vertices, with a column called id or NAME:ID. FILE may be several, as in header.csv,part-.*")
   private List<String> vertices = List.of();
 
   @Option(
-      names = "--edges",
+      names = {"--edges", "--relationships"},
       paramLabel = "TYPE=FILE",
       description = "CSV of edges, with columns such as :START_ID(Load) and :END_ID(Truck).")
   private List<String> edges = List.of();
+
+  @Option(
+      names = "--foreign-key",
+      paramLabel = "LABEL.COLUMN=TYPE:LABEL",
+      description = "Make edges of a column in a file of vertices, as in Load.truck_id=ON:Truck.")
+  private List<String> foreignKeys = List.of();
+
+  @Option(
+      names = "--header",
+      paramLabel = "FILE=NAME,...",
+      description = "The columns of a file that doesn't start with them.")
+  private List<String> headers = List.of();
 
   @Parameters(paramLabel = "FILE.jsonl", description = "A commit on each line.")
   private List<Path> commits = List.of();
@@ -48,8 +69,22 @@ final class ImportCommand implements Callable<Integer> {
           "How CSV ids are read: integer, string, or auto (17 as an integer, 007 and A7 as strings).")
   private List<String> idTypes = List.of();
 
-  @Option(names = "--decimal-comma", description = "CSV numbers are written as 1.234,5.")
-  private boolean decimalComma;
+  @Option(
+      names = {"--skip-dangling-edges", "--skip-bad-relationships"},
+      description = "Leave out an edge to a vertex that doesn't exist, and load the rest.")
+  private boolean skipDanglingEdges;
+
+  @Option(
+      names = "--skip-duplicate-nodes",
+      description = "Load only the first row with each id, and don't merge the others into it.")
+  private boolean skipDuplicateVertices;
+
+  @Option(
+      names = "--merge-parallel-edges",
+      description = "Make one edge of rows that have the same ends and type, and no :KEY.")
+  private boolean mergeParallelEdges;
+
+  @Mixin private DialectOptions dialect;
 
   @Option(
       names = "--dry-run",
@@ -64,13 +99,8 @@ final class ImportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("name a file; see 'abreast import --help'");
     }
     long startNanos = System.nanoTime();
-    Map<String, IdType> byLabel = new HashMap<>();
-    idTypes.forEach(text -> byLabel.put(name(text), idType(value(text))));
-    IdType idType = byLabel.getOrDefault("", IdType.AUTO);
     System.err.println("Checking the files");
-    Import job =
-        new Import(
-            new Import.Input(csv(vertices), csv(edges), commits, idType, byLabel, decimalComma));
+    Import job = new Import(input());
     job.describe().forEach(System.out::println);
     if (!dryRun) {
       try (Client client = connection.client()) {
@@ -83,8 +113,53 @@ final class ImportCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  private static List<Import.Csv> csv(List<String> options) {
-    return options.stream().map(text -> new Import.Csv(name(text), Path.of(value(text)))).toList();
+  private Import.Input input() throws IOException {
+    Map<String, IdType> byLabel = new HashMap<>();
+    idTypes.forEach(text -> byLabel.put(name(text), idType(value(text))));
+    var rules =
+        new Import.Rules(
+            byLabel.getOrDefault("", IdType.AUTO),
+            byLabel,
+            skipDuplicateVertices,
+            mergeParallelEdges,
+            skipDanglingEdges);
+    for (String header : headers) {
+      if (Stream.concat(vertices.stream(), edges.stream())
+          .noneMatch(table -> value(table).equals(name(header)))) {
+        throw new IllegalArgumentException(
+            "--header is FILE=NAME,..., with FILE as --nodes or --edges has it, not " + header);
+      }
+    }
+    return new Import.Input(
+        tables(vertices),
+        tables(edges),
+        foreignKeys.stream().map(ImportCommand::foreignKey).toList(),
+        commits,
+        dialect.get(),
+        rules);
+  }
+
+  private List<Import.Csv> tables(List<String> options) throws IOException {
+    List<Import.Csv> tables = new ArrayList<>();
+    for (String option : options) {
+      List<String> header =
+          headers.stream()
+              .filter(text -> name(text).equals(value(option)))
+              .flatMap(text -> Stream.of(value(text).split(",", -1)))
+              .toList();
+      tables.add(new Import.Csv(name(option), FileList.expand(value(option)), header));
+    }
+    return tables;
+  }
+
+  private static Import.ForeignKey foreignKey(String text) {
+    Matcher parts = FOREIGN_KEY.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "--foreign-key is written as in Load.truck_id=ON:Truck, not " + text);
+    }
+    return new Import.ForeignKey(
+        parts.group(1), List.of(parts.group(2).split(",")), parts.group(3), parts.group(4));
   }
 
   private static IdType idType(String text) {

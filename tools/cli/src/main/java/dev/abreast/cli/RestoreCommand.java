@@ -39,7 +39,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (Graph graph = Backups.read(file)) {
       if (data == null) {
         try (Client client = connection.client()) {
-          long revision = new Export(graph, System.err::println).loadInto(client);
+          long revision = new Export(graph, System.err::println).loadInto(client, file);
           System.out.printf("Restored %s, up to revision %d%n", Backups.describe(graph), revision);
         }
       } else {

@@ -2,7 +2,6 @@ package dev.abreast.transfer;
 
 import static dev.abreast.transfer.TextFile.shown;
 
-import dev.abreast.model.EdgeId;
 import dev.abreast.model.Limits;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
@@ -13,14 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What the CSV files of one import hold: labels with their ids, and edge types. */
+/** The vertices in the CSV files of one import: their labels, and the ids of each. */
 final class Census {
   private static final int SAMPLED_IDS = 100;
 
   /** The vertices of one label. */
   private static final class Label {
     final HashBag ids = new HashBag();
+
+    /** The ids again, by the id space that their heading names. */
+    final Map<String, HashBag> idsBySpace = new HashMap<>();
+
     long integerIds;
     String lastStringId = "";
 
@@ -33,34 +38,38 @@ final class Census {
   private final Map<String, Label> labels = new LinkedHashMap<>();
   private final Map<String, Set<String>> labelsByGroup =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private final Map<String, HashBag> edgesByType = new LinkedHashMap<>();
+  private final Set<String> names = new LinkedHashSet<>();
+  private final boolean skipsDuplicates;
 
-  Census(IdType defaultIdType, Map<String, IdType> idTypes) {
-    this.defaultIdType = defaultIdType;
-    this.idTypes = new HashMap<>(idTypes);
+  Census(Import.Rules rules) {
+    defaultIdType = rules.idType();
+    idTypes = new HashMap<>(rules.idTypes());
+    skipsDuplicates = rules.skipDuplicateVertices();
   }
 
-  /** Notes that a file has vertices of a label, with ids in this column. */
-  void declare(String label, Heading idColumn) {
-    IdType.checkLength(label, "label", Limits.NAME_BYTES);
-    labels.computeIfAbsent(label, _ -> new Label());
-    for (String group : List.of("", label, idColumn.group())) {
-      labelsByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(label);
-    }
-    declareIdType(label, idColumn);
+  /** Notes that a file has vertices with these labels, which are known by the first. */
+  void declare(List<String> labelNames, IdColumns ids) {
+    String label = IdType.checkLength(labelNames.getFirst(), "label", Limits.NAME_BYTES);
+    label(label);
+    names.addAll(labelNames);
+    Stream.concat(Stream.of("", ids.first().group()), labelNames.stream())
+        .forEach(
+            group -> labelsByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(label));
+    declareIdType(label, ids);
   }
 
   /** Takes up an id type that a heading states, unless the command line has given one. */
-  void declareIdType(String label, Heading idColumn) {
-    String option = idColumn.option("id-type");
-    ValueType type = ValueType.named(option.isEmpty() ? idColumn.type() : option);
-    if (type != null && defaultIdType == IdType.AUTO) {
-      idTypes.putIfAbsent(label, type == ValueType.LONG ? IdType.INTEGER : IdType.STRING);
+  void declareIdType(String label, IdColumns ids) {
+    IdType stated = IdType.of(ids.first());
+    if (ids.isComposite()) {
+      idTypes.put(label, IdType.STRING);
+    } else if (stated != IdType.AUTO && defaultIdType == IdType.AUTO) {
+      idTypes.putIfAbsent(label, stated);
     }
   }
 
   Set<String> labels() {
-    return labels.keySet();
+    return names;
   }
 
   /** The labels that an id of this group may have. A group that no file has is itself a label. */
@@ -73,75 +82,95 @@ final class Census {
     return new VertexId(label, idTypes.getOrDefault(label, defaultIdType).parse(id));
   }
 
-  /** The vertex with this id, which the files must have under just one of several labels. */
-  VertexId vertex(List<String> candidates, String id) {
+  /** The vertex with this id, or null if the files have it under none of several labels. */
+  @Nullable VertexId vertex(List<String> candidates, String id) {
     if (candidates.size() == 1) {
       return vertex(candidates.getFirst(), id);
     }
-    long hash = HashBag.hash(0, IdType.AUTO.parse(id));
+    long hash = hashOfId(id);
     List<String> holders =
         candidates.stream().filter(label -> label(label).ids.contains(hash)).toList();
-    if (holders.size() != 1) {
+    if (holders.size() > 1) {
       throw new IllegalArgumentException(
           "the id %s is in %s; name the labels in the header, as in :START_ID(%s),:END_ID(%s)"
               .formatted(
-                  shown(id),
-                  holders.isEmpty() ? "none of the vertex files" : String.join(" and ", holders),
-                  candidates.getFirst(),
-                  candidates.getLast()));
+                  shown(id), String.join(" and ", holders), holders.getFirst(), holders.getLast()));
     }
-    return vertex(holders.getFirst(), id);
+    return holders.isEmpty() ? null : vertex(holders.getFirst(), id);
   }
 
-  void count(VertexId vertex) {
+  boolean has(VertexId vertex) {
+    Label label = labels.get(vertex.label());
+    return label != null && label.ids.contains(hashOfId(vertex.id()));
+  }
+
+  /** {@code space} is the name in {@code :ID(...)}, or empty. */
+  void count(VertexId vertex, String space) {
     Label label = label(vertex.label());
     Object id = vertex.id();
-    // A hash doesn't tell 17 from "17": within one label, an import has only one of them.
-    Object plain =
-        id instanceof String text && ValueType.isPlainInteger(text) ? Long.valueOf(text) : id;
-    label.ids.add(HashBag.hash(0, plain));
+    long hash = hashOfId(id);
+    label.ids.add(hash);
+    if (!space.isEmpty()) {
+      label.idsBySpace.computeIfAbsent(space, _ -> new HashBag()).add(hash);
+      label.idsBySpace.forEach((other, ids) -> {
+        if (!other.equals(space) && ids.contains(hash)) {
+          throw new IllegalArgumentException(
+              "the id %s is in both :ID(%s) and :ID(%s), which would be one %s; give each a label of its own"
+                  .formatted(shown(id.toString()), other, space, vertex.label()));
+        }
+      });
+    }
     if (id instanceof String text) {
       label.lastStringId = text;
     } else {
       label.integerIds++;
     }
-    if (plain instanceof Long && label.twins.size() < SAMPLED_IDS) {
-      label.twins.add(id instanceof Long ? id.toString() : plain);
+    if (label.twins.size() < SAMPLED_IDS && plain(id) instanceof Long number) {
+      label.twins.add(id instanceof Long ? id.toString() : number);
     }
   }
 
-  void count(EdgeId edge) {
-    long hash = HashBag.hash(0, edge.key());
-    for (VertexId end : List.of(edge.from(), edge.to())) {
-      hash = HashBag.hash(hash + end.label().hashCode(), end.id());
-    }
-    edgesByType
-        .computeIfAbsent(
-            IdType.checkLength(edge.type(), "edge type", Limits.NAME_BYTES), _ -> new HashBag())
-        .add(hash);
+  /** Is called once for each row, in order, after all have been counted. */
+  boolean isSkippedDuplicate(VertexId vertex) {
+    return skipsDuplicates && label(vertex.label()).ids.next(hashOfId(vertex.id())) > 1;
+  }
+
+  /** A hash doesn't tell 17 from "17": within one label, an import has only one of them. */
+  private static long hashOfId(Object id) {
+    return HashBag.hash(0, plain(id));
+  }
+
+  private static Object plain(Object id) {
+    return id instanceof String text && ValueType.isPlainInteger(text) ? Long.valueOf(text) : id;
   }
 
   /** Some of a label's ids in their other type: {@code "17"} where the import has 17. */
   List<Object> twins(String label) {
-    return label(label).twins;
+    return labels.containsKey(label) ? label(label).twins : List.of();
   }
 
-  /** A line for each label and each edge type. */
+  /** A line for each label. */
   List<String> describe() {
+    String fate = skipsDuplicates ? "skipped for" : "merged into";
     List<String> lines = new ArrayList<>();
-    labels.forEach((name, label) ->
-        lines.add(count(name, label.ids, "vertices", "id") + "; " + describeIds(label)));
-    edgesByType.forEach((type, edges) -> lines.add(count(type, edges, "edges", "ends and key")));
+    labels.forEach((name, label) -> {
+      long duplicates = label.ids.duplicates();
+      lines.add(
+          "%s: %,d vertices%s; %s"
+              .formatted(
+                  TextFile.plain(name),
+                  label.ids.size() - duplicates,
+                  aside(
+                      duplicates,
+                      "duplicate rows are " + fate + " an earlier one with the same id"),
+                  describeIds(label)));
+    });
     return lines;
   }
 
-  private static String count(String name, HashBag rows, String things, String identity) {
-    long duplicates = rows.duplicates();
-    return "%s: %,d %s".formatted(name.replaceAll("\\p{Cc}", "?"), rows.size() - duplicates, things)
-        + (duplicates == 0
-            ? ""
-            : " (%,d duplicate rows are merged into an earlier one with the same %s)"
-                .formatted(duplicates, identity));
+  /** A remark in brackets on some rows, unless there are none. */
+  static String aside(long rows, String remark) {
+    return rows == 0 ? "" : " (%,d %s)".formatted(rows, remark);
   }
 
   private static String describeIds(Label label) {

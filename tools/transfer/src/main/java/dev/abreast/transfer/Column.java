@@ -4,9 +4,12 @@ import static dev.abreast.transfer.TextFile.shown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.Limits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +30,28 @@ final class Column {
   /** Not every integer beyond this is a double. */
   private static final long MAX_EXACT_INTEGER = 1L << 53;
 
-  private record Example(long line, String text) {}
+  /** How programs write that there is no value. In a column of text, it may be text. */
+  private static final Set<String> NULL_WORDS =
+      Set.of("NULL", "null", "Null", "NA", "N/A", "n/a", "#N/A", "None", "NaN", "nan", "-");
+
+  private static final Pattern DATE =
+      Pattern.compile("\\d{1,4}[-/.]\\d\\d?[-/.]\\d{2,4}([ T]\\d\\d?:\\d\\d.*)?");
+
+  /** Such as $30, 12 kg or 5%, in any script's digits. */
+  private static final Pattern AMOUNT =
+      Pattern.compile("-?\\p{Sc}? ?\\p{Nd}[\\p{Nd}.,\uFF0E]*( ?[%\\p{Sc}]| \\p{L}{1,3})?");
+
+  /** A sum in a spreadsheet is rounded to about this share of itself. */
+  private static final double SUM_TOLERANCE = 1e-6;
+
+  private record Example(Row row, String text) {
+    long line() {
+      return row.line();
+    }
+  }
 
   private final Heading heading;
-  private final boolean decimalComma;
+  private final Dialect dialect;
   private final boolean isList;
   private final boolean isDeclared;
   private ValueType type;
@@ -39,25 +60,35 @@ final class Column {
   private long integers;
   private long decimals;
   private long booleans;
+  private long nullWords;
+  private double sum;
+  private boolean hasEmptyText;
+  private @Nullable Example firstNullWord;
+  private @Nullable Example firstLetterBoolean;
+  private @Nullable Example firstSpaced;
   private @Nullable Example firstLocalNumber;
   private @Nullable Example firstText;
   private @Nullable Example firstHugeInteger;
+
+  // Without decimal commas: numbers such as 1.500, for as long as every decimal is one.
+  private long thousandsLookalikes;
+  private @Nullable Example firstLookalike;
 
   // With decimal commas: 1.234, whose point parts thousands, and 1.5, whose point can't.
   private @Nullable Example firstThousandsPoint;
   private @Nullable Example firstDecimalPoint;
 
-  Column(Heading heading, boolean decimalComma) {
+  Column(Heading heading, Dialect dialect) {
     this.heading = heading;
-    this.decimalComma = decimalComma;
+    this.dialect = dialect;
     isList = heading.type().endsWith("[]");
     isDeclared = !heading.type().isEmpty();
     ValueType declared =
         isDeclared ? ValueType.named(heading.type().replace("[]", "")) : ValueType.STRING;
     if (declared == null) {
       throw new IllegalArgumentException(
-          "column %d has the type %s, which has no meaning here; use long, double, boolean or string"
-              .formatted(heading.index() + 1, shown(heading.type())));
+          "column %d, %s, has no place in this kind of file; give it a name, or call it :IGNORE"
+              .formatted(heading.index() + 1, shown(heading.text())));
     }
     if (name().getBytes(UTF_8).length > Limits.NAME_BYTES) {
       throw new IllegalArgumentException(
@@ -70,9 +101,22 @@ final class Column {
     return heading.name();
   }
 
-  void observe(long line, List<String> row) {
-    String text = row.get(heading.index());
+  /** Whether a field that should refer to a vertex is empty, or a word for null. */
+  static boolean isNothing(String text) {
+    return text.isEmpty() || text.equalsIgnoreCase("null");
+  }
+
+  void observe(Row row) {
+    String field = row.value(heading);
+    if (field == null) {
+      return;
+    }
+    String text = field.strip();
+    if (firstSpaced == null && text.length() != field.length() && !row.wasQuoted(heading)) {
+      firstSpaced = new Example(row, field);
+    }
     if (text.isEmpty()) {
+      hasEmptyText = true;
       return;
     }
     if (name().isEmpty()) {
@@ -80,83 +124,113 @@ final class Column {
           "column %d has a value but no name; name it in the header, or call it :IGNORE"
               .formatted(heading.index() + 1));
     }
-    values++;
-    if (decimalComma && text.indexOf('.') >= 0) {
-      observePoints(line, text);
+    if (isNullWord(text)) {
+      nullWords++;
+      if (firstNullWord == null) {
+        firstNullWord = new Example(row, text);
+      }
+      return;
     }
-    if (isDeclared) {
-      value(text);
-    } else {
-      classify(line, text);
+    values++;
+    if (dialect.decimalComma() && text.indexOf('.') >= 0) {
+      observePoints(row, text);
+    }
+    if (!isDeclared) {
+      classify(row, text);
+    } else if (value(field) instanceof Number number) {
+      sum += number.doubleValue();
     }
   }
 
-  private void observePoints(long line, String text) {
+  private boolean isNullWord(String text) {
+    return text.length() <= 4
+        && NULL_WORDS.contains(text)
+        && !(isDeclared && type == ValueType.DOUBLE && text.equals("NaN"));
+  }
+
+  private void observePoints(Row row, String text) {
     for (String element : elements(text)) {
       if (!DECIMAL_COMMA_NUMBER.matcher(element).matches()) {
         if (firstDecimalPoint == null && DECIMAL.matcher(element).matches()) {
-          firstDecimalPoint = new Example(line, element);
+          firstDecimalPoint = new Example(row, element);
         }
       } else if (firstThousandsPoint == null && element.contains(".")) {
-        firstThousandsPoint = new Example(line, element);
+        firstThousandsPoint = new Example(row, element);
       }
     }
   }
 
-  private void classify(long line, String text) {
+  private void classify(Row row, String text) {
     boolean mayBeNumber = text.charAt(0) <= '9';
     String number = mayBeNumber ? withDecimalPoint(text) : text;
     if (ValueType.isPlainInteger(number)) {
       integers++;
       long integer = Long.parseLong(number);
+      sum += (double) integer;
       if (firstHugeInteger == null
           && (integer > MAX_EXACT_INTEGER || integer < -MAX_EXACT_INTEGER)) {
-        firstHugeInteger = new Example(line, text);
+        firstHugeInteger = new Example(row, text);
       }
     } else if (mayBeNumber && DECIMAL.matcher(number).matches()) {
       decimals++;
+      sum += Double.parseDouble(number);
+      if (decimals == thousandsLookalikes + 1
+          && !dialect.decimalComma()
+          && LOCAL_NUMBER.matcher(text).matches()
+          && thousandsLookalikes++ == 0) {
+        firstLookalike = new Example(row, text);
+      }
     } else if (firstText != null) {
       return; // The column is text, and only its numbers are still counted.
-    } else if (ValueType.BOOLEAN.parse(text) != null) {
+    } else if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
       booleans++;
+    } else if (text.equals("t") || text.equals("f")) {
+      booleans++;
+      if (firstLetterBoolean == null) {
+        firstLetterBoolean = new Example(row, text);
+      }
     } else if (!LOCAL_NUMBER.matcher(text).matches()) {
-      firstText = new Example(line, text);
+      firstText = new Example(row, text);
     } else if (firstLocalNumber == null) {
-      firstLocalNumber = new Example(line, text);
+      firstLocalNumber = new Example(row, text);
     }
   }
 
-  void settle(TextFile file) {
-    if (!isDeclared && firstText == null) {
-      chooseType(file);
+  void settle() {
+    if (!isDeclared && firstText == null && values > 0) {
+      chooseType();
     }
     if (type == ValueType.DOUBLE && firstThousandsPoint != null && firstDecimalPoint != null) {
-      throw file.fault(
-          firstThousandsPoint.line(),
-          "--decimal-comma reads the point in %s as parting thousands, but line %d of column %s has %s: write all its numbers one way"
-              .formatted(
-                  shown(firstThousandsPoint.text()),
-                  firstDecimalPoint.line(),
-                  shown(name()),
-                  shown(firstDecimalPoint.text())));
+      throw firstThousandsPoint
+          .row()
+          .fault(
+              "--decimal-comma reads the point in %s as parting thousands, but line %d of column %s has %s: write all its numbers one way"
+                  .formatted(
+                      shown(firstThousandsPoint.text()),
+                      firstDecimalPoint.line(),
+                      shown(name()),
+                      shown(firstDecimalPoint.text())));
     }
     if (type == ValueType.DOUBLE && firstHugeInteger != null) {
-      throw file.fault(
-          firstHugeInteger.line(),
-          "%s may lose digits among the decimals of its column: call that %s, or %s"
-              .formatted(
-                  shown(firstHugeInteger.text()),
-                  shown(name() + ":double"),
-                  shown(name() + ":string")));
+      throw firstHugeInteger
+          .row()
+          .fault(
+              "%s may lose digits among the decimals of its column: call that %s, or %s"
+                  .formatted(
+                      shown(firstHugeInteger.text()),
+                      shown(name() + ":double"),
+                      shown(name() + ":string")));
     }
   }
 
-  private void chooseType(TextFile file) {
+  private void chooseType() {
     if (firstLocalNumber != null) {
-      throw file.fault(
-          firstLocalNumber.line(),
-          "%s in column %s can be read in several ways: pass --decimal-comma if 1.234,5 is how this file writes numbers, or remove the thousands separators, or call the column %s"
-              .formatted(shown(firstLocalNumber.text()), shown(name()), shown(name() + ":string")));
+      throw firstLocalNumber
+          .row()
+          .fault(
+              "%s in column %s can be read in several ways: pass --decimal-comma if 1.234,5 is how this file writes numbers, or remove the thousands separators, or call the column %s"
+                  .formatted(
+                      shown(firstLocalNumber.text()), shown(name()), shown(name() + ":string")));
     }
     if (integers + decimals == values) {
       type = decimals == 0 ? ValueType.LONG : ValueType.DOUBLE;
@@ -165,27 +239,73 @@ final class Column {
     }
   }
 
-  void putValue(List<String> row, Map<String, @Nullable Object> properties) {
-    String text = row.get(heading.index());
-    if (!text.isEmpty()) {
-      properties.put(name(), value(text));
+  /** After {@link #settle}: whether the last row has the sum of the others here. */
+  boolean endsWithSum(Row last) {
+    return valueIn(last) instanceof Number number
+        && number.doubleValue() != 0
+        && Math.abs(sum - 2 * number.doubleValue()) <= SUM_TOLERANCE * Math.abs(sum);
+  }
+
+  void putValue(Row row, Map<String, @Nullable Object> properties) {
+    Object value = valueIn(row);
+    if (value != null) {
+      properties.put(name(), value);
     }
+  }
+
+  private @Nullable Object valueIn(Row row) {
+    String field = row.value(heading);
+    if (field == null || name().isEmpty()) {
+      return null;
+    }
+    if (isText()) {
+      return field;
+    }
+    String text = field.strip();
+    return text.isEmpty() || isNullWord(text) ? null : value(field);
+  }
+
+  private boolean isText() {
+    return type == ValueType.STRING && !isList;
   }
 
   /** As a header would declare it, unless it has no values. */
   Optional<String> describe() {
-    return values == 0
+    return name().isEmpty() || (values == 0 && !(isText() && (nullWords > 0 || hasEmptyText)))
         ? Optional.empty()
-        : Optional.of(name().replaceAll("\\p{Cc}", "?") + ":" + type + (isList ? "[]" : ""));
+        : Optional.of(TextFile.plain(name()) + ":" + type + (isList ? "[]" : ""));
   }
 
-  /** Says why a column that has numbers was read as text. */
-  Optional<String> note() {
-    return Optional.ofNullable(firstText)
-        .filter(_ -> 2 * (integers + decimals) >= values)
-        .map(example ->
-            "%s is text, because line %d has %s"
-                .formatted(shown(name()), example.line(), shown(example.text())));
+  /** Says what may be a surprise in how the column was read. */
+  List<String> notes() {
+    List<String> notes = new ArrayList<>();
+    BiConsumer<@Nullable Example, String> note =
+        (example, words) -> {
+          if (example != null) {
+            notes.add(words.formatted(shown(name()), example.line(), shown(example.text())));
+          }
+        };
+    String example = firstText == null ? "" : firstText.text();
+    if (DATE.matcher(example).matches()) {
+      note.accept(
+          firstText, "%s is text, though line %d has %s; a date needs its type in the header");
+    } else if (2 * (integers + decimals) >= values || AMOUNT.matcher(example).matches()) {
+      note.accept(firstText, "%s is text, because line %d has %s");
+    }
+    if (type == ValueType.DOUBLE && integers > 0 && decimals == thousandsLookalikes) {
+      note.accept(
+          firstLookalike,
+          "%s has decimals, as on line %d: %s; --decimal-comma takes that point to part thousands");
+    }
+    if (!isText()) {
+      note.accept(firstNullWord, "%s has no value where, as on line %d, it has %s");
+      note.accept(firstLetterBoolean, "%s is boolean, as PostgreSQL writes it: line %d has %s");
+    } else {
+      note.accept(firstNullWord, "%s is text, and so on line %d is %s; --null makes that no value");
+      note.accept(
+          firstSpaced, "%s keeps space around its text, as on line %d: %s; --trim drops it");
+    }
+    return notes;
   }
 
   private Object value(String text) {
@@ -193,11 +313,15 @@ final class Column {
   }
 
   private List<String> elements(String text) {
-    return isList ? List.of(text.split(";", -1)) : List.of(text);
+    return isList ? dialect.elements(text) : List.of(text);
   }
 
   private Object scalar(String text) {
-    Object value = type.parse(type == ValueType.STRING ? text : withDecimalPoint(text));
+    Object value =
+        type.parse(
+            type == ValueType.LONG || type == ValueType.DOUBLE
+                ? withDecimalPoint(text.strip())
+                : text);
     if (value == null) {
       boolean hasComma = type == ValueType.DOUBLE && DECIMAL_COMMA_NUMBER.matcher(text).matches();
       throw new IllegalArgumentException(
@@ -212,7 +336,7 @@ final class Column {
   }
 
   private String withDecimalPoint(String text) {
-    return decimalComma && DECIMAL_COMMA_NUMBER.matcher(text).matches()
+    return dialect.decimalComma() && DECIMAL_COMMA_NUMBER.matcher(text).matches()
         ? text.replaceAll("[^-,\\d]", "").replace(',', '.')
         : text;
   }

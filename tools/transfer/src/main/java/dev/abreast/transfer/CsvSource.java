@@ -1,16 +1,19 @@
 package dev.abreast.transfer;
 
 import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A CSV file with a vertex or an edge on each row. */
+/** A CSV table with a vertex or an edge on each row. */
 final class CsvSource implements Source {
   /** Leaves room in a request for names, and for characters that JSON spells out. */
   private static final int MAX_ROW_CHARS = Limits.REQUEST_BYTES / 8;
@@ -18,58 +21,111 @@ final class CsvSource implements Source {
   /** What the rows mean, by their header. */
   interface Layout {
     /** Checks the columns that say which vertex or edge a row is, and counts it. */
-    void count(List<String> row);
+    void count(Row row);
 
-    Change change(List<String> row);
+    /** Checks the table as a whole, once every row has been counted. */
+    default void settle() {}
+
+    default List<String> describe() {
+      return List.of();
+    }
+
+    default @Nullable EdgeId edge(Row row) {
+      return null;
+    }
+
+    /** Is called once for each row, in order. A row that is skipped has no change. */
+    Optional<Change> change(Row row);
   }
 
   private record Columns(Header header, Layout layout) {}
 
-  private final CsvFile csv;
+  private final CsvTable table;
   private final Function<Header, Layout> layoutOf;
   private @Nullable Columns columns;
+  private List<String> notes = List.of();
   private long rows;
 
-  CsvSource(TextFile file, Function<Header, Layout> layoutOf) {
-    this.csv = new CsvFile(file);
+  /** The file that {@link #read} is in, whose lines its batches name. */
+  private @Nullable TextFile packing;
+
+  private Batch.@Nullable Packer packer;
+
+  CsvSource(CsvTable table, Function<Header, Layout> layoutOf) {
+    this.table = table;
     this.layoutOf = layoutOf;
   }
 
   @Override
   public long check() throws IOException {
-    csv.read(
-        (_, fields) -> {
-          Header header = new Header(fields);
-          columns = new Columns(header, layoutOf.apply(header));
-        },
-        (line, row) -> {
-          if (Header.chars(row) > MAX_ROW_CHARS) {
-            throw new IllegalArgumentException(
-                "this row has more than %,d characters".formatted(MAX_ROW_CHARS));
-          }
-          columns().layout().count(row);
-          columns().header().observe(line, row);
-          rows++;
-        });
-    columns().header().settle(csv.file);
+    notes =
+        table.read(
+            fields -> {
+              Header header = new Header(fields);
+              columns = new Columns(header, layoutOf.apply(header));
+            },
+            row -> {
+              if (row.chars() > MAX_ROW_CHARS) {
+                throw new IllegalArgumentException(
+                    "this row has more than %,d characters".formatted(MAX_ROW_CHARS));
+              }
+              columns().header().observe(row);
+              columns().layout().count(row);
+              rows++;
+            });
+    columns().header().settle();
+    columns().layout().settle();
     return rows;
   }
 
   @Override
   public List<String> describe() {
-    List<String> lines = new ArrayList<>(List.of("%s: %,d rows".formatted(csv.file.path(), rows)));
+    List<String> lines = new ArrayList<>(List.of("%s: %,d rows".formatted(table, rows)));
+    lines.addAll(columns().layout().describe());
     lines.addAll(columns().header().describe());
+    notes.forEach(note -> lines.add("  note: " + note));
     return lines;
   }
 
   @Override
   public void read(Consumer<Batch> out) throws IOException {
-    var packer = new Batch.Packer(csv.file::at, out);
     Layout layout = columns().layout();
-    csv.read(
-        (_, _) -> {},
-        (line, row) -> packer.add(line, List.of(layout.change(row)), Header.chars(row)));
-    packer.flush();
+    table.read(
+        _ -> {},
+        row ->
+            layout
+                .change(row)
+                .ifPresent(change ->
+                    packerFor(row.file(), out).add(row.line(), List.of(change), row.chars())));
+    flush();
+  }
+
+  void forEachEdge(BiConsumer<Row, EdgeId> out) throws IOException {
+    Layout layout = columns().layout();
+    table.read(
+        _ -> {},
+        row -> {
+          EdgeId edge = layout.edge(row);
+          if (edge != null) {
+            out.accept(row, edge);
+          }
+        });
+  }
+
+  private Batch.Packer packerFor(TextFile file, Consumer<Batch> out) {
+    if (packer == null || !file.equals(packing)) {
+      flush();
+      packing = file;
+      packer = new Batch.Packer(file::at, out);
+    }
+    return packer;
+  }
+
+  private void flush() {
+    if (packer != null) {
+      packer.flush();
+      packer = null;
+    }
   }
 
   private Columns columns() {

@@ -6,97 +6,120 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Reads rows of edges. */
+/** Reads rows of edges, or the edges that a foreign key makes of rows of vertices. */
 final class EdgeLayout implements CsvSource.Layout {
-  private static final List<String> FROM_WORDS = List.of("from", "source", "src", "start");
-  private static final List<String> TO_WORDS = List.of("to", "target", "dst", "end");
-
-  /** The column of one end, and the labels that its ids may have. */
-  private record End(Heading column, List<String> labels) {}
-
   private final Header header;
   private final Census census;
-  private final End from;
-  private final End to;
+  private final EdgeCensus edges;
+  private final Ends.Found ends;
+  private final boolean rowsAreVertices;
 
   /** Empty where each row has its own, in {@link #typeColumn}. */
   private final String type;
 
-  private final int typeColumn;
-  private final int keyColumn;
+  private final @Nullable Heading typeColumn;
+  private final @Nullable Heading keyColumn;
+
+  /** Whether rows with the same ends, type and key are one edge. */
+  private final boolean merges;
 
   /** {@code givenType} is the one on the command line, or empty. */
-  EdgeLayout(Header header, String givenType, Census census, boolean decimalComma) {
+  EdgeLayout(
+      Header header,
+      Ends.Found ends,
+      boolean rowsAreVertices,
+      String givenType,
+      EdgeCensus edges,
+      Dialect dialect) {
     this.header = header;
-    this.census = census;
-    from = takeEnd("start_id", FROM_WORDS);
-    to = takeEnd("end_id", TO_WORDS);
+    this.ends = ends;
+    this.rowsAreVertices = rowsAreVertices;
+    this.edges = edges;
+    census = edges.vertices();
+    for (Ends.End end : List.of(ends.from(), ends.to())) {
+      end.labels().forEach(label -> census.declareIdType(label, end.ids()));
+    }
     type = givenType;
-    typeColumn = header.takeType("type").map(Heading::index).orElse(-1);
-    keyColumn = header.takeType("key").map(Heading::index).orElse(-1);
-    if (type.isEmpty() && typeColumn < 0) {
+    if (ends.isForeignKey()) {
+      header.ignoreRest();
+    }
+    typeColumn = header.takeType("type").orElse(null);
+    if (type.isEmpty() && typeColumn == null) {
       throw header.lacks(":TYPE column; write --edges TYPE=FILE");
     }
-    header.takeProperties(decimalComma);
+    Optional<Heading> declaredKey = header.takeType("key");
+    merges = declaredKey.isPresent() || ends.isForeignKey() || edges.mergesParallel();
+    keyColumn =
+        declaredKey
+            .or(() -> merges ? Optional.empty() : header.peek(column -> column.isCalled("id")))
+            .orElse(null);
+    header.takeProperties(dialect);
   }
 
   @Override
-  public void count(List<String> row) {
-    census.count(edge(row));
+  public void count(Row row) {
+    EdgeId edge = edge(row);
+    if (edge != null) {
+      edges.count(edge, merges);
+    } else if (!refersToNothing(row)) {
+      edges.countUnknownEnd();
+    }
   }
 
   @Override
-  public Change change(List<String> row) {
-    return new Change.Link(edge(row), header.update(row));
+  public Optional<Change> change(Row row) {
+    EdgeId edge = edge(row);
+    return edge == null || edges.isDangling(edge)
+        ? Optional.empty()
+        : Optional.of(new Change.Link(merges ? edge : edges.apart(edge), header.update(row)));
   }
 
-  private End takeEnd(String declaredType, List<String> words) {
-    End end =
-        header
-            .takeType(declaredType)
-            .map(column -> new End(column, census.labelsOf(column.group())))
-            .or(() ->
-                header
-                    .take(column -> words.stream().anyMatch(column::refersTo))
-                    .map(column -> new End(column, census.labelsOf(""))))
-            .or(this::takeEndNamedForLabel)
-            .filter(found -> !found.labels().isEmpty())
-            .orElseThrow(() ->
-                header.lacks(
-                    "columns that tell the ends of an edge and their labels; call them as in"
-                        + " :START_ID(Load),:END_ID(Truck)"
-                        + (census.labels().isEmpty()
-                            ? ", or give the vertex files with --nodes in the same command"
-                            : "")));
-    end.labels().forEach(label -> census.declareIdType(label, end.column()));
-    return end;
+  @Override
+  public List<String> describe() {
+    return List.of(
+        "  edges go from %s to %s%s"
+            .formatted(
+                Ends.describe(ends.from()),
+                Ends.describe(ends.to()),
+                keyColumn == null ? "" : ", with the key " + TextFile.shown(keyColumn.text())));
   }
 
-  /**
-   * One of the first two columns, if it is called as a label of this import is: {@code load_id}.
-   */
-  private Optional<End> takeEndNamedForLabel() {
-    return header
-        .take(column -> column.index() < 2 && !labelsCalled(column).isEmpty())
-        .map(column -> new End(column, labelsCalled(column)));
-  }
-
-  private List<String> labelsCalled(Heading column) {
-    return census.labels().stream().filter(column::refersTo).toList();
-  }
-
-  private EdgeId edge(List<String> row) {
-    String ownType = typeColumn < 0 ? "" : row.get(typeColumn);
+  /** Null for a foreign key with no value, and for a row to skip as its end can't be told. */
+  @Override
+  public @Nullable EdgeId edge(Row row) {
+    if (refersToNothing(row)) {
+      return null;
+    }
+    String ownType = typeColumn == null ? "" : row.name(typeColumn);
     if (ownType.isEmpty() && type.isEmpty()) {
       throw new IllegalArgumentException("the edge's type is empty");
     }
-    String key =
-        keyColumn < 0 ? "" : IdType.checkLength(row.get(keyColumn), "key", Limits.ID_BYTES);
-    return new EdgeId(vertex(from, row), ownType.isEmpty() ? type : ownType, vertex(to, row), key);
+    String key = keyColumn == null ? "" : row.name(keyColumn);
+    IdType.checkLength(key, "key", Limits.ID_BYTES - (merges ? 0 : EdgeCensus.MAX_SUFFIX_BYTES));
+    VertexId from = vertex(ends.from(), row);
+    VertexId to = vertex(ends.to(), row);
+    return from == null || to == null
+        ? null
+        : new EdgeId(from, ownType.isEmpty() ? type : ownType, to, key);
   }
 
-  private VertexId vertex(End end, List<String> row) {
-    return census.vertex(end.labels(), row.get(end.column().index()));
+  private boolean refersToNothing(Row row) {
+    return rowsAreVertices
+        && (Column.isNothing(ends.to().ids().text(row)) || ends.from().ids().text(row).isEmpty());
+  }
+
+  private @Nullable VertexId vertex(Ends.End end, Row row) {
+    String id = end.ids().text(row);
+    VertexId vertex = id.isEmpty() ? null : census.vertex(end.labels(), id);
+    if (vertex == null && !edges.skipsDangling()) {
+      throw new IllegalArgumentException(
+          id.isEmpty()
+              ? "an id is empty; " + EdgeCensus.SKIP_ADVICE
+              : "the id %s is in none of the vertex files; to find it in the graph, name its label, as in :END_ID(%s), or else %s"
+                  .formatted(TextFile.shown(id), end.labels().getLast(), EdgeCensus.SKIP_ADVICE));
+    }
+    return vertex;
   }
 }

@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -92,22 +93,41 @@ public final class Export {
   /**
    * Loads the graph into a cluster that holds nothing, or only an interrupted run of this. Returns
    * the last revision.
+   *
+   * @param backup the file that the graph was read from. Two backups of one revision hold their
+   *     vertices in different orders, so a run goes on only from one on the same bytes
    */
-  public long loadInto(Client client) {
-    Bookmark bookmark =
-        Bookmark.of("backup " + graph.head().digest(), List.of(), Bookmark.readAll(client));
+  public long loadInto(Client client, Path backup) throws IOException {
+    List<Bookmark> existing = Bookmark.readAll(client);
+    Bookmark bookmark = Bookmark.of("backup " + TextFile.fingerprint(backup), List.of(), existing);
     Loader loader = new Loader(client, bookmark, newProgress());
-    if (bookmark.batches() == 0
-        && Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
-        && count > 0) {
+    long before = countVertices(client);
+    if (bookmark.batches() == 0 && before > 0) {
       throw new IllegalArgumentException(
-          "the cluster holds %,d vertices, and a backup is restored only into an empty one"
-              .formatted(count));
+          "the cluster holds %,d vertices, and a backup is restored only into an empty one%s"
+              .formatted(
+                  before,
+                  existing.isEmpty()
+                      ? ""
+                      : ". If a restore was interrupted, run it again with the very file that it had"));
     }
     forEachCommit(
         commit -> Batch.of(commit, 0, _ -> "the backup"),
         batch -> loader.add(batch, _ -> List.of()));
-    return loader.finish(List.of());
+    long revision = loader.finish(List.of());
+    long after = countVertices(client);
+    if (after < graph.stats().vertices()) {
+      throw new IOException(
+          "the backup has %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
+              .formatted(graph.stats().vertices(), after));
+    }
+    return revision;
+  }
+
+  private static long countVertices(Client client) {
+    return Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
+        ? count
+        : 0;
   }
 
   private Progress newProgress() {

@@ -1,8 +1,13 @@
 package dev.abreast.transfer;
 
+import dev.abreast.model.VertexId;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Counts duplicates among hundreds of millions of keys, in the eight bytes of each one's hash. */
 final class HashBag {
@@ -12,13 +17,17 @@ final class HashBag {
   private final LongArrayList[] parts = new LongArrayList[1 << PART_BITS];
   private long size;
   private boolean isSorted;
+  private @Nullable Long2IntOpenHashMap repeats;
 
   HashBag() {
     Arrays.setAll(parts, _ -> new LongArrayList());
   }
 
-  /** Folds a {@code Long} or a {@code String} into a hash. */
+  /** Folds a {@code Long}, a {@code String} or a {@code VertexId} into a hash. */
   static long hash(long seed, Object part) {
+    if (part instanceof VertexId vertex) {
+      return hash(hash(seed, vertex.label()), vertex.id());
+    }
     if (part instanceof Long number) {
       return HashCommon.murmurHash3(HashCommon.mix(seed + 1) + number);
     }
@@ -48,14 +57,39 @@ final class HashBag {
   }
 
   long duplicates() {
+    LongAdder duplicates = new LongAdder();
+    forEachDuplicate(_ -> duplicates.increment());
+    return duplicates.sum();
+  }
+
+  /** Once nothing more is added: whether any hash is in the bag twice. */
+  boolean hasRepeats() {
+    return !repeats().isEmpty();
+  }
+
+  /** Once nothing more is added: counts a hash's turns from 1, in memory for the repeated alone. */
+  int next(long hash) {
+    return repeats().containsKey(hash) ? repeats().addTo(hash, 1) + 1 : 1;
+  }
+
+  private Long2IntOpenHashMap repeats() {
+    if (repeats == null) {
+      var found = new Long2IntOpenHashMap();
+      forEachDuplicate(hash -> found.put(hash, 0));
+      repeats = found;
+    }
+    return repeats;
+  }
+
+  private void forEachDuplicate(LongConsumer out) {
     sort();
-    long duplicates = 0;
     for (LongArrayList part : parts) {
       for (int i = 1; i < part.size(); i++) {
-        duplicates += part.getLong(i) == part.getLong(i - 1) ? 1 : 0;
+        if (part.getLong(i) == part.getLong(i - 1)) {
+          out.accept(part.getLong(i));
+        }
       }
     }
-    return duplicates;
   }
 
   private void sort() {

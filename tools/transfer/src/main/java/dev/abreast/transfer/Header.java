@@ -1,6 +1,7 @@
 package dev.abreast.transfer;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.abreast.model.Update;
 import java.util.ArrayList;
@@ -11,26 +12,74 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a CSV file. Those that aren't taken for another purpose are properties. */
 final class Header {
+  private static final Set<String> ROLES =
+      Set.of("id", "start_id", "end_id", "label", "type", "key", "ignore");
+
+  private final List<Heading> all = new ArrayList<>();
   private final List<Heading> free = new ArrayList<>();
+  private final List<Heading> taken = new ArrayList<>();
   private final List<Column> properties = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
   private final String text;
+  private boolean hasSpacedName;
 
   Header(List<String> fields) {
     text = TextFile.shown(String.join(",", fields));
-    for (String field : fields) {
-      free.add(Heading.parse(free.size(), field));
-    }
-    free.removeIf(heading -> heading.type().equals("ignore"));
+    fields.forEach(field -> all.add(Heading.parse(all.size(), field)));
+    // Beside dc:creator, dc:date and dc:type are names too.
+    Set<String> prefixes =
+        all.stream().filter(Header::hasNoKnownType).map(Heading::name).collect(toSet());
+    all.replaceAll(heading ->
+        !heading.type().isEmpty() && prefixes.contains(heading.name()) ? asName(heading) : heading);
+    putAllBack();
+  }
+
+  private static boolean hasNoKnownType(Heading heading) {
+    return !heading.name().isEmpty()
+        && !heading.type().isEmpty()
+        && !ROLES.contains(heading.type())
+        && ValueType.named(heading.type().replace("[]", "")) == null;
+  }
+
+  private Heading asName(Heading heading) {
+    notes.add(
+        "%s is taken as a name, with no type in it".formatted(TextFile.shown(heading.text())));
+    return heading.asName();
+  }
+
+  void putAllBack() {
+    taken.clear();
+    free.clear();
+    all.stream().filter(heading -> !heading.type().equals("ignore")).forEach(free::add);
+  }
+
+  void ignoreRest() {
+    free.clear();
+  }
+
+  List<Heading> free() {
+    return free;
+  }
+
+  /** The column with this name, whether or not it is free. */
+  Optional<Heading> find(String name) {
+    return all.stream().filter(heading -> heading.name().equals(name)).findFirst();
+  }
+
+  Optional<Heading> peek(Predicate<Heading> fits) {
+    return free.stream().filter(fits).findFirst();
   }
 
   /** Takes the first column that fits. */
   Optional<Heading> take(Predicate<Heading> fits) {
-    Optional<Heading> found = free.stream().filter(fits).findFirst();
+    Optional<Heading> found = peek(fits);
     found.ifPresent(free::remove);
+    found.ifPresent(taken::add);
     return found;
   }
 
@@ -38,38 +87,64 @@ final class Header {
     return take(heading -> heading.type().equals(type));
   }
 
+  List<Heading> takeAllOfType(String type) {
+    List<Heading> found = free.stream().filter(heading -> heading.type().equals(type)).toList();
+    free.removeAll(found);
+    taken.addAll(found);
+    return found;
+  }
+
+  Optional<IdColumns> takeIds(String type) {
+    return Optional.of(takeAllOfType(type)).filter(parts -> !parts.isEmpty()).map(IdColumns::new);
+  }
+
   IllegalArgumentException lacks(String what) {
     return new IllegalArgumentException(
-        "the header, %s, has no %s. If this is not the header, remove all lines above that"
+        "the header, %s, has no %s. If this is not the header, remove all lines above that, or if the file has none, give it with --header"
             .formatted(text, what));
   }
 
   /** Makes properties of the columns that are left. */
-  List<Column> takeProperties(boolean decimalComma) {
+  List<Column> takeProperties(Dialect dialect) {
     Set<String> names = new HashSet<>();
-    for (Heading heading : free) {
+    for (Heading left : free) {
+      Heading heading = ROLES.contains(left.type()) && !left.name().isEmpty() ? asName(left) : left;
       if (!heading.name().isEmpty() && !names.add(heading.name())) {
         throw new IllegalArgumentException(
             "two columns are called " + TextFile.shown(heading.name()));
       }
-      properties.add(new Column(heading, decimalComma));
+      properties.add(new Column(heading, dialect));
     }
     return properties;
   }
 
-  void observe(long line, List<String> row) {
+  void observe(Row row) {
     for (Column column : properties) {
-      column.observe(line, row);
+      column.observe(row);
+    }
+    for (int i = 0; i < taken.size() && !hasSpacedName; i++) {
+      String field = row.value(taken.get(i));
+      if (field != null && field.length() != row.name(taken.get(i)).length()) {
+        hasSpacedName = true;
+        notes.add(
+            "space around an id, label, type or key is dropped unless it is quoted, as from %s on line %d"
+                .formatted(TextFile.shown(field), row.line()));
+      }
     }
   }
 
   /** Settles the columns' types, once every row has been observed. */
-  void settle(TextFile file) {
-    properties.forEach(column -> column.settle(file));
+  void settle() {
+    properties.forEach(Column::settle);
+  }
+
+  /** Whether the last row has, in some column, the sum of those above it. */
+  boolean hasSum(Row last) {
+    return properties.stream().anyMatch(column -> column.endsWithSum(last));
   }
 
   /** A row's properties, in a map that the caller may add to. An empty field sets nothing. */
-  Map<String, @Nullable Object> values(List<String> row) {
+  Map<String, @Nullable Object> values(Row row) {
     Map<String, @Nullable Object> values = HashMap.newHashMap(properties.size());
     for (Column column : properties) {
       column.putValue(row, values);
@@ -77,7 +152,7 @@ final class Header {
     return values;
   }
 
-  Update update(List<String> row) {
+  Update update(Row row) {
     return properties.isEmpty() ? Update.NONE : Update.setting(values(row));
   }
 
@@ -86,7 +161,8 @@ final class Header {
     String list =
         properties.stream().map(Column::describe).flatMap(Optional::stream).collect(joining(", "));
     List<String> lines = new ArrayList<>(list.isEmpty() ? List.of() : List.of("  " + list));
-    properties.forEach(column -> column.note().ifPresent(note -> lines.add("  note: " + note)));
+    Stream.concat(notes.stream(), properties.stream().flatMap(column -> column.notes().stream()))
+        .forEach(note -> lines.add("  note: " + note));
     String awkward =
         properties.stream()
             .map(Column::name)
@@ -102,14 +178,6 @@ final class Header {
   private static String inCypher(String name) {
     return name.matches("\\p{L}[\\p{L}\\p{N}_]*")
         ? name
-        : "`" + name.replace("`", "``").replaceAll("\\p{Cc}", "?") + "`";
-  }
-
-  static int chars(List<String> row) {
-    int chars = 0;
-    for (String field : row) {
-      chars += field.length();
-    }
-    return chars;
+        : "`" + TextFile.plain(name.replace("`", "``")) + "`";
   }
 }

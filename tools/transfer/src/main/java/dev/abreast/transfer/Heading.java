@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  *
  * @param type in lower case, with {@code []} after it for a list
  */
-record Heading(int index, String name, String type, String group, String options) {
+record Heading(int index, String text, String name, String type, String group, String options) {
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(.*?)\\s*(?::\\s*([A-Za-z_]+(?:\\[])?)\\s*(?:\\((.*)\\))?\\s*(?:\\{(.*)})?)?",
@@ -25,17 +25,24 @@ record Heading(int index, String name, String type, String group, String options
     }
     return new Heading(
         index,
+        text.strip(),
         parts.group(1),
         requireNonNullElse(parts.group(2), "").toLowerCase(Locale.ROOT),
         requireNonNullElse(parts.group(3), "").strip(),
         requireNonNullElse(parts.group(4), ""));
   }
 
-  /** The value of {@code key} among the options, in lower case, or empty. */
+  /** The same column, with its whole text as its name: {@code dc:creator} has no type. */
+  Heading asName() {
+    return new Heading(index, text, text, "", "", "");
+  }
+
+  /** The value of {@code key} among the options, or empty. */
   String option(String key) {
     Matcher value =
-        Pattern.compile(key + "\\s*:\\s*'?(\\w+)", Pattern.CASE_INSENSITIVE).matcher(options);
-    return value.find() ? value.group(1).toLowerCase(Locale.ROOT) : "";
+        Pattern.compile("(?:^|,)\\s*" + key + "\\s*:\\s*'?([^',]*)", Pattern.CASE_INSENSITIVE)
+            .matcher(options);
+    return value.find() ? value.group(1).strip() : "";
   }
 
   /** Whether the name is {@code word}, whatever its case and punctuation. */

@@ -4,6 +4,7 @@ import static dev.abreast.transfer.TextFile.shown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.Limits;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** How the text of an id in a CSV file is read. The integer 17 and the string "17" differ. */
@@ -18,6 +19,13 @@ public enum IdType {
 
   /** What a spreadsheet makes of an integer: 17.0, or 1.23E+11. */
   private static final Pattern MANGLED = Pattern.compile("-?\\d+[.,]0+|\\d([.,]\\d+)?E\\+\\d+");
+
+  /** The type that a heading states. */
+  static IdType of(Heading column) {
+    String option = column.option("id-type").toLowerCase(Locale.ROOT);
+    ValueType type = ValueType.named(option.isEmpty() ? column.type() : option);
+    return type == null ? AUTO : type == ValueType.LONG ? INTEGER : STRING;
+  }
 
   Object parse(String text) {
     if (text.isEmpty()) {

@@ -7,55 +7,89 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Loads files into a cluster: those of vertices first, then of edges, then of commits. */
 public final class Import {
   /**
-   * A CSV file.
+   * A table in one or more CSV files.
    *
-   * @param name the label or the edge type of its rows, or empty if the file says
+   * @param name the labels or the edge type of its rows, or empty if the files say
+   * @param header the names of the columns, or empty if the first file starts with them
    */
-  public record Csv(String name, Path file) {}
+  public record Csv(String name, List<Path> files, List<String> header) {}
+
+  /** Columns of the vertices with {@code label} that hold the id of one with {@code target}. */
+  public record ForeignKey(String label, List<String> columns, String type, String target) {}
 
   /**
-   * What to load, and how to read it.
+   * How rows become vertices and edges.
    *
    * @param idTypes exceptions to {@code idType}, by label
-   * @param decimalComma whether CSV files write numbers as 1.234,5
+   * @param skipDuplicateVertices whether the first row with an id wins; else all are merged
+   * @param mergeParallelEdges whether rows with the same ends and type, and no key, are one edge
+   * @param skipDanglingEdges whether an edge to no vertex is left out; else it refuses the import
    */
+  public record Rules(
+      IdType idType,
+      Map<String, IdType> idTypes,
+      boolean skipDuplicateVertices,
+      boolean mergeParallelEdges,
+      boolean skipDanglingEdges) {
+    public Rules {
+      idTypes = new TreeMap<>(idTypes);
+    }
+  }
+
+  /** What to load, and how to read it. */
   public record Input(
       List<Csv> vertices,
       List<Csv> edges,
+      List<ForeignKey> foreignKeys,
       List<Path> commits,
-      IdType idType,
-      Map<String, IdType> idTypes,
-      boolean decimalComma) {}
+      Dialect dialect,
+      Rules rules) {}
+
+  /** Tells which of a label's ids the graph has. */
+  interface Lookup {
+    List<Object> existing(String label, List<Object> ids);
+  }
 
   private final Input input;
   private final Census census;
+  private final EdgeCensus edges;
   private final List<Source> sources = new ArrayList<>();
+  private final List<CsvSource> edgeSources = new ArrayList<>();
   private final Reruns reruns = new Reruns();
   private final StringBuilder fingerprint = new StringBuilder();
   private long changes;
+  private long loaded;
 
   /** Reads and checks every file. */
   public Import(Input input) throws IOException {
     this.input = input;
-    census = new Census(input.idType(), input.idTypes());
-    boolean comma = input.decimalComma();
-    fingerprint.append(List.of(input.idType(), new TreeMap<>(input.idTypes()), comma));
+    Rules rules = input.rules();
+    Dialect dialect = input.dialect();
+    census = new Census(rules);
+    edges = new EdgeCensus(census, rules);
+    fingerprint.append(List.of(rules.idType(), rules.idTypes(), dialect.decimalComma()));
     for (Csv csv : input.vertices()) {
-      TextFile file = open("vertices " + csv.name(), csv.file());
       sources.add(
-          new CsvSource(file, header -> new VertexLayout(header, csv.name(), census, comma)));
+          new CsvSource(
+              open("vertices " + csv.name(), csv),
+              header -> new VertexLayout(header, csv.name(), census, dialect)));
     }
     for (Csv csv : input.edges()) {
-      TextFile file = open("edges " + csv.name(), csv.file());
-      sources.add(new CsvSource(file, header -> new EdgeLayout(header, csv.name(), census, comma)));
+      addEdges(csv);
     }
+    for (ForeignKey key : input.foreignKeys()) {
+      addEdges(key);
+    }
+    sources.addAll(edgeSources);
     for (Path path : input.commits()) {
       String before = fingerprint.toString();
       CommitFile file = new CommitFile(open("commits", path));
@@ -67,16 +101,53 @@ public final class Import {
     }
   }
 
+  private void addEdges(Csv csv) throws IOException {
+    String owner =
+        input.vertices().stream()
+            .filter(vertices -> vertices.files().equals(csv.files()))
+            .map(Csv::name)
+            .findFirst()
+            .orElse(null);
+    addEdges(open("edges " + csv.name(), csv), csv.name(), owner != null, ends -> ends.find(owner));
+  }
+
+  private void addEdges(ForeignKey key) throws IOException {
+    List<Csv> tables =
+        input.vertices().stream()
+            .filter(csv -> List.of(csv.name().split(":")).contains(key.label()))
+            .toList();
+    if (tables.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--foreign-key names %s, but there is no --nodes %1$s=FILE".formatted(key.label()));
+    }
+    for (Csv csv : tables) {
+      addEdges(open(key.toString(), csv), key.type(), true, ends -> ends.find(csv.name(), key));
+    }
+  }
+
+  private void addEdges(
+      CsvTable table, String type, boolean rowsAreVertices, Function<Ends, Ends.Found> find) {
+    edgeSources.add(
+        new CsvSource(
+            table,
+            header -> {
+              Ends.Found ends = find.apply(new Ends(header, census));
+              return new EdgeLayout(header, ends, rowsAreVertices, type, edges, input.dialect());
+            }));
+  }
+
   /** What the files were taken to hold, in lines for the user. */
   public List<String> describe() {
     List<String> lines = new ArrayList<>();
     sources.forEach(source -> lines.addAll(source.describe()));
     lines.addAll(census.describe());
+    lines.addAll(edges.describe());
     return lines;
   }
 
+  /** How many changes the files hold, or once they are loaded, how many were not skipped. */
   public long changes() {
-    return changes;
+    return loaded > 0 ? loaded : changes;
   }
 
   /**
@@ -88,20 +159,26 @@ public final class Import {
   public long load(Client client, Consumer<String> report) throws IOException {
     List<Bookmark> existing = Bookmark.readAll(client);
     Reruns.Start start = reruns.findStart(existing);
-    String work = fingerprint + (start == null ? "" : " after " + start.refusal().id());
+    Lookup graph = (label, ids) -> existing(client, label, ids);
+    if (start == null) {
+      findDanglingEdges(graph).forEach(report);
+    }
+    String work =
+        fingerprint + edges.fingerprint() + (start == null ? "" : " after " + start.refusal().id());
     Bookmark bookmark = Bookmark.of(work, reruns.unrepeatableFiles(), existing);
     if (bookmark.batches() > 0) {
       report.accept("Going on where an earlier run stopped");
     } else {
       reruns.refuseRepeats(existing, start);
       if (start == null) {
-        census.labels().forEach(label -> refuseTwins(client, label));
+        census.labels().forEach(label -> refuseTwins(graph, label));
       } else {
         report.accept("Going on from " + start + ", where an earlier run was refused");
       }
     }
     List<Change> done = start == null ? List.of() : List.of(start.refusal().delete());
-    Loader loader = new Loader(client, bookmark, new Progress(changes, report));
+    Progress progress = new Progress(changes, report);
+    Loader loader = new Loader(client, bookmark, progress);
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
       int source = i;
       Consumer<Batch> out =
@@ -115,7 +192,13 @@ public final class Import {
         sources.get(source).read(out);
       }
     }
-    return loader.finish(done);
+    long revision = loader.finish(done);
+    loaded = progress.done();
+    return revision;
+  }
+
+  List<String> findDanglingEdges(Lookup graph) throws IOException {
+    return new DanglingEdges(edges, graph).find(edgeSources);
   }
 
   void read(Consumer<Batch> out) throws IOException {
@@ -124,21 +207,38 @@ public final class Import {
     }
   }
 
+  private CsvTable open(String use, Csv csv) throws IOException {
+    fingerprint.append(List.of(input.dialect(), input.rules(), csv.header()));
+    List<TextFile> files = new ArrayList<>();
+    for (Path path : csv.files()) {
+      files.add(open(use, path));
+    }
+    return new CsvTable(files, csv.header(), input.dialect());
+  }
+
   private TextFile open(String use, Path path) throws IOException {
     TextFile file = new TextFile(path);
     fingerprint.append('\n').append(use).append(' ').append(file.fingerprint());
     return file;
   }
 
-  /** Keeps 17 from becoming a second truck beside "17", unless the user has named the type. */
-  private void refuseTwins(Client client, String label) {
-    if (input.idTypes().getOrDefault(label, input.idType()) != IdType.AUTO) {
-      return;
-    }
+  private static List<Object> existing(Client client, String label, List<Object> ids) {
     String query =
         "UNWIND $ids AS id MATCH (v:`%s` {id: id}) RETURN v.id".formatted(label.replace("`", "``"));
-    Object twin = Loader.firstValue(client, query, Map.of("ids", census.twins(label)));
-    if (twin != null) {
+    return Loader.rows(client, query, Map.of("ids", ids)).stream()
+        .map(row -> Objects.requireNonNull(row.getFirst()))
+        .toList();
+  }
+
+  /** Keeps 17 from becoming a second truck beside "17", unless the user has named the type. */
+  private void refuseTwins(Lookup graph, String label) {
+    Rules rules = input.rules();
+    if (rules.idTypes().getOrDefault(label, rules.idType()) != IdType.AUTO) {
+      return;
+    }
+    List<Object> twins = graph.existing(label, census.twins(label));
+    if (!twins.isEmpty()) {
+      Object twin = twins.getFirst();
       String has = twin instanceof String ? "string" : "integer";
       throw new IllegalArgumentException(
           "the graph has a %s with the %s id %s, and this import would add a second with that id as another type; pass --id-type %s=%s to update the one that is there"

@@ -18,6 +18,10 @@ final class Progress {
     this.out = out;
   }
 
+  long done() {
+    return done;
+  }
+
   void add(long changes) {
     done += changes;
     long now = System.nanoTime();

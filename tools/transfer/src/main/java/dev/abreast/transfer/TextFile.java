@@ -51,6 +51,10 @@ record TextFile(Path path) {
 
   /** Stands for the file's bytes. */
   String fingerprint() throws IOException {
+    return fingerprint(path);
+  }
+
+  static String fingerprint(Path path) throws IOException {
     try (var in = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
       return in.transferTo(OutputStream.nullOutputStream()) + ":" + in.getChecksum().getValue();
     }
@@ -79,7 +83,11 @@ record TextFile(Path path) {
   /** Quotes a piece of a file for a message, short and harmless to a terminal. */
   static String shown(String text) {
     String start = text.length() > SHOWN_CHARS ? text.substring(0, SHOWN_CHARS) + "..." : text;
-    return '"' + start.replaceAll("\\p{Cc}", "?") + '"';
+    return '"' + plain(start) + '"';
+  }
+
+  static String plain(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
   }
 
   private InputStream open() throws IOException {

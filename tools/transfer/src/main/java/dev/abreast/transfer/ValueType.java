@@ -9,20 +9,28 @@ enum ValueType {
   LONG,
   DOUBLE,
   BOOLEAN,
-  STRING;
+  STRING,
+  DATE,
+  DATETIME,
+  LOCALDATETIME,
+  TIME,
+  LOCALTIME,
+  DURATION,
+  POINT;
 
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(Infinity|NaN|(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?)");
   private static final int MAX_SAFE_DIGITS = 18;
 
-  /** The type that a header calls so, or null. There are no date types, so dates stay text. */
+  /** The type that a header calls so, or null. */
   static @Nullable ValueType named(String name) {
     return switch (name) {
       case "long", "int", "integer", "short", "byte" -> LONG;
       case "double", "float" -> DOUBLE;
       case "boolean" -> BOOLEAN;
-      case "string", "char", "point", "duration" -> STRING;
-      case "date", "time", "datetime", "localtime", "localdatetime" -> STRING;
+      case "string", "char" -> STRING;
+      case "date", "datetime", "localdatetime", "time", "localtime", "duration", "point" ->
+          valueOf(name.toUpperCase(Locale.ROOT));
       default -> null;
     };
   }
@@ -49,11 +57,15 @@ enum ValueType {
       case DOUBLE -> NUMBER.matcher(text.strip()).matches() ? Double.valueOf(text) : null;
       case BOOLEAN ->
           switch (text.strip().toLowerCase(Locale.ROOT)) {
-            case "true" -> true;
-            case "false" -> false;
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
             default -> null;
           };
       case STRING -> text;
+      case DATE, DATETIME, LOCALDATETIME, TIME, LOCALTIME, DURATION, POINT ->
+          throw new IllegalArgumentException(
+              "a property can't be a %s, and as text %s would not compare as one; declare its column :string if text is what you want"
+                  .formatted(this, TextFile.shown(text)));
     };
   }
 

@@ -1,11 +1,11 @@
 package dev.abreast.transfer;
 
 import dev.abreast.model.Change;
-import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,46 +13,28 @@ import org.jspecify.annotations.Nullable;
 final class VertexLayout implements CsvSource.Layout {
   private final Header header;
   private final Census census;
-  private final Heading idColumn;
-  private final Set<String> declared = new HashSet<>();
-
-  /** Empty where each row has its own, in {@link #labelColumn}. */
-  private final String label;
-
-  private final int labelColumn;
+  private final IdColumns ids;
+  private final Labels labels;
+  private final Set<List<String>> declared = new HashSet<>();
+  private final TotalRow totalRow = new TotalRow();
 
   /** An id column with another name than {@code id} is a property of that name too. */
-  private final boolean idIsProperty;
+  private final List<Heading> idProperties;
 
-  /** {@code givenLabel} is the one on the command line, or empty. */
-  VertexLayout(Header header, String givenLabel, Census census, boolean decimalComma) {
+  /** {@code givenLabels} is what the command line says, or empty. */
+  VertexLayout(Header header, String givenLabels, Census census, Dialect dialect) {
     this.header = header;
     this.census = census;
-    idColumn =
-        header
-            .takeType("id")
-            .or(() -> header.take(heading -> heading.isCalled("id")))
-            .or(() ->
-                header.take(
-                    heading -> !givenLabel.isEmpty() && heading.isCalled(givenLabel + "id")))
-            .orElseThrow(() ->
-                header.lacks(
-                    "id column; call one \"id\", or add \":ID\" to its name"
-                        + (givenLabel.isEmpty() ? ", and write --nodes LABEL=FILE" : "")));
-    idIsProperty = !idColumn.name().isEmpty() && !idColumn.isCalled("id");
-    labelColumn = header.takeType("label").map(Heading::index).orElse(-1);
-    if (givenLabel.isEmpty() && labelColumn < 0) {
-      label = idColumn.group();
-      if (label.isEmpty()) {
-        throw header.lacks("label; write --nodes LABEL=FILE");
-      }
-    } else {
-      label = givenLabel;
+    ids = takeIds(header, givenLabels);
+    labels = new Labels(header, givenLabels, ids.first(), dialect);
+    idProperties =
+        ids.parts().stream()
+            .filter(part -> !part.name().isEmpty() && !part.isCalled("id"))
+            .toList();
+    if (!labels.ofEveryRow().isEmpty()) {
+      declare(labels.ofEveryRow());
     }
-    if (!label.isEmpty()) {
-      declare(label);
-    }
-    for (Column column : header.takeProperties(decimalComma)) {
+    for (Column column : header.takeProperties(dialect)) {
       if (column.name().equals("id")) {
         throw new IllegalArgumentException(
             "only the id column may be called \"id\"; rename the other one");
@@ -60,36 +42,56 @@ final class VertexLayout implements CsvSource.Layout {
     }
   }
 
-  @Override
-  public void count(List<String> row) {
-    if (label.isEmpty()) {
-      declare(row.get(labelColumn));
-    }
-    census.count(vertex(row));
+  static IdColumns takeIds(Header header, String givenLabels) {
+    List<String> names = givenLabels.isEmpty() ? List.of() : List.of(givenLabels.split(":"));
+    return header
+        .takeIds("id")
+        .or(() -> header.take(heading -> heading.isCalled("id")).map(IdColumns::of))
+        .or(() ->
+            header
+                .take(heading -> names.stream().anyMatch(label -> heading.isCalled(label + "id")))
+                .map(IdColumns::of))
+        .orElseThrow(() ->
+            header.lacks(
+                "id column; call one \"id\", or add \":ID\" to its name"
+                    + (givenLabels.isEmpty() ? ", and write --nodes LABEL=FILE" : "")));
+  }
+
+  VertexId vertex(Row row) {
+    return census.vertex(labels.of(row).getFirst(), ids.text(row));
   }
 
   @Override
-  public Change change(List<String> row) {
+  public void count(Row row) {
+    declare(labels.of(row));
     VertexId vertex = vertex(row);
+    census.count(vertex, ids.first().group());
+    totalRow.observe(row, vertex.id());
+  }
+
+  @Override
+  public void settle() {
+    totalRow.refuse(header);
+  }
+
+  @Override
+  public Optional<Change> change(Row row) {
+    VertexId vertex = vertex(row);
+    if (census.isSkippedDuplicate(vertex)) {
+      return Optional.empty();
+    }
     Map<String, @Nullable Object> values = header.values(row);
-    if (idIsProperty) {
-      values.put(idColumn.name(), vertex.id());
+    for (Heading part : idProperties) {
+      values.put(
+          part.name(), ids.isComposite() ? IdType.of(part).parse(row.name(part)) : vertex.id());
     }
-    return new Change.Put(vertex, Update.setting(values));
+    return Optional.of(new Change.Put(vertex, Labels.update(labels.of(row), values)));
   }
 
-  private VertexId vertex(List<String> row) {
-    return census.vertex(label.isEmpty() ? row.get(labelColumn) : label, row.get(idColumn.index()));
-  }
-
-  private void declare(String name) {
-    if (name.isEmpty() || (label.isEmpty() && name.contains(";"))) {
-      throw new IllegalArgumentException(
-          "a vertex has exactly one label, not %s; --nodes LABEL=FILE gives one to every row"
-              .formatted(TextFile.shown(name)));
-    }
-    if (declared.add(name)) {
-      census.declare(name, idColumn);
+  private void declare(List<String> names) {
+    if (declared.add(names)) {
+      Labels.update(names, Map.of());
+      census.declare(names, ids);
     }
   }
 }

@@ -2,45 +2,32 @@ package dev.abreast.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.Committed;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files go through an import into a graph, and are read back as its export. */
-class ImportTest {
+class ImportTest extends WithFiles {
   private static final String TRUCKS =
       """
       {"do":[{"put":["Truck",17],"set":{"kg":1.5,"name":"Zoë, \\"Z\\""}},\
       {"put":["Truck","007"],"set":{"kg":2.0}}]}
       """;
-
-  @TempDir private Path folder;
-  private final List<Import.Csv> vertices = new ArrayList<>();
-  private final List<Import.Csv> edges = new ArrayList<>();
-  private final List<Path> commits = new ArrayList<>();
-  private IdType idType = IdType.AUTO;
-  private boolean decimalComma;
-  private List<String> summary;
 
   @ParameterizedTest
   @ValueSource(
@@ -51,6 +38,10 @@ class ImportTest {
         "\n\n:id;name;kg;\n17;Zoë, \"Z\";1.5;\n007;;2;\n",
         "sep=;\nid;name;kg\n17;Zoë, \"Z\";1.5\n007;;2",
         "Truck ID:IGNORE\tid\tname\tkg\nx\t17\tZoë, \"Z\"\t1.5\ny\t007\t\t2.0\n",
+        "# Trucks, \"all\n#\nid,name,kg\n17,\"Zoë, \"\"Z\"\"\",1.5\n# a, b, c\n007,\\N,2\n",
+        "id,name,kg\n17,\"Zoë, \"\"Z\"\"\", 1.5\n# sold\n 007 ,,2 \n",
+        "id, name, kg\n17, \"Zoë, \"\"Z\"\"\", 1.5\n007, , 2\n",
+        "\"id\",\"name\",\"kg\"\n\"17\",\"Zoë, \"\"Z\"\"\",\"1.5\"\n\"007\",\"\",\"2\"\n",
         "id | name | kg\r17 | Zoë, \"Z\" | 1.5\r007 | | 2\r"
       })
   void aFileAsPeopleSaveItReadsLikeACleanOne(String text) throws IOException {
@@ -68,7 +59,16 @@ class ImportTest {
           name,kg/a,1                     | 1 | no id column
           Trucks of 2026//id,kg/1,2       | 1 | no id column
           id,kg,kg/1,2,3                  | 1 | two columns
-          id,kg:heavy/1,2                 | 1 | "heavy"
+          id,:TYPE/1,2                    | 1 | no place
+          id,name/1,'a'/2,'b c'           | 2 | --quote
+          'id','name'/1,a                 | 1 | --quote
+          id,name/1,'a, b'                | 2 | --quote
+          id,kg/1,10/2,20/Total,30        | 4 | totals
+          id,kg/1,10/2,20/Alle,30         | 4 | totals
+          id,kg/a,1.5/b,2/Grand Total,3.5 | 4 | totals
+          id,due:date/1,2026-11-03        | 2 | can't be a date
+          id,:LABEL/1,Truck/2,Van         | 3 | has only one
+          id,:LABEL/1,"A,B"               | 2 | --array-delimiter
           plate:ID,id/1,2                 | 1 | only the id column
           id,kg/1,2/2,3,4                 | 3 | 3 fields
           id,kg/1,2/2                     | 3 | 1 fields
@@ -93,9 +93,9 @@ class ImportTest {
   @Test
   void anotherEncodingIsNamed() throws IOException {
     addVertices("Truck", "");
-    Files.writeString(vertices.getFirst().file(), "id,name\n1,a\n2,Zoë\n", ISO_8859_1);
+    Files.writeString(vertices.getFirst().files().getFirst(), "id,name\n1,a\n2,Zoë\n", ISO_8859_1);
     assertRefused("line 3", "save the file as UTF-8");
-    Files.writeString(vertices.getFirst().file(), "id,name\n1,a\n", UTF_16);
+    Files.writeString(vertices.getFirst().files().getFirst(), "id,name\n1,a\n", UTF_16);
     assertRefused("line 1", "save the file as UTF-8");
   }
 
@@ -124,14 +124,14 @@ class ImportTest {
 
   @Test
   void decimalCommasAreReadWhenAskedFor() throws IOException {
-    decimalComma = true;
+    dialect = new Dialect(null, null, null, ';', List.of(), false, true);
     addVertices("A", "id;kg;n:double\n1;1.234,5;0,5\n");
     assertThat(load()).contains("{\"kg\":1234.5,\"n\":0.5}");
   }
 
   @Test
   void aPointThatCannotPartThousandsIsADecimalOne() throws IOException {
-    decimalComma = true;
+    dialect = new Dialect(null, null, null, ';', List.of(), false, true);
     addVertices("A", "id;n:double\n1;0.125\n");
     assertThat(load()).contains("{\"n\":0.125}");
   }
@@ -139,7 +139,7 @@ class ImportTest {
   @ParameterizedTest
   @ValueSource(strings = {"lat", "lat:double", "lat:double[]"})
   void aColumnWhosePointsMeanTwoThingsIsRefused(String heading) throws IOException {
-    decimalComma = true;
+    dialect = new Dialect(null, null, null, ';', List.of(), false, true);
     addVertices("A", "id;" + heading + "\n1;40.12\n2;40.123\n");
     assertRefused("line 3", "\"40.123\"", "line 2");
   }
@@ -148,6 +148,9 @@ class ImportTest {
   @ValueSource(
       strings = {
         ":START_ID(L),:END_ID(truck),since:long\n5,17,9",
+        "since,load_id,truck_id\n9,5,17",
+        "load_id,since,truck_id\n5,9,17",
+        "to_truck,since,from_load_id\n17,9,5",
         "since,:end_id,:Start_Id\n9,17,5",
         "from,to,since\n5,17,9",
         "load_id,Truck,since\n5,17,9"
@@ -174,7 +177,7 @@ class ImportTest {
     String expected = load();
     assertThat(expected)
         .contains("{\"ref\":\"5\"}", "[[\"Load\",\"5\"],\"NEXT\",[\"Load\",\"5\"]]");
-    Files.writeString(vertices.getFirst().file(), "ref:ID\n5");
+    Files.writeString(vertices.getFirst().files().getFirst(), "ref:ID\n5");
     idType = IdType.STRING;
     assertThat(load()).isEqualTo(expected);
   }
@@ -225,43 +228,22 @@ class ImportTest {
     assertThat(load().equals(export)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1700000000000000001", "1e6"})
+  void aListThatFilledARequestIsExportedAsOne(String element) throws IOException {
+    int count = (Limits.REQUEST_BYTES - 1000) / (element.length() + 1);
+    String line =
+        "{\"do\":[{\"put\":[\"A\",1],\"set\":{\"l\":[%s]}}]}\n"
+            .formatted(String.join(",", Collections.nCopies(Math.min(count, 1_700_000), element)));
+    commits.add(write(line));
+    assertThat(load().equals(line)).isTrue();
+  }
+
   @Test
   void aFaultyCommitIsRefusedWithItsLine() throws IOException {
     commits.add(write("{\"do\":[]}\n\n{\"do\":[{\"put\":[\"A\",1],\"sett\":{}}]}"));
     assertRefused("line 3", "sett");
     commits.set(0, write("[\n{\"do\":[]}\n]"));
     assertRefused("line 1", "each line must be one commit");
-  }
-
-  private void addVertices(String label, String text) throws IOException {
-    vertices.add(new Import.Csv(label, write(text)));
-  }
-
-  private void addEdges(String type, String text) throws IOException {
-    edges.add(new Import.Csv(type, write(text)));
-  }
-
-  private Path write(String text) throws IOException {
-    String name = Integer.toString(vertices.size() + edges.size() + commits.size());
-    return Files.writeString(folder.resolve(name), text);
-  }
-
-  private Import check() throws IOException {
-    return new Import(new Import.Input(vertices, edges, commits, idType, Map.of(), decimalComma));
-  }
-
-  private String load() throws IOException {
-    Import job = check();
-    summary = job.describe();
-    try (Graph graph = new Graph()) {
-      job.read(batch -> assertThat(graph.apply(0, batch.commit())).isInstanceOf(Committed.class));
-      var out = new ByteArrayOutputStream();
-      new Export(graph, _ -> {}).writeTo(out);
-      return out.toString(UTF_8);
-    }
-  }
-
-  private void assertRefused(String... words) {
-    assertThatIllegalArgumentException().isThrownBy(this::check).withMessageContainingAll(words);
   }
 }

@@ -1,0 +1,130 @@
+package dev.abreast.transfer;
+
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Limits;
+import dev.abreast.model.VertexId;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The edges in the CSV files of one import: how many of each type, the parallel, the dangling. */
+final class EdgeCensus {
+  static final String SKIP_ADVICE = "pass --skip-dangling-edges to leave out such rows";
+
+  /** What {@link #apart} may add to a key. */
+  static final int MAX_SUFFIX_BYTES = 11;
+
+  /** The rows of one type: those that are one edge if they are alike, and those that never are. */
+  private record Rows(HashBag merging, HashBag separate) {}
+
+  private final Census vertices;
+  private final Import.Rules rules;
+  private final Map<String, Rows> byType = new LinkedHashMap<>();
+  private final LongSet missingEnds = new LongOpenHashSet();
+  private long rowsWithOutsideEnds;
+  private long rowsWithUnknownEnds;
+
+  EdgeCensus(Census vertices, Import.Rules rules) {
+    this.vertices = vertices;
+    this.rules = rules;
+  }
+
+  Census vertices() {
+    return vertices;
+  }
+
+  boolean mergesParallel() {
+    return rules.mergeParallelEdges();
+  }
+
+  boolean skipsDangling() {
+    return rules.skipDanglingEdges();
+  }
+
+  void count(EdgeId edge, boolean merges) {
+    Rows rows =
+        byType.computeIfAbsent(
+            IdType.checkLength(edge.type(), "edge type", Limits.NAME_BYTES),
+            _ -> new Rows(new HashBag(), new HashBag()));
+    (merges ? rows.merging() : rows.separate()).add(hash(edge));
+    if (!vertices.has(edge.from()) || !vertices.has(edge.to())) {
+      rowsWithOutsideEnds++;
+    }
+  }
+
+  /** Counts a row that is skipped, since an end is empty, or in none of several labels. */
+  void countUnknownEnd() {
+    rowsWithUnknownEnds++;
+  }
+
+  /** Whether some edges end at vertices that the files don't have. */
+  boolean hasOutsideEnds() {
+    return rowsWithOutsideEnds > 0;
+  }
+
+  /** Notes that the graph doesn't have such a vertex either. */
+  void addMissing(VertexId end) {
+    missingEnds.add(HashBag.hash(0, end));
+  }
+
+  boolean isDangling(EdgeId edge) {
+    return !missingEnds.isEmpty()
+        && (missingEnds.contains(HashBag.hash(0, edge.from()))
+            || missingEnds.contains(HashBag.hash(0, edge.to())));
+  }
+
+  /** Stands for the missing vertices, on which the batches depend. */
+  String fingerprint() {
+    return missingEnds.isEmpty() ? "" : " without " + missingEnds.longStream().sum();
+  }
+
+  /**
+   * The edge for the next row with these ends, type and key. The first keeps its key, and later
+   * ones get {@code #2}, {@code #3} and so on after it, so loading a file again changes nothing.
+   */
+  EdgeId apart(EdgeId edge) {
+    Rows rows = byType.get(edge.type());
+    int number =
+        rows == null || !rows.separate().hasRepeats() ? 1 : rows.separate().next(hash(edge));
+    return number == 1
+        ? edge
+        : new EdgeId(edge.from(), edge.type(), edge.to(), edge.key() + "#" + number);
+  }
+
+  /** A line for each edge type, and any notes. */
+  List<String> describe() {
+    List<String> lines = new ArrayList<>();
+    byType.forEach((type, rows) -> {
+      long merged = rows.merging().duplicates();
+      long parallel = rows.separate().duplicates();
+      lines.add(
+          "%s: %,d edges"
+                  .formatted(
+                      TextFile.plain(type), rows.merging().size() - merged + rows.separate().size())
+              + Census.aside(
+                  merged,
+                  "duplicate rows are merged into an earlier one with the same ends and key")
+              + Census.aside(
+                  parallel,
+                  "are parallel to an earlier one, and get #2, #3 and so on in their keys; --merge-parallel-edges would merge them"));
+    });
+    if (rowsWithUnknownEnds > 0) {
+      lines.add(
+          "note: %,d rows are skipped, as an end is empty or in none of the vertex files"
+              .formatted(rowsWithUnknownEnds));
+    }
+    if (rowsWithOutsideEnds > 0) {
+      lines.add(
+          "note: %,d edges have an end in none of the vertex files, which the graph must have"
+              .formatted(rowsWithOutsideEnds));
+    }
+    return lines;
+  }
+
+  private static long hash(EdgeId edge) {
+    return HashBag.hash(HashBag.hash(HashBag.hash(0, edge.key()), edge.from()), edge.to());
+  }
+}

@@ -1,0 +1,74 @@
+package dev.abreast.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Committed;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gathers the files and options of an import, loads them into a graph, and gives its export. */
+abstract class WithFiles {
+  @TempDir Path folder;
+  final List<Import.Csv> vertices = new ArrayList<>();
+  final List<Import.Csv> edges = new ArrayList<>();
+  final List<Import.ForeignKey> foreignKeys = new ArrayList<>();
+  final List<Path> commits = new ArrayList<>();
+  Dialect dialect = Dialect.DEFAULT;
+  IdType idType = IdType.AUTO;
+  boolean skipDuplicates;
+  boolean mergeParallel;
+  boolean skipDangling;
+  List<String> summary;
+  private int files;
+
+  void addVertices(String label, String text) throws IOException {
+    vertices.add(new Import.Csv(label, List.of(write(text)), List.of()));
+  }
+
+  void addEdges(String type, String text) throws IOException {
+    edges.add(new Import.Csv(type, List.of(write(text)), List.of()));
+  }
+
+  Path write(String text) throws IOException {
+    return Files.writeString(folder.resolve(Integer.toString(files++)), text);
+  }
+
+  Import check() throws IOException {
+    var rules = new Import.Rules(idType, Map.of(), skipDuplicates, mergeParallel, skipDangling);
+    return new Import(new Import.Input(vertices, edges, foreignKeys, commits, dialect, rules));
+  }
+
+  String load() throws IOException {
+    Import job = check();
+    summary = job.describe();
+    job.findDanglingEdges((_, _) -> List.of());
+    try (Graph graph = new Graph()) {
+      job.read(batch -> assertThat(graph.apply(0, batch.commit())).isInstanceOf(Committed.class));
+      var out = new ByteArrayOutputStream();
+      new Export(graph, _ -> {}).writeTo(out);
+      return out.toString(UTF_8);
+    }
+  }
+
+  /** As {@link #load}, with single quotes for double ones. */
+  String loaded() throws IOException {
+    return load().replace('"', '\'');
+  }
+
+  void assertNoted(String... words) {
+    assertThat(String.join("\n", summary)).contains(words);
+  }
+
+  void assertRefused(String... words) {
+    assertThatIllegalArgumentException().isThrownBy(this::check).withMessageContainingAll(words);
+  }
+}
