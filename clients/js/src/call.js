@@ -1,5 +1,6 @@
 /** @import { Failure, Message, Operation } from "./messages.js" */
 /** @import { Session } from "./session.js" */
+/** @import { Turn } from "./writer.js" */
 import { AbreastError } from "./error.js";
 import { encode } from "./json.js";
 import { Suspicion } from "./suspicion.js";
@@ -18,6 +19,7 @@ const SETTLING = [
   "expired",
   "seq_reused",
   "too_large",
+  "graph_full",
 ];
 
 /**
@@ -26,9 +28,10 @@ const SETTLING = [
  * @param {Session} session
  * @param {{ op: string, writer?: string, seq?: number }} request
  * @param {Op} answerOp
+ * @param {Turn} [turn] that of a commit which must apply in order
  * @returns {Promise<Extract<Message, { op: Op }>>}
  */
-export function call(session, request, answerOp) {
+export function call(session, request, answerOp, turn) {
   return new Promise((resolve, reject) => {
     const id = session.newId();
     const text = encode({ ...request, id });
@@ -48,23 +51,36 @@ export function call(session, request, answerOp) {
       session.fail(operation, lastRefusal ?? { code: "unavailable", message });
     }, session.timeoutMs);
 
+    function finish() {
+      clearTimeout(timeout);
+      turn?.leave();
+      session.start(operation.next);
+    }
+
     /** @type {Operation} */
     const operation = {
       served: false,
       suspicion: request.op === "commit" ? undefined : new Suspicion(),
+      get next() {
+        return turn?.after?.operation;
+      },
       attempt() {
+        if (turn && !turn.take()) return undefined;
         firstSentHere ??= performance.now();
         inFlight = true;
-        return [id, text];
+        if (!turn || !session.link.hasFeature("follows")) return [id, text];
+        return [id, `{"follows":${turn.before?.seq ?? 0},${text.slice(1)}`];
       },
       receive(message) {
         if (message.op !== answerOp) return;
         session.remove(operation);
-        clearTimeout(timeout);
+        finish();
         resolve(/** @type {Extract<Message, { op: Op }>} */ (message));
       },
       refused(failure) {
         inFlight = false;
+        turn?.attemptEnded(failure.code === "out_of_order");
+        if (failure.code === "out_of_order") return false;
         inDoubt ||= failure.code === "unknown_outcome";
         lastRefusal = failure;
         // Moving sends every call again, which would feed an overload.
@@ -75,10 +91,11 @@ export function call(session, request, answerOp) {
         inDoubt ||= inFlight;
         inFlight = false;
         firstSentHere = undefined;
+        turn?.attemptEnded(false);
         if (lastRefusal) patienceMs = LATER_PATIENCE_MS;
       },
       failed(error, answered) {
-        clearTimeout(timeout);
+        finish();
         const mayApply = answered ? inDoubt && !SETTLING.includes(error.code) : inDoubt || inFlight;
         if (request.op !== "commit" || !mayApply) return reject(error);
         const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;
@@ -89,6 +106,7 @@ export function call(session, request, answerOp) {
         reject(new AbreastError({ code: "unknown_outcome", message }));
       },
     };
+    turn?.join(operation);
     session.add(operation);
   });
 }

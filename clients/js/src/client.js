@@ -4,6 +4,7 @@ import { refuseOthers, report } from "./error.js";
 import { Feed } from "./feed.js";
 import { Session } from "./session.js";
 import { Watch } from "./watch.js";
+import { Writer } from "./writer.js";
 
 /**
  * A watched group. It follows its client from node to node.
@@ -23,8 +24,7 @@ import { Watch } from "./watch.js";
 /** A connection to a cluster that moves to another node when its own fails. */
 export class Client {
   #session;
-  #writer = `w-${[...crypto.getRandomValues(new Uint32Array(3))].map((n) => n.toString(36)).join("-")}`;
-  #lastSeq = 0;
+  #writer = new Writer();
 
   /**
    * @param {string | readonly string[]} urls
@@ -58,14 +58,16 @@ export class Client {
 
   /**
    * Applies a commit at most once, sending it again through failures. It fails with
-   * `unknown_outcome` if it may have applied; any other failure means that it never will.
+   * `unknown_outcome` if it may have applied; any other failure means that it never will. Commits
+   * apply in the order of the calls, except those that bring their own `writer`.
    * @param {Commit} commit
    * @returns {Promise<Committed>}
    */
   async commit(commit) {
-    const key = commit.writer === undefined && { writer: this.#writer, seq: ++this.#lastSeq };
+    const turn = commit.writer === undefined ? this.#writer.nextTurn() : undefined;
+    const key = turn && { writer: this.#writer.name, seq: turn.seq };
     const request = { ...commit, ...key, op: "commit" };
-    const { revision, time } = await call(this.#session, request, "committed");
+    const { revision, time } = await call(this.#session, request, "committed", turn);
     return { revision, time };
   }
 

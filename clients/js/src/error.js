@@ -23,7 +23,7 @@ export class ProtocolViolation extends Error {}
  * @param {Failure} failure
  */
 export function isTransient({ code }) {
-  return ["overloaded", "unavailable", "behind", "unknown_outcome"].includes(code);
+  return ["overloaded", "unavailable", "behind", "unknown_outcome", "out_of_order"].includes(code);
 }
 
 /**

@@ -86,6 +86,14 @@ export class Link {
     return this.#current?.hello?.node ?? "";
   }
 
+  /**
+   * Whether the node in use has an addition to the protocol.
+   * @param {string} name
+   */
+  hasFeature(name) {
+    return this.#current?.hello?.features?.includes(name) ?? false;
+  }
+
   /** @param {string} request */
   send(request) {
     if (this.#current?.hello) this.#current.send(request);

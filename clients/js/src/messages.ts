@@ -18,6 +18,7 @@ export interface Hello {
   node: string;
   revision: number;
   time?: number;
+  features?: string[];
   nodes?: string[];
 }
 
@@ -62,7 +63,9 @@ export interface Operation {
   readonly lasts?: boolean;
   /** Present if it has a node evaluate queries. */
   readonly suspicion?: Suspicion | undefined;
-  /** The id and text of the next attempt, unless it has failed instead. */
+  /** The one that may be waiting for this one to be sent. */
+  readonly next?: Operation | undefined;
+  /** The id and text of the next attempt, unless it has failed or must wait its turn. */
   attempt(): [id: number, request: string] | undefined;
   receive(message: Message): void;
   /** Hears of each message that may show that a lag is over. */

@@ -49,17 +49,16 @@ export class Session {
       },
       onConnected: ({ revision }) => {
         this.newestRevision = Math.max(this.newestRevision, revision);
-        for (const operation of this.#operations.keys()) this.#start(operation);
+        for (const operation of this.#operations.keys()) this.start(operation);
       },
       onSlowMessage: (ms) => {
         if (this.delay.onWait(ms)) this.reviewGroups();
       },
       onMessage: (message) => this.#route(message),
       onDisconnected: (reason, loss) => {
-        this.#attempts.clear();
         this.delay.disconnected();
-        for (const [operation, { retry }] of [...this.#operations]) {
-          clearTimeout(retry);
+        for (const operation of [...this.#operations.keys()]) {
+          this.#forgetAttempt(operation);
           operation.suspicion?.disconnected(loss);
           operation.disconnected(reason);
         }
@@ -86,7 +85,7 @@ export class Session {
     }
     this.#operations.set(operation, { id: 0, failures: 0, retry: undefined, paused: false });
     if (operation.lasts) this.#subscriptions.add(operation);
-    this.#start(operation);
+    this.start(operation);
   }
 
   /**
@@ -108,7 +107,7 @@ export class Session {
     const progress = this.#operations.get(operation);
     if (!progress?.paused) return;
     progress.paused = false;
-    this.#start(operation);
+    this.start(operation);
   }
 
   /** Has every group look again at whether it is live. */
@@ -156,26 +155,46 @@ export class Session {
     const progress = this.#operations.get(operation);
     if (!progress) return;
     clearTimeout(progress.retry);
+    progress.retry = undefined;
     this.#attempts.delete(progress.id);
   }
 
+  /**
+   * Makes an attempt at an operation that is due one, and at those that waited for it.
+   * @param {Operation | undefined} first
+   */
+  start(first) {
+    for (let next = first; next && this.#attempt(next); ) next = next.next;
+  }
+
   /** @param {Operation} operation */
-  #start(operation) {
+  #attempt(operation) {
     const progress = this.#operations.get(operation);
-    if (!progress || progress.paused || !this.link.node || this.#attempts.has(progress.id)) return;
+    if (!progress || !this.link.node) return false;
+    if (progress.paused || progress.retry || this.#attempts.has(progress.id)) return false;
     const holdMs = operation.suspicion?.holdMs(this.link.nodeName) ?? 0;
-    clearTimeout(progress.retry);
-    if (holdMs > 0) {
-      progress.retry = setTimeout(() => this.#start(operation), holdMs);
-      return;
-    }
-    const attempt = operation.attempt();
-    if (!attempt) return;
+    if (holdMs > 0) this.#startIn(holdMs, operation);
+    const attempt = holdMs > 0 ? undefined : operation.attempt();
+    if (!attempt) return false;
     const [id, request] = attempt;
     progress.id = id;
     operation.suspicion?.started();
     this.#attempts.set(id, operation);
     this.link.send(request);
+    return true;
+  }
+
+  /**
+   * @param {number} waitMs
+   * @param {Operation} operation
+   */
+  #startIn(waitMs, operation) {
+    const progress = this.#operations.get(operation);
+    if (!progress) return;
+    progress.retry = setTimeout(() => {
+      progress.retry = undefined;
+      this.start(operation);
+    }, waitMs);
   }
 
   /** @param {Message} message */
@@ -224,8 +243,8 @@ export class Session {
       return;
     }
     const progress = this.#operations.get(operation);
-    if (!progress) return;
+    if (!progress || failure.code === "out_of_order") return this.start(operation);
     const waitMs = (failure.retry_after_ms ?? 0) + backoffMs(25, 400, progress.failures++);
-    progress.retry = setTimeout(() => this.#start(operation), waitMs);
+    this.#startIn(waitMs, operation);
   }
 }

@@ -1,11 +1,15 @@
 package dev.abreast.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +25,8 @@ final class Call<T extends Response> extends Operation {
 
   private final byte[] request;
   private final Class<T> answerType;
-  private final @Nullable RetryKey retryKey;
+  private @Nullable RetryKey retryKey;
+  private @Nullable Turn turn;
   private Environment.Timer timeout = Environment.Timer.NONE;
   private @Nullable Long firstSentHereMillis;
   private @Nullable Failure lastRefusal;
@@ -31,27 +36,62 @@ final class Call<T extends Response> extends Operation {
   /** Whether an attempt that is over may have been applied. */
   private boolean inDoubt;
 
-  /** {@code retryKey} is that of a commit, and null for a request that changes nothing. */
-  Call(Session session, long id, byte[] request, Class<T> answerType, @Nullable RetryKey retryKey) {
-    super(session, retryKey == null);
-    this.id = id;
-    this.request = request;
+  Call(Session session, Request request, Class<T> answerType) {
+    super(session, !(request instanceof Request.Commit));
+    id = request.id();
+    this.request = Client.encode(request);
     this.answerType = answerType;
-    this.retryKey = retryKey;
+    retryKey = request instanceof Request.Commit commit ? commit.commit().retryKey() : null;
   }
 
-  void begin() {
+  /** A commit that has no retry key gets the next of {@code writer}, and applies in its turn. */
+  void begin(Turn.Writer writer) {
+    if (answerType == Response.Committed.class && retryKey == null) {
+      turn = new Turn(writer, this);
+      retryKey = turn.key;
+    }
     timeout = session.environment.schedule(session.timeoutMillis, this::timeOut);
     session.add(this);
   }
 
   @Override
   void start() {
+    if (turn != null && !turn.take()) {
+      return;
+    }
     if (firstSentHereMillis == null) {
       firstSentHereMillis = session.environment.monotonicMillis();
     }
     inFlight = true;
-    session.attempt(this, id, request);
+    boolean withFollows = session.link.hasFeature("follows");
+    session.attempt(this, id, turn == null ? request : with(turn.fields(withFollows)));
+  }
+
+  /** The request, with these fields at its end. */
+  private byte[] with(String fields) {
+    byte[] end = ("," + fields + "}").getBytes(UTF_8);
+    int kept = request.length - 1;
+    return ByteBuffer.allocate(kept + end.length).put(request, 0, kept).put(end).array();
+  }
+
+  @Override
+  @Nullable Operation next() {
+    return turn == null ? null : turn.next();
+  }
+
+  private void finish() {
+    timeout.cancel();
+    if (turn != null) {
+      turn.leave();
+      session.start(turn.next());
+    }
+  }
+
+  private void endAttempt(boolean wasEarly) {
+    inFlight = false;
+    if (turn != null) {
+      turn.onAttemptEnded(wasEarly);
+    }
   }
 
   @Override
@@ -64,7 +104,7 @@ final class Call<T extends Response> extends Operation {
     }
     session.remove(this);
     session.link.confirmWorking();
-    timeout.cancel();
+    finish();
     answer.complete(answerType.cast(response));
   }
 
@@ -75,16 +115,26 @@ final class Call<T extends Response> extends Operation {
     // These come from the log, which looks up the retry key first, so they settle every attempt.
     inDoubt &=
         switch (failure.code()) {
-          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED, SEQ_REUSED, TOO_LARGE -> false;
+          case GUARD_FAILED,
+              MISSING_VERTEX,
+              BAD_VALUE,
+              EXPIRED,
+              SEQ_REUSED,
+              TOO_LARGE,
+              GRAPH_FULL ->
+              false;
           default -> true;
         };
   }
 
   @Override
   void onRefused(Failure failure) {
-    inFlight = false;
+    boolean wasEarly = failure.code() == ErrorCode.OUT_OF_ORDER;
+    endAttempt(wasEarly);
     inDoubt |= failure.code() == ErrorCode.UNKNOWN_OUTCOME;
-    lastRefusal = failure;
+    if (!wasEarly) {
+      lastRefusal = failure;
+    }
   }
 
   /** Whether to try another node. Moving sends every call again, which would feed an overload. */
@@ -97,7 +147,7 @@ final class Call<T extends Response> extends Operation {
   @Override
   void onDisconnected(String reason) {
     inDoubt |= inFlight;
-    inFlight = false;
+    endAttempt(false);
     firstSentHereMillis = null;
     if (lastRefusal != null) {
       patienceMillis = LATER_PATIENCE_MILLIS;
@@ -113,7 +163,7 @@ final class Call<T extends Response> extends Operation {
 
   @Override
   void onFailed(Failure failure) {
-    timeout.cancel();
+    finish();
     if (retryKey != null && (inDoubt || inFlight)) {
       // A refusal's own words may say that its attempt applied nothing, which would mislead.
       String cause =

@@ -7,7 +7,6 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
-import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +39,18 @@ import org.jspecify.annotations.Nullable;
  * with an {@link AbreastException}. A request past the size limit throws one at once.
  */
 public final class Client implements AutoCloseable {
+  /** Room for the fields that name a commit, which are added as it is sent. */
+  private static final int KEY_BYTES = 100;
+
   private final Session session;
   private final Runnable release;
-  private final String writer;
-  private final AtomicLong lastSeq = new AtomicLong();
+  private final Turn.Writer writer;
 
   Client(Environment environment, ClientOptions options, Runnable release) {
     this.release = release;
     var name = new byte[12];
     environment.random().nextBytes(name);
-    writer = "w-" + HexFormat.of().formatHex(name);
+    writer = new Turn.Writer("w-" + HexFormat.of().formatHex(name));
     session = new Session(environment, options);
     environment.execute(session.link::start);
   }
@@ -68,16 +68,11 @@ public final class Client implements AutoCloseable {
   /**
    * Applies a commit at most once, sending it again through failures under the same retry key (its
    * own, if it has one). It fails with {@code unknown_outcome} if it may have applied; any other
-   * failure means that it never will. Commits apply in the order of the calls, except one that has
-   * to be sent again.
+   * failure means that it never will. Commits apply in the order of the calls, except those that
+   * bring their own key.
    */
   public CompletableFuture<Committed> commit(Commit commit) {
-    RetryKey key =
-        commit.retryKey() == null
-            ? new RetryKey(writer, lastSeq.incrementAndGet())
-            : commit.retryKey();
-    var request = new Request.Commit(session.newId(), commit.withRetryKey(key));
-    return call(request, Response.Committed.class, key)
+    return call(new Request.Commit(session.newId(), commit), Response.Committed.class)
         .thenApply(answer -> new Committed(answer.revision(), answer.timeMillis()));
   }
 
@@ -94,14 +89,14 @@ public final class Client implements AutoCloseable {
             : freshness;
     var request =
         new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS);
-    return call(request, Response.Result.class, null)
+    return call(request, Response.Result.class)
         .thenApply(
             read -> new GroupState(read.revision(), read.timeMillis(), read.members(), null));
   }
 
   /** The plan of each member. */
   public CompletableFuture<Map<String, @Nullable Object>> explain(Map<String, Member> members) {
-    return call(new Request.Explain(session.newId(), members), Response.Explained.class, null)
+    return call(new Request.Explain(session.newId(), members), Response.Explained.class)
         .thenApply(Response.Explained::plans);
   }
 
@@ -160,10 +155,9 @@ public final class Client implements AutoCloseable {
     release.run();
   }
 
-  private <T extends Response> CompletableFuture<T> call(
-      Request request, Class<T> answerType, @Nullable RetryKey retryKey) {
-    var call = new Call<>(session, request.id(), encode(request), answerType, retryKey);
-    session.submit(call::begin, () -> call.onFailed(Session.CLOSED));
+  private <T extends Response> CompletableFuture<T> call(Request request, Class<T> answerType) {
+    var call = new Call<>(session, request, answerType);
+    session.submit(() -> call.begin(writer), () -> call.onFailed(Session.CLOSED));
     return call.answer;
   }
 
@@ -175,11 +169,11 @@ public final class Client implements AutoCloseable {
   /** Encodes on the caller's thread, so that a request that cannot be sent fails there. */
   static byte[] encode(Request request) {
     byte[] json = RequestJson.encode(request);
-    if (json.length > Limits.REQUEST_BYTES) {
+    if (json.length + KEY_BYTES > Limits.REQUEST_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
-          "the request has %d bytes, past the limit of %d"
-              .formatted(json.length, Limits.REQUEST_BYTES));
+          "the request has up to %d bytes, past the limit of %d"
+              .formatted(json.length + KEY_BYTES, Limits.REQUEST_BYTES));
     }
     return json;
   }

@@ -93,6 +93,11 @@ final class Link {
     return current == null || current.hello == null ? null : current.hello.node();
   }
 
+  /** Whether the node in use has an addition to the protocol. */
+  boolean hasFeature(String name) {
+    return current != null && current.hello != null && current.hello.features().contains(name);
+  }
+
   /** The cluster that this client keeps to, once it is known. */
   @Nullable String cluster() {
     return cluster;
@@ -268,6 +273,9 @@ final class Link {
     connection.watchSilence(SILENCE_MILLIS);
     nodes.reached(connection.node);
     nodes.learn(hello.nodes());
+    if (tokens != null && hello.timeMillis() != Protocol.NONE) {
+      tokens.setClock(hello.timeMillis());
+    }
     URI home = hasBeenGreeted ? connection.node : nodes.spreadFrom(connection.node);
     hasBeenGreeted = true;
     if (home.equals(connection.node)) {

@@ -14,7 +14,8 @@ abstract sealed class Operation permits Call, Subscription {
   /** Refusals since the last progress. */
   int failures;
 
-  Environment.Timer retry = Environment.Timer.NONE;
+  /** Starts the next attempt, while it waits for that. */
+  Environment.@Nullable Timer retry;
 
   /** Whether it makes no attempts for now. */
   boolean paused;
@@ -41,7 +42,19 @@ abstract sealed class Operation permits Call, Subscription {
     }
   }
 
-  /** Makes an attempt on the current connection. */
+  /** The one that may be waiting for this one to be sent. */
+  @Nullable Operation next() {
+    return null;
+  }
+
+  void cancelRetry() {
+    if (retry != null) {
+      retry.cancel();
+      retry = null;
+    }
+  }
+
+  /** Makes an attempt on the current connection, unless it fails or must wait its turn. */
   abstract void start();
 
   /** Takes an answer to the current attempt, other than a refusal that ends the attempt. */

@@ -112,18 +112,42 @@ final class Session implements Link.Listener {
     start(operation);
   }
 
-  private void start(Operation operation) {
+  /** Makes an attempt at an operation that is due one, and at those that waited for it. */
+  void start(@Nullable Operation first) {
+    Operation next = first;
+    while (next != null && begin(next)) {
+      next = next.next();
+    }
+  }
+
+  private boolean begin(Operation operation) {
     String node = link.nodeName();
-    if (node == null || operation.paused) {
-      return;
+    boolean isDue = !operation.paused && operation.retry == null && !isAttempting(operation);
+    if (node == null || !isDue || !operations.contains(operation)) {
+      return false;
     }
     long holdMillis = operation.suspicion == null ? 0 : operation.suspicion.holdMillis(node);
     if (holdMillis > 0) {
-      operation.retry = environment.schedule(holdMillis, () -> start(operation));
-    } else {
-      operation.markWorking();
-      operation.start();
+      startIn(holdMillis, operation);
+      return false;
     }
+    operation.markWorking();
+    operation.start();
+    return isAttempting(operation);
+  }
+
+  private void startIn(long delayMillis, Operation operation) {
+    operation.retry =
+        environment.schedule(
+            delayMillis,
+            () -> {
+              operation.retry = null;
+              start(operation);
+            });
+  }
+
+  private boolean isAttempting(Operation operation) {
+    return attempts.containsKey(operation.id);
   }
 
   /** Ends a group's or a feed's attempt, and makes no other until it is resumed. */
@@ -178,7 +202,7 @@ final class Session implements Link.Listener {
 
   /** Forgets an operation, and says whether it was unfinished. */
   boolean remove(Operation operation) {
-    operation.retry.cancel();
+    operation.cancelRetry();
     attempts.remove(operation.id);
     if (operation instanceof Subscription subscription) {
       subscriptions.remove(subscription);
@@ -258,6 +282,10 @@ final class Session implements Link.Listener {
     }
     attempts.remove(operation.id);
     operation.onRefused(failure);
+    if (failure.code() == ErrorCode.OUT_OF_ORDER) {
+      start(operation);
+      return;
+    }
     boolean wantsToMove = !(operation instanceof Call<?> call) || call.hasLostPatience(failure);
     if (wantsToMove && subscriptions.stream().noneMatch(Subscription::isServed)) {
       link.move(failure);
@@ -265,7 +293,7 @@ final class Session implements Link.Listener {
     }
     long backoffMillis = Backoff.RETRY.delayMillis(operation.failures++, environment.random());
     long delayMillis = Math.max(0, failure.retryAfterMillis()) + backoffMillis;
-    operation.retry = environment.schedule(delayMillis, () -> start(operation));
+    startIn(delayMillis, operation);
   }
 
   @Override
@@ -283,7 +311,7 @@ final class Session implements Link.Listener {
   }
 
   private static void interrupt(Operation operation, String reason, Link.@Nullable Loss loss) {
-    operation.retry.cancel();
+    operation.cancelRetry();
     if (operation.suspicion != null) {
       operation.suspicion.onDisconnected(loss);
     }

@@ -24,6 +24,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -31,6 +33,13 @@ import org.junit.jupiter.api.TestFactory;
 @SuppressWarnings("unchecked") // The cases are untyped JSON.
 class ProtocolCasesTest {
   private static final int SEEDS = 20;
+
+  /** The cases break the protocol and withhold tokens on purpose, which the client would log. */
+  private static final Logger LOG = Logger.getLogger(Client.class.getName());
+
+  static {
+    LOG.setLevel(Level.SEVERE);
+  }
 
   @TestFactory
   List<DynamicTest> cases() throws IOException {
@@ -78,7 +87,10 @@ class ProtocolCasesTest {
           Client.builder((List<String>) scenario.getOrDefault("urls", List.of("http://a:1")));
       if (scenario.get("tokens") instanceof List<?> list) {
         var tokens = list.iterator();
-        builder.tokens(() -> CompletableFuture.completedFuture((String) tokens.next()));
+        builder.tokens(() ->
+            tokens.hasNext()
+                ? CompletableFuture.completedFuture((String) tokens.next())
+                : new CompletableFuture<>());
       }
       client = builder.environment(world).onConnection(state -> told = state).connect();
       told = client.connection();
