@@ -13,8 +13,10 @@ public interface ClusterLink {
   /**
    * Finds a revision that covers every commit acknowledged anywhere before this call. Exactly one
    * callback runs, on any thread, in bounded time. The node need not have applied that revision.
+   *
+   * @param waitMillis how long the read may wait for this node to receive that revision
    */
-  void confirm(LongConsumer confirmed, Consumer<Failure> failed);
+  void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed);
 
   /** How old the newest confirmation is whose revision this node has applied. */
   long lagMillis();

@@ -24,7 +24,7 @@ final class FakeCluster implements ClusterLink {
   }
 
   @Override
-  public void confirm(LongConsumer confirmed, Consumer<Failure> failed) {
+  public void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed) {
     if (silenceMillis > 0) {
       failed.accept(new Failure(ErrorCode.UNAVAILABLE, "no leader"));
     } else {

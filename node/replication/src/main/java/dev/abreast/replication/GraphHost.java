@@ -5,6 +5,10 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
 import dev.abreast.replication.feed.Host;
 import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.DataFolder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -21,10 +25,18 @@ final class GraphHost implements Host {
   private final AtomicInteger unannounced = new AtomicInteger();
   private final Worker memoryWorker = new Worker("graph-memory");
   private final Executor memoryHelper = task -> memoryWorker.execute(task::run);
+  private final DataFolder folder;
+  private final Worker epochWriter = new Worker("epoch");
+  private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
+  private long requestedEpoch;
   private volatile Graph graph;
 
+  /** What the feed gave {@link #onDiverged}. */
+  record Divergence(String why, List<Address> voters) {}
+
   /** Starts with an empty graph, which stands in until the real one has loaded. */
-  GraphHost(Graph empty, Replication.Listener listener, Executor feedThread) {
+  GraphHost(Graph empty, DataFolder folder, Replication.Listener listener, Executor feedThread) {
+    this.folder = folder;
     this.listener = listener;
     this.feedThread = feedThread;
     graph = empty;
@@ -74,6 +86,34 @@ final class GraphHost implements Host {
   @Override
   public Load load() {
     return listener.load();
+  }
+
+  @Override
+  public long epoch() {
+    return folder.epoch();
+  }
+
+  @Override
+  public void raiseEpoch(long epoch) {
+    if (epoch > requestedEpoch) {
+      requestedEpoch = epoch;
+      epochWriter.execute(() -> folder.raiseEpoch(epoch));
+    }
+  }
+
+  @Override
+  public void onDiverged(String why, List<Address> voters) {
+    diverged.complete(new Divergence(why, voters));
+  }
+
+  /** Completes once the graph has turned out not to be the cluster's. */
+  CompletableFuture<Divergence> diverged() {
+    return diverged;
+  }
+
+  /** Finishes writing to the folder. */
+  void close() {
+    epochWriter.close();
   }
 
   @Override

@@ -9,16 +9,16 @@ import dev.abreast.replication.feed.Feed;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where the server's threads leave commits and fresh reads for the feed's thread, which takes all
@@ -39,6 +39,9 @@ final class Inbox {
           ErrorCode.UNAVAILABLE,
           "no leader has answered this node for 3 s; try another, or read with \"min\"");
 
+  private static final Failure BEHIND =
+      new Failure(ErrorCode.BEHIND, "this node did not reach the leader's newest revision in time");
+
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
   private record Letter(byte[] commit, Consumer<Outcome> answer) {
     void finish(Outcome outcome) {
@@ -52,8 +55,8 @@ final class Inbox {
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
-  /** Shared by the reads that have come since the feed's thread last asked on their behalf. */
-  private final AtomicReference<@Nullable CompletableFuture<Long>> reads = new AtomicReference<>();
+  /** Each is shared by the reads of one patience that have come since the feed's thread asked. */
+  private final Map<Long, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
 
   /** Names this process to the log, which keeps its commits in the order of their numbers. */
   private final long origin = new SecureRandom().nextLong();
@@ -76,11 +79,11 @@ final class Inbox {
     wake();
   }
 
-  CompletableFuture<Long> confirm() {
+  CompletableFuture<Long> confirm(long waitMillis) {
     CompletableFuture<Long> shared =
-        reads.updateAndGet(open -> open == null ? new CompletableFuture<>() : open);
+        reads.computeIfAbsent(waitMillis, _ -> new CompletableFuture<>());
     wake();
-    return Objects.requireNonNull(shared).copy();
+    return shared.copy();
   }
 
   /** Refuses what is left, and all that comes later. The feed's thread must have ended. */
@@ -99,16 +102,7 @@ final class Inbox {
 
   private void drain() {
     drainScheduled.set(false);
-    CompletableFuture<Long> read = reads.getAndSet(null);
-    if (read != null) {
-      feed.confirm(revision -> {
-        if (revision == Feed.UNCONFIRMED) {
-          read.completeExceptionally(new AbreastException(NO_LEADER));
-        } else {
-          read.complete(revision);
-        }
-      });
-    }
+    takeReads((waitMillis, read) -> feed.confirm(waitMillis, revision -> answer(read, revision)));
     submitBatch();
     if (!letters.isEmpty()) {
       wake();
@@ -141,9 +135,24 @@ final class Inbox {
       bytes.addAndGet(-letter.commit().length);
       letter.answer().accept(STOPPED);
     }
-    CompletableFuture<Long> read = reads.getAndSet(null);
-    if (read != null) {
-      read.completeExceptionally(new AbreastException(STOPPED));
+    takeReads((_, read) -> read.completeExceptionally(new AbreastException(STOPPED)));
+  }
+
+  private void takeReads(BiConsumer<Long, CompletableFuture<Long>> taker) {
+    for (Long waitMillis : List.copyOf(reads.keySet())) {
+      CompletableFuture<Long> read = reads.remove(waitMillis);
+      if (read != null) {
+        taker.accept(waitMillis, read);
+      }
+    }
+  }
+
+  private static void answer(CompletableFuture<Long> read, long revision) {
+    if (revision >= 0) {
+      read.complete(revision);
+    } else {
+      read.completeExceptionally(
+          new AbreastException(revision == Feed.BEHIND ? BEHIND : NO_LEADER));
     }
   }
 }

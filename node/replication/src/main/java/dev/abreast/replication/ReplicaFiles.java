@@ -99,7 +99,7 @@ final class ReplicaFiles implements AutoCloseable {
       }
     } catch (DamagedFileException e) {
       LOG.warn("{}. The graph will come from the feed.", e.getMessage());
-      folder.checkpoints().clear();
+      folder.checkpoints().deleteFrom(0);
     }
     return new StoredGraph(new Graph(options));
   }

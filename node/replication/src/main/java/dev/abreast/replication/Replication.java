@@ -54,8 +54,9 @@ public interface Replication extends AutoCloseable {
 
   /**
    * Sends a commit to the leader. One thread's commits apply in the order of its calls, except any
-   * that ends in a transient failure. The answer comes within 15 s: {@code overloaded} and {@code
-   * unavailable} mean that nothing was applied, and {@code unknown_outcome} that it may be.
+   * that ends in a transient failure. The answer comes within 15 s, or 50 s if commits are slow to
+   * apply: {@code overloaded} and {@code unavailable} mean that nothing was applied, and {@code
+   * unknown_outcome} that it may be.
    *
    * @param commit from {@link dev.abreast.graph.CommitCodec#encode}
    */
@@ -63,10 +64,11 @@ public interface Replication extends AutoCloseable {
 
   /**
    * The revision that a fresh read must reach: at least every one acknowledged anywhere before this
-   * call. The graph may not be there yet. If no leader answers in 3 s, it fails with an {@link
-   * dev.abreast.model.AbreastException}, {@code unavailable}.
+   * call. This node's history passes through the leader's there, but the graph may not have applied
+   * it yet. It fails with an {@link dev.abreast.model.AbreastException}: {@code unavailable} if no
+   * leader answers in 3 s, and {@code behind} if the blocks then take longer than the wait.
    */
-  CompletableFuture<Long> confirm();
+  CompletableFuture<Long> confirm(long waitMillis);
 
   /** Makes an empty commit, unless this node's last one is still on its way. */
   void requestEmptyCommit();
@@ -97,6 +99,15 @@ public interface Replication extends AutoCloseable {
 
   /** Null until the node has joined a cluster. */
   @Nullable String clusterId();
+
+  /** As {@link dev.abreast.replication.feed.Host#epoch}. */
+  long epoch();
+
+  /**
+   * Completes if the graph turns out not to be the cluster's. The node then serves nobody, and
+   * {@link #close} sets its files aside. It should be started again, with these as its voters.
+   */
+  CompletableFuture<List<Address>> diverged();
 
   /** This node. */
   NodeStatus status();

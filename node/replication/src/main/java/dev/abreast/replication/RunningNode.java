@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ final class RunningNode implements Replication {
   private static final long UNKNOWN_LAG_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
+  private final ReplicationConfig config;
   private final DataFolder folder;
   private final PeerNetwork network;
   private final GraphHost host;
@@ -54,7 +56,13 @@ final class RunningNode implements Replication {
   private final Inbox inbox;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private RunningNode(DataFolder folder, PeerNetwork network, GraphHost host, Backing backing) {
+  private RunningNode(
+      ReplicationConfig config,
+      DataFolder folder,
+      PeerNetwork network,
+      GraphHost host,
+      Backing backing) {
+    this.config = config;
     this.folder = folder;
     this.network = network;
     this.host = host;
@@ -72,14 +80,14 @@ final class RunningNode implements Replication {
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
       // The parts call each other through the feed's thread, which waits here until all exist.
       var _ = CompletableFuture.runAsync(assembled::join, network);
-      GraphHost host = new GraphHost(new Graph(config.graphOptions()), listener, network);
+      GraphHost host = new GraphHost(new Graph(config.graphOptions()), folder, listener, network);
       Backing backing =
           config.voters().contains(config.advertise())
               ? new VoterBacking(config, feedOptions(config), folder, network, host)
               : new ReplicaBacking(config, feedOptions(config), folder, network, host);
       assembled.complete(backing);
       CompletableFuture.runAsync(backing.feed()::start, network).join();
-      return new RunningNode(folder, network, host, backing);
+      return new RunningNode(config, folder, network, host, backing);
     } catch (IOException | RuntimeException e) {
       assembled.completeExceptionally(e);
       network.close();
@@ -94,8 +102,8 @@ final class RunningNode implements Replication {
   }
 
   @Override
-  public CompletableFuture<Long> confirm() {
-    return inbox.confirm();
+  public CompletableFuture<Long> confirm(long waitMillis) {
+    return inbox.confirm(waitMillis);
   }
 
   @Override
@@ -136,6 +144,19 @@ final class RunningNode implements Replication {
   @Override
   public @Nullable String clusterId() {
     return backing.clusterId();
+  }
+
+  @Override
+  public long epoch() {
+    return folder.epoch();
+  }
+
+  @Override
+  public CompletableFuture<List<Address>> diverged() {
+    // A machine that was put back has its old list of voters too, and would find nobody with it.
+    return host.diverged()
+        .thenApply(found ->
+            Stream.concat(config.voters().stream(), found.voters().stream()).distinct().toList());
   }
 
   @Override
@@ -207,8 +228,14 @@ final class RunningNode implements Replication {
     network.close();
     inbox.close();
     backing.close();
-    try {
-      folder.close();
+    host.close();
+    try (folder) {
+      if (host.diverged().isDone()) {
+        LOG.error(
+            "This node's data is not the cluster's: {}. It is kept in {}, and the node will copy the graph afresh.",
+            host.diverged().join().why(),
+            folder.setAside());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

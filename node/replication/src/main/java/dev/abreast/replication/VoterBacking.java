@@ -10,6 +10,7 @@ import dev.abreast.replication.feed.VoterFeed;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Fatal;
 import dev.abreast.replication.peer.PeerNetwork;
+import dev.abreast.replication.raft.DivergedException;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voter;
@@ -73,6 +74,11 @@ final class VoterBacking implements Backing, Consensus {
   }
 
   @Override
+  public boolean isApplyingAsLeader() {
+    return voter.isApplyingAsLeader();
+  }
+
+  @Override
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
     voter.submit(commits, outcomes -> network.execute(() -> answer.accept(outcomes)));
   }
@@ -119,7 +125,12 @@ final class VoterBacking implements Backing, Consensus {
 
     @Override
     public void onFatal(Throwable cause) {
-      Fatal.escalate(cause);
+      if (cause instanceof DivergedException diverged) {
+        network.execute(() ->
+            feed.onDiverged(String.valueOf(diverged.getMessage()), List.of(diverged.leader())));
+      } else {
+        Fatal.escalate(cause);
+      }
     }
   }
 }

@@ -20,6 +20,8 @@ import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.NewCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -64,7 +66,7 @@ class ReplicationTest {
         assertThat(((Committed) outcome).revision()).isEqualTo(++revision);
       }
       for (Replication other : nodes.values()) {
-        assertThat(other.confirm().get()).isEqualTo(revision);
+        assertThat(other.confirm(60_000).get()).isEqualTo(revision);
       }
     }
     awaitSameHistory();
@@ -129,10 +131,70 @@ class ReplicationTest {
   }
 
   @Test
+  void aFounderPutBackToWhenItWasAloneSetsItsDataAsideAndRejoins() throws Exception {
+    startVoters(1);
+    Address founder = voters.getFirst();
+    awaitReady();
+    stop(founder);
+    Path snapshot = folder.resolve("snapshot");
+    copy(data(founder), snapshot);
+    Replication first = start(founder);
+    awaitReady();
+    assertThat(first.confirm(60_000).get()).isZero();
+    List<Address> others = List.of(freeAddress(), freeAddress());
+    voters.addAll(others);
+    for (Address other : others) {
+      start(other);
+      await(() -> first.addVoter(other).handle((_, failure) -> failure == null).join());
+    }
+    commit(first, 5, 10);
+    awaitSameHistory();
+    await(() -> nodes.values().stream().allMatch(node -> node.epoch() == 2));
+    List.copyOf(nodes.keySet()).forEach(this::stop);
+
+    Files.move(data(founder), folder.resolve("lost"));
+    Files.move(snapshot, data(founder));
+    Replication alone = start(founder, List.of(founder));
+    await(() -> commit(alone, 1, 20).getFirst() instanceof Committed);
+    assertThat(alone.epoch()).isEqualTo(1);
+    for (Address other : others) {
+      start(other);
+    }
+    List<Address> asked = alone.diverged().get();
+    assertThat(alone.verified()).isFalse();
+    stop(founder);
+    Replication afresh = start(founder, asked);
+
+    awaitSameHistory();
+    assertThat(afresh.graph().stats().vertices()).isEqualTo(5);
+    assertThat(nodes.values()).noneMatch(node -> node.diverged().isDone());
+    try (DataFolder aside = DataFolder.open(data(founder).resolve("set-aside-1"))) {
+      assertThat(NewCluster.recover(aside).revision()).isPositive();
+    }
+  }
+
+  @Test
+  void nodesLeftFromAClusterThatAnotherHasReplacedAnswerNothing() throws Exception {
+    startVoters(2);
+    Replication replica = start(freeAddress());
+    awaitReady();
+    Address replaced = voters.getFirst();
+    stop(replaced);
+    Files.move(data(replaced), folder.resolve("abandoned"));
+
+    start(replaced, List.of(replaced));
+
+    for (Replication left : List.of(replica, nodes.get(voters.getLast()))) {
+      await(() -> !left.verified());
+      assertThat(left.waitingFor()).contains("belongs to cluster");
+    }
+  }
+
+  @Test
   void aNodeWithNoLeaderRefusesClearly() throws Exception {
     voters.add(freeAddress());
     Replication replica = start(freeAddress());
-    CompletableFuture<Long> read = replica.confirm();
+    CompletableFuture<Long> read = replica.confirm(60_000);
     assertThat(commit(replica, 1, 10).getFirst())
         .isInstanceOfSatisfying(
             Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
@@ -149,6 +211,10 @@ class ReplicationTest {
   }
 
   private Replication start(Address address) throws IOException {
+    return start(address, List.copyOf(voters));
+  }
+
+  private Replication start(Address address, List<Address> voters) throws IOException {
     ReplicationConfig config =
         new ReplicationConfig(
             address.toString(),
@@ -165,6 +231,14 @@ class ReplicationTest {
 
   private void stop(Address address) {
     nodes.remove(address).close();
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (var files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
   }
 
   private Path data(Address address) {

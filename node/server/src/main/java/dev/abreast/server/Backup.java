@@ -32,7 +32,7 @@ final class Backup {
     backend.requireVerified();
     return backend
         .replication()
-        .confirm()
+        .confirm(Freshness.DEFAULT_WAIT_MILLIS)
         .thenApply(
             revision -> Reply.download("application/octet-stream", out -> write(revision, out)));
   }

@@ -81,10 +81,10 @@ final class Coupling implements Replication.Listener {
     }
 
     @Override
-    public void confirm(LongConsumer confirmed, Consumer<Failure> failed) {
+    public void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed) {
       var _ =
           replication
-              .confirm()
+              .confirm(waitMillis)
               .whenComplete((revision, problem) -> {
                 if (problem == null) {
                   confirmed.accept(revision);

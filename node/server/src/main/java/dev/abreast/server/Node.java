@@ -5,6 +5,7 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.ReplicationConfig;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.server.access.Gate;
 import dev.abreast.server.access.Secret;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.time.InstantSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +92,14 @@ public final class Node implements AutoCloseable {
         config.data());
   }
 
+  /**
+   * Waits until the node's data turns out not to be the cluster's, which most nodes never see. It
+   * must then be closed, which sets the data aside, and started again with the voters returned.
+   */
+  public List<Address> awaitDivergence() {
+    return replication.diverged().join();
+  }
+
   /** Hands over leadership, sends the consoles elsewhere a few at a time, and stops. */
   @Override
   public void close() {
@@ -105,6 +115,7 @@ public final class Node implements AutoCloseable {
     port.drain();
     replication.close();
     port.close();
+    threads.close();
     LOG.info("Stopped");
   }
 

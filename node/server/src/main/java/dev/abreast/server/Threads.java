@@ -1,18 +1,24 @@
 package dev.abreast.server;
 
 import dev.abreast.live.Host;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** A node's own threads, sized from its cores. They start on first use and end with the process. */
+/** A node's own threads, sized from its cores. They start on first use. */
 final class Threads {
   private static final int MAX_SOCKET_THREADS = 4;
   private static final int MAX_WORKERS = 6;
 
   private final int cores;
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private volatile boolean closed;
 
   Threads(int cores) {
     this.cores = cores;
@@ -41,7 +47,7 @@ final class Threads {
   void every(long millis, Runnable task) {
     named("timer")
         .newThread(() -> {
-          while (true) {
+          while (!closed) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
             task.run();
           }
@@ -49,12 +55,27 @@ final class Threads {
         .start();
   }
 
+  /** Lets the threads end. Tasks that come later are dropped. */
+  void close() {
+    closed = true;
+    pools.forEach(ExecutorService::shutdown);
+  }
+
   private int half() {
     return Math.max(1, cores / 2);
   }
 
-  private static Executor pool(String name, int size) {
-    return Executors.newFixedThreadPool(size, named(name));
+  private Executor pool(String name, int size) {
+    pools.add(
+        new ThreadPoolExecutor(
+            size,
+            size,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            named(name),
+            new ThreadPoolExecutor.DiscardPolicy()));
+    return pools.getLast();
   }
 
   private static ThreadFactory named(String name) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.abreast.live.ClusterLink;
 import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
+import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
@@ -50,6 +51,8 @@ final class Node implements Host, ClusterLink {
 
   /** What it leaves behind when it is killed. */
   private Disk lastDisk;
+
+  private long epoch;
 
   Node(Cluster cluster, Address address, Disk disk) {
     this.cluster = cluster;
@@ -171,6 +174,21 @@ final class Node implements Host, ClusterLink {
   }
 
   @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public void raiseEpoch(long heard) {
+    epoch = heard;
+  }
+
+  @Override
+  public void onDiverged(String why, List<Address> voters) {
+    throw new BrokenInvariant(this + " would start afresh: " + why);
+  }
+
+  @Override
   public Export export(Consumer<byte[]> chunks, Consumer<Boolean> ended) {
     return new Copy(process, applier.graph(), chunks, ended);
   }
@@ -181,17 +199,19 @@ final class Node implements Host, ClusterLink {
   }
 
   @Override
-  public void confirm(LongConsumer confirmed, Consumer<Failure> failed) {
+  public void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed) {
     LongConsumer answer =
         revision -> {
           if (revision == Feed.UNCONFIRMED) {
             failed.accept(new Failure(ErrorCode.UNAVAILABLE, "no leader confirms the read"));
+          } else if (revision == Feed.BEHIND) {
+            failed.accept(new Failure(ErrorCode.BEHIND, "the blocks did not come in time"));
           } else {
             confirmed.accept(
                 cluster.has(Bug.CONFIRMS_READS_BY_ITSELF) ? appliedRevision() : revision);
           }
         };
-    feedThread.execute(() -> feed.confirm(answer));
+    feedThread.execute(() -> feed.confirm(waitMillis, answer));
   }
 
   @Override

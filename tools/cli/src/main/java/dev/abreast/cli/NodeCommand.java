@@ -117,6 +117,9 @@ final class NodeCommand implements Callable<Integer> {
           "The largest graph that this node has room for (default: from its memory). The smallest voter's is the graph's limit.")
   private @Nullable Integer graphMib;
 
+  private @Nullable Node node;
+  private boolean stopped;
+
   static final class TlsFiles {
     @Option(
         names = "--tls-cert",
@@ -134,10 +137,35 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
-    Foreground.closeOnExit(new Node(config()));
-    return Foreground.await();
+    Foreground.<AutoCloseable>closeOnExit(this::stop);
+    for (Node running = restart(); running != null; running = restart()) {
+      voters = running.awaitDivergence();
+    }
+    return Exit.OK;
+  }
+
+  /** A whole new node, so that no view or connection outlives the history that it came from. */
+  private synchronized @Nullable Node restart() throws IOException {
+    closeNode();
+    if (!stopped) {
+      node = new Node(config());
+    }
+    return node;
+  }
+
+  private synchronized void stop() {
+    stopped = true;
+    closeNode();
+  }
+
+  private void closeNode() {
+    Node running = node;
+    node = null;
+    if (running != null) {
+      running.close();
+    }
   }
 
   private NodeConfig config() throws IOException {

@@ -117,7 +117,7 @@ public final class Reads {
         long patience = Math.max(waitMillis, Freshness.DEFAULT_WAIT_MILLIS);
         Runnable then = roster.readsClock() ? () -> awaitClock(patience, call, next) : next;
         context.cluster.confirm(
-            revision -> waits.until(revision, patience, call, then), call::fail);
+            patience, revision -> waits.until(revision, patience, call, then), call::fail);
       }
     }
   }

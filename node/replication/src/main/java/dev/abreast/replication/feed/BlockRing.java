@@ -14,13 +14,14 @@ import java.util.List;
  * collection.
  */
 final class BlockRing {
-  private static final int INDEX_BYTES = 2 * Long.BYTES;
+  private static final int INDEX_BYTES = 3 * Long.BYTES;
 
   private final PagedBytes stored = new PagedBytes();
 
-  // For each block, the revision before it and where its bytes start. Entries before the oldest
-  // are of dropped blocks, and stay until they are half of the lists.
+  // For each block, the revision and digest before it, and where its bytes start. Entries before
+  // the oldest are of dropped blocks, and stay until they are half of the lists.
   private final LongArrayList bases = new LongArrayList();
+  private final LongArrayList digests = new LongArrayList();
   private final LongArrayList starts = new LongArrayList();
   private long capacityBytes;
   private int oldest;
@@ -38,6 +39,7 @@ final class BlockRing {
   /** Forgets every block, and goes on from another point in history. */
   void reset(Head start) {
     bases.clear();
+    digests.clear();
     starts.clear();
     oldest = 0;
     stored.forgetBefore(stored.end());
@@ -51,6 +53,7 @@ final class BlockRing {
               .formatted(block, block.previousDigest(), head));
     }
     bases.add(head.revision());
+    digests.add(head.digest());
     starts.add(stored.end());
     stored.append(block.bytes());
     head = block.head();
@@ -60,6 +63,7 @@ final class BlockRing {
     stored.forgetBefore(start(oldest));
     if (oldest > bases.size() / 2) {
       bases.removeElements(0, oldest);
+      digests.removeElements(0, oldest);
       starts.removeElements(0, oldest);
       oldest = 0;
     }
@@ -80,9 +84,15 @@ final class BlockRing {
 
   /** Whether the history passes through this point, which the ring must reach. */
   boolean passesThrough(Head point) {
-    return point.revision() < head.revision()
-        ? at(indexAfter(point.revision())).follows(point)
-        : point.revision() == head.revision() && point.digest() == head.digest();
+    return passesThrough(point.revision(), point.digest());
+  }
+
+  boolean passesThrough(long revision, long digest) {
+    if (revision >= head.revision()) {
+      return revision == head.revision() && digest == head.digest();
+    }
+    int next = indexAfter(revision);
+    return bases.getLong(next) == revision && digests.getLong(next) == digest;
   }
 
   /** The blocks after a revision that it reaches, up to the first that passes the size. */

@@ -1,6 +1,7 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.replication.feed.Jury.Testimony;
 import dev.abreast.replication.feed.Message.Blocks;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;
@@ -38,14 +39,22 @@ final class Child implements Connection.Handler {
   private final Connection connection;
   private final Kind kind;
   private final @Nullable Follow follow;
+  private final @Nullable Address address;
   private final Pacer relay;
   private long sentRevision;
   private long creditBytes;
+  private @Nullable Confirm lastAsked;
   private @Nullable Report report;
   private @Nullable Place placeSent;
 
   /** Takes the link over. A follower has sent no {@code follow}. */
-  Child(Feed feed, Connection connection, Kind kind, @Nullable Follow follow) {
+  Child(
+      Feed feed,
+      Connection connection,
+      Kind kind,
+      @Nullable Address address,
+      @Nullable Follow follow) {
+    this.address = address;
     this.feed = feed;
     this.connection = connection;
     this.kind = kind;
@@ -60,7 +69,19 @@ final class Child implements Connection.Handler {
   }
 
   Address address() {
-    return Objects.requireNonNull(follow).node();
+    return Objects.requireNonNull(address);
+  }
+
+  /** What a follower last said of its history, or null if it has said nothing or is a replica. */
+  @Nullable Testimony testimony() {
+    return kind == Kind.FOLLOWER && lastAsked != null
+        ? new Testimony(address, lastAsked.head())
+        : null;
+  }
+
+  /** A follower's {@link Host#epoch}, or 0. */
+  long epoch() {
+    return kind == Kind.FOLLOWER && lastAsked != null ? lastAsked.epoch() : 0;
   }
 
   Connection connection() {
@@ -132,9 +153,10 @@ final class Child implements Connection.Handler {
           connection.send(new Outcomes(id, Forwarder.unavailable(commits.size())));
         }
       }
-      case Confirm(long id, boolean urgent) -> {
+      case Confirm request -> {
+        lastAsked = request;
         if (isServed()) {
-          feed.freshness.ask(urgent, revision -> answer(id, urgent, revision));
+          feed.freshness.ask(request.urgent(), leader -> answer(request, leader));
         }
       }
       case Credit credit -> {
@@ -151,13 +173,13 @@ final class Child implements Connection.Handler {
     feed.downstream.remove(this);
   }
 
-  private void answer(long id, boolean urgent, long revision) {
-    if (revision != Freshness.UNCONFIRMED) {
-      if (urgent) { // A read waits for these blocks too, so they must not sit out the relay's
-        // pause.
+  private void answer(Confirm request, @Nullable Confirmation leader) {
+    if (leader != null) {
+      if (request.urgent()) {
+        // A read waits for these blocks too, so they must not sit out the relay's pause.
         relay();
       }
-      connection.send(new Confirmed(id, revision));
+      connection.send(new Confirmed(request.id(), leader));
     }
   }
 }

@@ -71,6 +71,11 @@ final class Connection implements Link.Listener {
     return link.remoteClusterId();
   }
 
+  /** Whether the link was refused because the other end belongs to another cluster. */
+  boolean isForeign() {
+    return link.isForeign();
+  }
+
   @Override
   public void onMessage(Link from, byte[] message) {
     if (handler != null) {

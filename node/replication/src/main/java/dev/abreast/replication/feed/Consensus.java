@@ -18,6 +18,9 @@ public interface Consensus {
   /** Why this voter may not vote yet, or null if it may. Any thread may ask. */
   @Nullable String waitingFor();
 
+  /** Whether this voter leads a majority, and has committed entries left to apply. */
+  boolean isApplyingAsLeader();
+
   /** Commits on the leader, in order, and always answers. */
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer);
 

@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.replication.feed.Jury.Testimony;
 import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.feed.Message.Copy;
@@ -10,7 +11,9 @@ import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A node's children: whom it takes, where it sends the others, and what it passes down. */
 final class Downstream {
@@ -47,7 +50,8 @@ final class Downstream {
             switch (message) {
               case Follow follow -> onFollow(connection, follow);
               case Copy _ -> onCopy(connection);
-              case Attach _ -> add(new Child(feed, connection, Child.Kind.FOLLOWER, null));
+              case Attach attach ->
+                  add(new Child(feed, connection, Child.Kind.FOLLOWER, attach.voter(), null));
               default -> connection.close("it opened with " + message.getClass().getSimpleName());
             }
           }
@@ -97,6 +101,23 @@ final class Downstream {
     return sum;
   }
 
+  /** What each follower last said of its history, on the newest link that it has spoken on. */
+  Map<Child, Testimony> testimonies() {
+    Map<Child, Testimony> heard = new LinkedHashMap<>();
+    for (Child child : children) {
+      Testimony said = child.testimony();
+      if (said != null && !child.isSilent()) {
+        heard.values().removeIf(old -> old.voter() != null && old.voter().equals(said.voter()));
+        heard.put(child, said);
+      }
+    }
+    return heard;
+  }
+
+  long highestEpoch() {
+    return children.stream().mapToLong(Child::epoch).max().orElse(0);
+  }
+
   /** How far below this node the nearest free place is. */
   int opening() {
     if (!feed.takesChildren()) {
@@ -138,7 +159,8 @@ final class Downstream {
     // A verified replica that is ahead of this node checks the first block that it is sent.
     if (!feed.takesChildren()
         || feed.place().path().contains(follow.node())
-        || (ahead && !follow.verified())) {
+        || (ahead && !follow.verified())
+        || (feed.host.epoch() != 0 && feed.host.epoch() < follow.epoch())) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
     } else if (!feed.ring.reaches(follow.head().revision())
         || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
@@ -148,7 +170,7 @@ final class Downstream {
     } else if (hasPlace || (follow.asGuest() && count(Child.Kind.GUEST) < MAX_GUESTS)) {
       connection.send(new Accept(!hasPlace));
       Child.Kind kind = hasPlace ? Child.Kind.PLACED : Child.Kind.GUEST;
-      add(new Child(feed, connection, kind, follow));
+      add(new Child(feed, connection, kind, follow.node(), follow));
     } else {
       connection.send(new Refuse(Reason.FULL, leads(follow)));
     }

@@ -11,6 +11,7 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -25,7 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   /** Given in place of a revision when no leader answers. */
-  public static final long UNCONFIRMED = Freshness.UNCONFIRMED;
+  public static final long UNCONFIRMED = -1;
+
+  /** Given in place of a revision that this node, or the leader, has not applied in time. */
+  public static final long BEHIND = -2;
 
   /** How long commits in flight on a route that has been replaced may take to land. */
   private static final long DRAIN = 300 * Timing.MILLISECOND;
@@ -41,8 +45,12 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   final Census census;
   final Downstream downstream;
 
+  private final FreshReads reads = new FreshReads(this);
   private @Nullable Parent parent;
   private @Nullable Upstream upstream;
+  private @Nullable Upstream routeOfCommits;
+  private boolean diverged;
+  private volatile long leaderBusyNanos;
   private boolean leaving;
   private boolean stopped;
   private boolean emptyCommitOpen;
@@ -60,6 +68,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     freshness = new Freshness(environment, host, ring);
     census = new Census(environment, options);
     downstream = new Downstream(this);
+    leaderBusyNanos = environment.nanoTime() - Timing.LOST;
   }
 
   /** Starts the node's timer. */
@@ -81,7 +90,10 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     downstream.dropReplicas();
   }
 
-  /** Sends commits to the leader, after all earlier ones, and answers within 13 s. */
+  /**
+   * Sends commits to the leader, after all earlier ones, and answers within 13 s, or 48 s if they
+   * are slow to apply.
+   */
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
     if (stopped) {
       answer.accept(Forwarder.unavailable(commits.size()));
@@ -98,13 +110,14 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     }
   }
 
-  /** Answers with the revision that a fresh read must reach, or with {@link #UNCONFIRMED}. */
-  public void confirm(LongConsumer answer) {
-    if (stopped) {
-      answer.accept(UNCONFIRMED);
-    } else {
-      freshness.ask(true, answer);
-    }
+  /**
+   * Answers with the revision that a fresh read must reach, once this node's history is known to
+   * pass through the leader's there; or else with {@link #UNCONFIRMED} or {@link #BEHIND}.
+   *
+   * @param waitMillis how long to wait for the blocks, once the leader has answered
+   */
+  public void confirm(long waitMillis, LongConsumer answer) {
+    reads.confirm(Math.min(TimeUnit.MILLISECONDS.toNanos(waitMillis), Long.MAX_VALUE / 4), answer);
   }
 
   /** Asks the children to move, and takes no more. They are served until they have gone. */
@@ -122,6 +135,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   public void stop() {
     stopped = true;
     forwarder.stop();
+    reads.stop();
     freshness.stop();
   }
 
@@ -133,7 +147,12 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
 
   /** Why the node is not ready, or null if it is. Any thread may ask. */
   public @Nullable String waitingFor() {
-    if (freshness.lagNanos() < Timing.LOST) {
+    String distrust = freshness.distrust();
+    if (distrust != null) {
+      return distrust;
+    }
+    // While the leader itself is behind its log, no other node would serve a client better.
+    if (freshness.lagNanos() < Timing.LOST || (wasLeaderBusy() && verified())) {
       return null;
     }
     return freshness.silenceNanos() < Timing.LOST
@@ -141,7 +160,9 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
         : "Waiting for word from a leader that a quorum confirms";
   }
 
-  /** Whether the graph has caught up since it was loaded. Any thread may ask. */
+  /**
+   * Whether the graph is the leader's, and has caught up since it was loaded. Any thread may ask.
+   */
   public boolean verified() {
     return freshness.hasCaughtUp();
   }
@@ -214,17 +235,60 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     if (stopped) {
       return;
     }
-    Upstream next = chooseUpstream();
+    Upstream next = diverged ? null : chooseUpstream();
+    Upstream route = next != null && next.takesCommits() ? next : null;
+    if (!Objects.equals(route, routeOfCommits)) {
+      routeOfCommits = route;
+      forwarder.use(route);
+    }
     if (!Objects.equals(next, upstream)) {
       upstream = next;
-      forwarder.use(next);
       freshness.use(next);
     }
     downstream.announce();
   }
 
+  /** The ring or the graph may have grown. */
+  final void checkProgress() {
+    freshness.check();
+    reads.release();
+  }
+
+  /** This node's history is not the cluster's. It serves nobody from now on. */
+  public final void onDiverged(String why, List<Address> voters) {
+    if (!diverged) {
+      diverged = true;
+      freshness.reset();
+      freshness.distrust("This node is about to start afresh, because " + why);
+      host.onDiverged(why, voters);
+      review();
+    }
+  }
+
+  /**
+   * Another cluster answers at this address. If that is a voter's, and this node has lost its
+   * leader, its own cluster may have been replaced by a restored one, with other revisions.
+   */
+  final void onForeignNode(Address node, String reason) {
+    if (voters().contains(node) && freshness.silenceNanos() >= Timing.BEHIND) {
+      freshness.distrust(
+          "The voter %s refuses this node: %s. If the cluster was restored or recovered, start this node on an empty folder"
+              .formatted(node, reason));
+    }
+  }
+
+  /** Whether the leader is slow to answer only because it applies slow commits. */
+  boolean isLeaderBusy() {
+    return parent != null && parent.isUsable() && parent.place().leaderBusy();
+  }
+
+  /** Whether that was so a moment ago. Any thread may ask. */
+  final boolean wasLeaderBusy() {
+    return environment.nanoTime() - leaderBusyNanos < Timing.BEHIND;
+  }
+
   final Place place() {
-    return new Place(path(), isRooted(), leaving);
+    return new Place(path(), isRooted(), leaving, isLeaderBusy());
   }
 
   boolean takesChildren() {
@@ -282,9 +346,14 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     if (parent != null && parent.connection().silenceNanos() >= Timing.LOST) {
       parent.connection().close("it fell silent");
     }
+    if (isLeaderBusy()) {
+      leaderBusyNanos = environment.nanoTime();
+      freshness.onLeaderBusy();
+    }
     freshness.onTick();
+    reads.onTick();
     review();
-    forwarder.onTick();
+    forwarder.onTick(wasLeaderBusy());
     downstream.onTick();
     if (ticks++ % (Census.PERIOD / Timing.TICK) == 0) {
       report();
@@ -293,7 +362,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
         new FeedStats(
             forwarder.pendingCommits(),
             forwarder.pendingBytes(),
-            freshness.pendingReads(),
+            freshness.pendingReads() + reads.waiting(),
             ring.bytes(),
             unappliedBytes(),
             forwarder.refused(),

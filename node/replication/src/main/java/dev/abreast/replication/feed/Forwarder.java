@@ -33,6 +33,9 @@ final class Forwarder {
   private static final long QUEUE_TIMEOUT = 2_500 * Timing.MILLISECOND;
   private static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;
 
+  /** Still within the minute for which a commit that is sent again gets its first outcome. */
+  private static final long BUSY_FLIGHT_TIMEOUT = 45_000 * Timing.MILLISECOND;
+
   /** With no route for longer than an election takes, the writers may do better at another node. */
   private static final long STRANDED = 1_200 * Timing.MILLISECOND;
 
@@ -122,10 +125,11 @@ final class Forwarder {
     }
   }
 
-  void onTick() {
+  void onTick(boolean leaderBusy) {
     boolean stranded = upstream == null && environment.nanoTime() - routeChangedNanos >= STRANDED;
     // While the route itself is alive, the leader may only be busy, such as with these commits.
-    giveUpFlights(stranded ? 0 : FLIGHT_TIMEOUT);
+    long patience = leaderBusy ? BUSY_FLIGHT_TIMEOUT : FLIGHT_TIMEOUT;
+    giveUpFlights(stranded ? 0 : patience);
     refuseQueued(stranded ? STRANDED_TIMEOUT : QUEUE_TIMEOUT);
   }
 

@@ -1,23 +1,21 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.model.BrokenInvariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the leader for its revision, on behalf of fresh reads and of this node's own lag.
+ * Asks the leader where its history ends, on behalf of fresh reads and of this node's own lag, and
+ * checks that this node's history passes through each answer.
  *
  * <p>A read may use only a request sent after it arrived. An answer therefore serves the reads of
  * its own request and of all earlier ones, so a lost request needs no repair but the next. Lag is
- * the age of the newest request whose revision has been applied, which takes no clock but our own.
+ * the age of the newest request whose answer has been checked and applied, which takes no clock but
+ * our own. So a node with another history is never ready, live or fresh, whatever its revision.
  */
 final class Freshness {
-  /** Told to a read that no leader answered. */
-  static final long UNCONFIRMED = -1;
-
   private static final long NEVER = 365 * 86_400_000L * Timing.MILLISECOND;
   private static final long URGENT_GAP = 500 * Timing.MICROSECOND;
 
@@ -27,23 +25,36 @@ final class Freshness {
   /** Past this many, a node that is far behind reads as further behind than it is. */
   private static final int MAX_MARKS = 1 << 14;
 
-  private record Request(
-      long id, long sentNanos, long heldRevision, boolean urgent, List<LongConsumer> readers) {}
+  /** Hears the leader's answer, or null if none came in time. */
+  interface Asker extends Consumer<@Nullable Confirmation> {}
 
-  private record Mark(long sentNanos, long revision) {}
+  private record Request(
+      long id, long sentNanos, long heldRevision, boolean urgent, List<Asker> askers) {}
+
+  private record Mark(long sentNanos, Confirmation leader, boolean corroborates) {}
 
   private final Environment environment;
   private final Host host;
   private final BlockRing ring;
   private final Pacer pacer;
   private final ArrayDeque<Request> open = new ArrayDeque<>();
+
+  /** Answers that the ring has yet to reach, and then those that the graph has yet to. */
+  private final ArrayDeque<Mark> unchecked = new ArrayDeque<>();
+
   private final ArrayDeque<Mark> unapplied = new ArrayDeque<>();
-  private List<LongConsumer> unasked = new ArrayList<>();
+  private List<Asker> unasked = new ArrayList<>();
   private boolean unaskedUrgent;
   private @Nullable Upstream upstream;
   private long nextId;
-  private long readers;
+  private long askers;
+  private long checkedRevision = -1;
+  private boolean corroborated;
+  private @Nullable Long differsSinceNanos;
+  private long differingNanos;
+  private volatile @Nullable String distrust;
   private volatile long confirmedNanos;
+  private volatile long heardNanos;
   private volatile long appliedNanos;
 
   Freshness(Environment environment, Host host, BlockRing ring) {
@@ -52,14 +63,15 @@ final class Freshness {
     this.ring = ring;
     pacer = new Pacer(environment, this::send);
     confirmedNanos = environment.nanoTime() - NEVER;
+    heardNanos = confirmedNanos;
     appliedNanos = confirmedNanos;
   }
 
-  /** Answers with a revision no older than any committed before now, or {@link #UNCONFIRMED}. */
-  void ask(boolean urgent, LongConsumer reader) {
-    unasked.add(reader);
+  /** Answers with a revision no older than any committed before now. It is not checked yet. */
+  void ask(boolean urgent, Asker asker) {
+    unasked.add(asker);
     unaskedUrgent |= urgent;
-    readers++;
+    askers++;
     pacer.request(urgent ? URGENT_GAP : PROBE_GAP);
   }
 
@@ -71,14 +83,24 @@ final class Freshness {
     }
   }
 
-  void onConfirmed(long id, long revision) {
+  /**
+   * Takes the answer to a request.
+   *
+   * @param corroborates whether any voter but this node stands behind it
+   */
+  void onConfirmed(long id, Confirmation leader, boolean corroborates) {
     while (!open.isEmpty() && open.getFirst().id() <= id) {
       Request request = open.remove();
       if (request.id() == id) {
-        mark(request, revision);
+        mark(request, new Mark(request.sentNanos(), leader, corroborates));
       }
-      answer(request, revision);
+      answer(request, leader);
     }
+  }
+
+  /** The leader has its majority, and can't answer until it has applied a slow commit. */
+  void onLeaderBusy() {
+    heardNanos = environment.nanoTime();
   }
 
   void onTick() {
@@ -86,25 +108,45 @@ final class Freshness {
     if (pacer.nanosSinceRun() >= Timing.PULSE) {
       pacer.runNow();
     }
-    checkApplied();
+    check();
   }
 
-  /** Lets the lag fall if the graph has moved on. */
-  void checkApplied() {
-    while (!unapplied.isEmpty() && unapplied.getFirst().revision() <= host.appliedRevision()) {
+  /** Compares what the ring has reached, and lets the lag fall if the graph has moved on. */
+  void check() {
+    while (!unchecked.isEmpty()
+        && unchecked.getFirst().leader().revision() <= ring.head().revision()) {
+      compare(unchecked.remove());
+    }
+    while (!unapplied.isEmpty()
+        && unapplied.getFirst().leader().revision() <= host.appliedRevision()) {
       appliedNanos = unapplied.remove().sentNanos();
     }
   }
 
   /** The graph is another one now, of which nothing is known. */
   void reset() {
-    appliedNanos = environment.nanoTime() - NEVER;
-    unapplied.clear();
+    forgetChecks();
+    unchecked.clear();
+    differsSinceNanos = null;
+    differingNanos = 0;
     List<Request> asked = List.copyOf(open);
     open.clear();
     for (Request old : asked) {
-      unasked.addAll(old.readers());
+      unasked.addAll(old.askers());
     }
+  }
+
+  /**
+   * The graph may not be the cluster's. It serves nobody until it passes through another answer.
+   */
+  void distrust(String why) {
+    distrust = why;
+    forgetChecks();
+  }
+
+  /** Why the graph may not be the cluster's, or null. Any thread may ask. */
+  @Nullable String distrust() {
+    return distrust;
   }
 
   void stop() {
@@ -113,14 +155,36 @@ final class Freshness {
     failRequests(0);
   }
 
+  /** The history is known to be the leader's up to this revision, or it is -1. */
+  long checkedRevision() {
+    return checkedRevision;
+  }
+
+  /** Whether another voter has been found to share this history, since the graph was loaded. */
+  boolean isCorroborated() {
+    return corroborated;
+  }
+
+  /** For how long the leader has gone on giving answers that this history does not pass through. */
+  long differingNanos() {
+    return differingNanos;
+  }
+
   /** Any thread may ask. */
   long lagNanos() {
     return environment.nanoTime() - appliedNanos;
   }
 
-  /** How long the leader has not been heard from. Any thread may ask. */
-  long silenceNanos() {
+  /** How long the leader has not answered. Any thread may ask. */
+  long unansweredNanos() {
     return environment.nanoTime() - confirmedNanos;
+  }
+
+  /** How long a leader of this history has not been heard from. Any thread may ask. */
+  long silenceNanos() {
+    return distrust != null
+        ? NEVER
+        : Math.min(unansweredNanos(), environment.nanoTime() - heardNanos);
   }
 
   /** Whether the graph has reached a confirmed revision since it was loaded. Any thread may ask. */
@@ -129,7 +193,7 @@ final class Freshness {
   }
 
   long pendingReads() {
-    return readers;
+    return askers;
   }
 
   private void send() {
@@ -144,29 +208,77 @@ final class Freshness {
     }
   }
 
-  private void mark(Request request, long revision) {
-    if (revision < request.heldRevision()) {
-      throw new BrokenInvariant(
-          "this node holds revision %d, but the leader's history ends at %d"
-              .formatted(request.heldRevision(), revision));
-    }
+  private void mark(Request request, Mark mark) {
+    long revision = mark.leader().revision();
     confirmedNanos = request.sentNanos();
-    if (unapplied.size() == MAX_MARKS) {
-      unapplied.removeLast();
+    while (!unchecked.isEmpty() && unchecked.getLast().leader().revision() >= revision) {
+      unchecked.removeLast();
     }
-    unapplied.add(new Mark(request.sentNanos(), revision));
-    checkApplied();
+    if (revision < request.heldRevision()) {
+      unchecked.clear();
+      differ(mark);
+    } else {
+      addBounded(unchecked, mark);
+      check();
+    }
+  }
+
+  private void compare(Mark mark) {
+    Confirmation leader = mark.leader();
+    if (leader.digest().isPresent()) {
+      if (!ring.reaches(leader.revision())) {
+        return; // A later answer will do as well.
+      }
+      if (!ring.passesThrough(leader.revision(), leader.digest().getAsLong())) {
+        differ(mark);
+        return;
+      }
+    }
+    distrust = null;
+    differsSinceNanos = null;
+    differingNanos = 0;
+    checkedRevision = leader.revision();
+    corroborated |= mark.corroborates();
+    if (leader.epoch() > host.epoch()) {
+      host.raiseEpoch(leader.epoch());
+    }
+    addBounded(unapplied, mark);
+  }
+
+  private void differ(Mark mark) {
+    if (differsSinceNanos == null) {
+      differsSinceNanos = environment.nanoTime();
+    }
+    differingNanos = mark.sentNanos() - differsSinceNanos;
+    distrust("This node's graph differs from the leader's at revision " + mark.leader().revision());
+  }
+
+  private void forgetChecks() {
+    appliedNanos = environment.nanoTime() - NEVER;
+    unapplied.clear();
+    checkedRevision = -1;
+    corroborated = false;
+  }
+
+  private static void addBounded(ArrayDeque<Mark> marks, Mark mark) {
+    if (marks.size() == MAX_MARKS) {
+      marks.removeLast();
+    }
+    marks.add(mark);
   }
 
   private void failRequests(long ageNanos) {
     long now = environment.nanoTime();
-    while (!open.isEmpty() && now - open.getFirst().sentNanos() >= ageNanos) {
-      answer(open.remove(), UNCONFIRMED);
+    // An asker may ask again, and so open a request that is no older than the limit.
+    for (int left = open.size();
+        left > 0 && now - open.getFirst().sentNanos() >= ageNanos;
+        left--) {
+      answer(open.remove(), null);
     }
   }
 
-  private void answer(Request request, long revision) {
-    readers -= request.readers().size();
-    request.readers().forEach(reader -> reader.accept(revision));
+  private void answer(Request request, @Nullable Confirmation leader) {
+    askers -= request.askers().size();
+    request.askers().forEach(asker -> asker.accept(leader));
   }
 }

@@ -1,5 +1,7 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.replication.peer.Address;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +18,22 @@ public interface Host {
 
   /** Any thread may ask. */
   Load load();
+
+  /**
+   * Rises each time the cluster grows from one voter or shrinks to one: it is odd with one voter,
+   * even with several, and 0 until the node has heard. A voter that was put back to when it was
+   * alone leads alone, and only its lower epoch gives it away.
+   */
+  long epoch();
+
+  void raiseEpoch(long epoch);
+
+  /**
+   * The graph is not the cluster's, so the node must set its files aside and start afresh.
+   *
+   * @param voters nodes that it may ask, which its own history may never have heard of
+   */
+  void onDiverged(String why, List<Address> voters);
 
   /**
    * Starts to write a checkpoint of the graph as it is now. Nothing is produced until allowed.

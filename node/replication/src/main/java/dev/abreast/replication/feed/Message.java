@@ -5,6 +5,7 @@ import dev.abreast.graph.Head;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes say to each other on a feed link. The child dials, and speaks first. */
 sealed interface Message {
@@ -15,16 +16,27 @@ sealed interface Message {
    * @param asGuest whether it will take blocks, to catch up, from a node with no place for it
    * @param maxDepth the deepest place that it wants
    * @param gapNanos the least time that it wants between batches of blocks
+   * @param epoch its {@link Host#epoch}
    */
   record Follow(
-      Address node, Head head, boolean verified, boolean asGuest, int maxDepth, long gapNanos)
+      Address node,
+      Head head,
+      boolean verified,
+      boolean asGuest,
+      int maxDepth,
+      long gapNanos,
+      long epoch)
       implements Message {}
 
   /** A replica asks for a checkpoint. */
   record Copy() implements Message {}
 
-  /** A follower opens its way to the leader. It gets its blocks through Raft. */
-  record Attach() implements Message {}
+  /**
+   * A follower opens its way to the leader. It gets its blocks through Raft.
+   *
+   * @param voter null from 0.2.0
+   */
+  record Attach(@Nullable Address voter) implements Message {}
 
   record Forward(long id, List<byte[]> commits) implements Message {}
 
@@ -32,8 +44,10 @@ sealed interface Message {
    * Asks for the leader's revision.
    *
    * @param urgent whether a client waits, and not only a measurement of lag
+   * @param head where the asker's history ends, or null from 0.2.0
+   * @param epoch the asker's {@link Host#epoch}
    */
-  record Confirm(long id, boolean urgent) implements Message {}
+  record Confirm(long id, boolean urgent, @Nullable Head head, long epoch) implements Message {}
 
   /** The child has room for this many more bytes of blocks or of a checkpoint. */
   record Credit(int bytes) implements Message {}
@@ -56,16 +70,24 @@ sealed interface Message {
    * @param path the nodes from the top of its tree down to the parent, which shows up a cycle
    * @param usable whether that leads to a voter, or for a follower whether the parent leads
    * @param leaving whether it is about to stop, so that the child should move
+   * @param leaderBusy whether the leader is slow to answer only because it applies slow commits
    */
-  record Place(List<Address> path, boolean usable, boolean leaving) implements Message {
-    static final Place NOWHERE = new Place(List.of(), false, false);
+  record Place(List<Address> path, boolean usable, boolean leaving, boolean leaderBusy)
+      implements Message {
+    static final Place NOWHERE = new Place(List.of(), false, false, false);
   }
 
   record Blocks(List<Block> blocks) implements Message {}
 
   record Outcomes(long id, List<Outcome> outcomes) implements Message {}
 
-  record Confirmed(long id, long revision) implements Message {}
+  record Confirmed(long id, Confirmation leader) implements Message {}
+
+  /** A majority shares the leader's history, and the follower's last head is not in it. */
+  record Outvoted(List<Address> voters) implements Message {}
+
+  /** The voters' histories differ, and none has a majority. */
+  record Disputed() implements Message {}
 
   /** The whole cluster, as the leader sees it. */
   record Overview(Summary summary, List<Address> voters, Address leader) implements Message {}

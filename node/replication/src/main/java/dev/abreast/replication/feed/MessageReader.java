@@ -15,10 +15,12 @@ import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Forward;
 import dev.abreast.replication.feed.Message.Lead;
 import dev.abreast.replication.feed.Message.Outcomes;
+import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Reason;
@@ -31,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Decodes what {@link MessageWriter} wrote. */
@@ -57,24 +60,33 @@ final class MessageReader {
   private Message message() {
     byte tag = in.get();
     return switch (tag) {
-      case 'F' -> new Follow(address(), head(), flag(), flag(), integer(), number());
+      case 'F' -> new Follow(address(), head(), flag(), flag(), integer(), number(), laterNumber());
       case 'C' -> new Copy();
-      case 'A' -> new Attach();
+      case 'A' -> new Attach(in.hasRemaining() ? address() : null);
       case 'W' -> new Forward(number(), list(this::bytes));
-      case 'Q' -> new Confirm(number(), flag());
+      case 'Q' -> new Confirm(number(), flag(), in.hasRemaining() ? head() : null, laterNumber());
       case 'K' -> new Credit(integer());
       case 'S' -> new Report(summary(), integer());
       case 'a' -> new Accept(flag());
       case 'r' -> new Refuse(Reason.valueOf(text()), list(this::lead));
-      case 'p' -> new Place(list(this::address), flag(), flag());
+      case 'p' -> new Place(list(this::address), flag(), flag(), in.hasRemaining() && flag());
       case 'b' -> new Blocks(list(() -> Block.of(bytes())));
       case 'w' -> new Outcomes(number(), list(this::outcome));
-      case 'q' -> new Confirmed(number(), number());
+      case 'q' -> new Confirmed(number(), confirmation());
+      case 'd' -> new Disputed();
+      case 'o' -> new Outvoted(list(this::address));
       case 's' -> new Overview(summary(), list(this::address), address());
       case 'c' -> new Chunk(bytes());
       case 'e' -> new CopyEnd();
       default -> throw new IllegalArgumentException("a feed message has the unknown tag " + tag);
     };
+  }
+
+  private Confirmation confirmation() {
+    return new Confirmation(
+        number(),
+        in.hasRemaining() ? OptionalLong.of(number()) : OptionalLong.empty(),
+        laterNumber());
   }
 
   private Outcome outcome() {
@@ -154,6 +166,11 @@ final class MessageReader {
 
   private long number() {
     return in.getLong();
+  }
+
+  /** A field that 0.2.0 leaves out. */
+  private long laterNumber() {
+    return in.hasRemaining() ? number() : 0;
   }
 
   private boolean flag() {

@@ -13,10 +13,12 @@ import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Forward;
 import dev.abreast.replication.feed.Message.Lead;
 import dev.abreast.replication.feed.Message.Outcomes;
+import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Refuse;
@@ -27,9 +29,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Encodes a message, as {@link MessageReader} reads it. The link's handshake gives the version. */
+/**
+ * Encodes a message, as {@link MessageReader} reads it. A reader ignores what follows the fields
+ * that it knows, so new fields go at the end, and a new kind only to a node that has shown them.
+ */
 final class MessageWriter {
   private ByteBuffer out = ByteBuffer.allocate(128);
 
@@ -46,19 +52,35 @@ final class MessageWriter {
       case Follow m -> {
         tag('F').address(m.node()).head(m.head());
         flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
+        number(m.epoch());
       }
       case Copy _ -> tag('C');
-      case Attach _ -> tag('A');
+      case Attach m -> tag('A').address(Objects.requireNonNull(m.voter()));
       case Forward m -> tag('W').number(m.id()).list(m.commits(), this::bytes);
-      case Confirm m -> tag('Q').number(m.id()).flag(m.urgent());
+      case Confirm m ->
+          tag('Q')
+              .number(m.id())
+              .flag(m.urgent())
+              .head(Objects.requireNonNull(m.head()))
+              .number(m.epoch());
       case Credit m -> tag('K').number(m.bytes());
       case Report m -> tag('S').summary(m.summary()).number(m.opening());
       case Accept m -> tag('a').flag(m.asGuest());
       case Refuse m -> tag('r').text(m.reason().name()).list(m.leads(), this::lead);
-      case Place m -> tag('p').list(m.path(), this::address).flag(m.usable()).flag(m.leaving());
+      case Place m ->
+          tag('p')
+              .list(m.path(), this::address)
+              .flag(m.usable())
+              .flag(m.leaving())
+              .flag(m.leaderBusy());
       case Blocks m -> tag('b').list(m.blocks(), block -> bytes(block.bytes()));
       case Outcomes m -> tag('w').number(m.id()).list(m.outcomes(), this::outcome);
-      case Confirmed m -> tag('q').number(m.id()).number(m.revision());
+      case Confirmed(long id, Confirmation leader) -> {
+        tag('q').number(id).number(leader.revision());
+        leader.digest().ifPresent(digest -> number(digest).number(leader.epoch()));
+      }
+      case Disputed _ -> tag('d');
+      case Outvoted m -> tag('o').list(m.voters(), this::address);
       case Overview m ->
           tag('s').summary(m.summary()).list(m.voters(), this::address).address(m.leader());
       case Chunk m -> tag('c').bytes(m.bytes());

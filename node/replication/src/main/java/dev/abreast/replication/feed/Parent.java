@@ -3,8 +3,10 @@ package dev.abreast.replication.feed;
 import dev.abreast.replication.feed.Message.Blocks;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;
+import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Forward;
 import dev.abreast.replication.feed.Message.Outcomes;
+import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.peer.Address;
@@ -52,7 +54,7 @@ final class Parent implements Upstream, Connection.Handler {
 
   @Override
   public void confirm(long id, boolean urgent) {
-    connection.send(new Confirm(id, urgent));
+    connection.send(new Confirm(id, urgent, feed.ring.head(), feed.host.epoch()));
   }
 
   @Override
@@ -60,7 +62,11 @@ final class Parent implements Upstream, Connection.Handler {
     switch (message) {
       case Blocks blocks -> feed.onBlocks(this, blocks.blocks());
       case Outcomes outcomes -> feed.forwarder.onOutcomes(outcomes.id(), outcomes.outcomes());
-      case Confirmed confirmed -> feed.freshness.onConfirmed(confirmed.id(), confirmed.revision());
+      case Confirmed confirmed ->
+          feed.freshness.onConfirmed(confirmed.id(), confirmed.leader(), true);
+      case Disputed _ -> feed.freshness.distrust(Leadership.DISPUTED);
+      case Outvoted(List<Address> voters) ->
+          feed.onDiverged("a majority of the voters agrees with the leader's graph", voters);
       case Overview overview -> feed.onOverview(this, overview);
       case Place next -> {
         place = next;

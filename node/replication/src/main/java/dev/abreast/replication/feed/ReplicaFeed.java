@@ -2,7 +2,6 @@ package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Head;
-import dev.abreast.model.BrokenInvariant;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.Credit;
 import dev.abreast.replication.feed.Message.Follow;
@@ -104,7 +103,9 @@ public final class ReplicaFeed extends Feed {
   public @Nullable String waitingFor() {
     String symptom = super.waitingFor();
     String cause = activity;
-    return symptom != null && cause != null ? "Waiting for " + cause : symptom;
+    return symptom != null && cause != null && freshness.distrust() == null
+        ? "Waiting for " + cause
+        : symptom;
   }
 
   @Override
@@ -172,14 +173,18 @@ public final class ReplicaFeed extends Feed {
     List<Block> fresh = new ArrayList<>(blocks.size());
     for (Block block : blocks) {
       creditBytes -= block.bytes().length;
-      if (block.lastRevision() > ring.head().revision()) {
+      if (block.follows(ring.head())) {
         ring.add(block);
         fresh.add(block);
+      } else if (block.lastRevision() > ring.head().revision()) {
+        // Either may be wrong. The search shows whether any node continues this history.
+        from.connection().close("its " + block + " does not continue this node's history");
+        break;
       }
     }
     downstream.onBlocks();
     store.apply(fresh);
-    freshness.checkApplied();
+    checkProgress();
     grantCredit();
   }
 
@@ -192,6 +197,10 @@ public final class ReplicaFeed extends Feed {
   void onTick() {
     super.onTick();
     grantCredit();
+    // A leader that is itself wrong stops answering as soon as its followers contradict it.
+    if (freshness.differingNanos() >= Timing.LOST) {
+      onDiverged("its graph differs from the leader's", List.of());
+    }
     if (copy != null) {
       copy.onTick();
     }
@@ -214,7 +223,10 @@ public final class ReplicaFeed extends Feed {
       return Motive.SILENT_PARENT;
     }
     long patience = Timing.BEHIND + depth * PATIENCE_FOR_EACH_LEVEL;
-    long waited = store.unappliedBytes() > 0 ? freshness.silenceNanos() : freshness.lagNanos();
+    long waited =
+        store.unappliedBytes() > 0 || wasLeaderBusy()
+            ? freshness.silenceNanos()
+            : freshness.lagNanos();
     if (Math.min(waited, environment.nanoTime() - adoptedNanos) > patience) {
       return Motive.LAG;
     }
@@ -256,7 +268,8 @@ public final class ReplicaFeed extends Feed {
                     accepted,
                     asked == Want.BLOCKS,
                     maxDepth,
-                    options.batchGapNanos());
+                    options.batchGapNanos(),
+                    host.epoch());
 
     search =
         new Search(
@@ -355,10 +368,16 @@ public final class ReplicaFeed extends Feed {
     }
 
     @Override
+    public void onForeign(Address node, String reason) {
+      onForeignNode(node, reason);
+    }
+
+    @Override
     public void onExhausted(Set<Reason> refusals, @Nullable String trouble) {
       search = null;
       if (accepted && refusals.contains(Reason.DIVERGED)) {
-        throw new BrokenInvariant("the feed's history does not pass through " + ring.head());
+        onDiverged("the feed's history does not pass through " + ring.head(), List.of());
+        return;
       }
       if (why == Motive.NO_PARENT) {
         want = escalate(asked, refusals);

@@ -34,6 +34,9 @@ final class Search {
   interface Listener {
     void onAccepted(Address node, Connection connection, boolean asGuest);
 
+    /** A node that was asked belongs to another cluster. It may be heard many times. */
+    void onForeign(Address node, String reason);
+
     /**
      * Nobody accepted.
      *
@@ -118,6 +121,9 @@ final class Search {
           public void onClose(String reason) {
             if (unanswered.remove(connection)) {
               trouble = node + ": " + reason;
+              if (connection.isForeign()) {
+                listener.onForeign(node, reason);
+              }
               pursue(List.of());
             }
           }

@@ -7,6 +7,11 @@ import java.util.List;
  * {@link Forwarder#onOutcomes} and {@link Freshness#onConfirmed}, or never.
  */
 interface Upstream {
+  /** False while it can confirm revisions, or try to, but commits must wait. */
+  default boolean takesCommits() {
+    return true;
+  }
+
   void forward(long id, List<byte[]> commits);
 
   void confirm(long id, boolean urgent);

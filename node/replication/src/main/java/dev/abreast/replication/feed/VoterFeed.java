@@ -15,13 +15,15 @@ public final class VoterFeed extends Feed {
   /**
    * A new one for each spell as the leader, so that one spell's commits settle before the next's.
    */
-  private @Nullable Upstream ownRaft;
+  private volatile @Nullable Leadership leadership;
 
+  private final Pacer lookout;
   private long nextDialNanos;
 
   public VoterFeed(Environment environment, Host host, FeedOptions options, Consensus consensus) {
     super(environment, host, options);
     this.consensus = consensus;
+    lookout = new Pacer(environment, this::lookForForeignVoters);
     nextDialNanos = environment.nanoTime();
   }
 
@@ -29,7 +31,11 @@ public final class VoterFeed extends Feed {
   public void onBlock(Block block) {
     ring.add(block);
     downstream.onBlocks();
-    freshness.checkApplied();
+    checkProgress();
+    Leadership spell = leadership;
+    if (spell != null) {
+      spell.onBlocks();
+    }
   }
 
   /** The leader may have changed. */
@@ -51,7 +57,34 @@ public final class VoterFeed extends Feed {
   @Override
   public @Nullable String waitingFor() {
     String gate = consensus.waitingFor();
-    return gate != null ? gate : super.waitingFor();
+    if (gate != null) {
+      return gate;
+    }
+    String symptom = super.waitingFor();
+    Leadership spell = leadership;
+    String doubt = spell == null ? null : spell.doubt();
+    return symptom != null && doubt != null ? doubt : symptom;
+  }
+
+  @Override
+  boolean isLeaderBusy() {
+    return leadership == null
+        ? super.isLeaderBusy()
+        : freshness.unansweredNanos() >= Timing.SILENT && consensus.isApplyingAsLeader();
+  }
+
+  @Override
+  void onTick() {
+    super.onTick();
+    Leadership spell = leadership;
+    if (spell != null) {
+      spell.onBlocks();
+    }
+    if (verified()
+        && freshness.silenceNanos() >= Timing.BEHIND
+        && lookout.nanosSinceRun() >= Timing.SILENT) {
+      lookout.runNow();
+    }
   }
 
   @Override
@@ -88,20 +121,22 @@ public final class VoterFeed extends Feed {
       parent = null;
     }
     if (options.self().equals(leader)) {
-      if (ownRaft == null) {
-        ownRaft = new OwnRaft();
+      if (leadership == null) {
+        leadership = new Leadership(this, consensus);
       }
-      return ownRaft;
+      return leadership;
     }
-    if (ownRaft != null) {
-      drain(ownRaft);
-      ownRaft = null;
+    Leadership ended = leadership;
+    if (ended != null) {
+      ended.end();
+      drain(ended);
+      leadership = null;
     }
     if (parent == null && leader != null && environment.nanoTime() - nextDialNanos >= 0) {
       nextDialNanos = environment.nanoTime() + Timing.TICK / 2;
       Connection connection = Connection.dial(environment, leader);
       setParent(new Parent(this, leader, connection));
-      connection.send(new Attach());
+      connection.send(new Attach(options.self()));
     }
     return leader != null && parent != null && parent.isUsable() ? parent : null;
   }
@@ -116,15 +151,25 @@ public final class VoterFeed extends Feed {
     return 0;
   }
 
-  private final class OwnRaft implements Upstream {
-    @Override
-    public void forward(long id, List<byte[]> commits) {
-      consensus.submit(commits, outcomes -> forwarder.onOutcomes(id, outcomes));
-    }
+  /** Raft finds no leader, which may be because another cluster has the other voters' addresses. */
+  private void lookForForeignVoters() {
+    for (Address voter : voters()) {
+      if (!voter.equals(options.self())) {
+        Connection probe = Connection.dial(environment, voter);
+        probe.handWith(
+            new Connection.Handler() {
+              @Override
+              public void onMessage(Message message) {}
 
-    @Override
-    public void confirm(long id, boolean urgent) {
-      consensus.confirm(revision -> freshness.onConfirmed(id, revision));
+              @Override
+              public void onClose(String reason) {
+                if (probe.isForeign()) {
+                  onForeignNode(voter, reason);
+                }
+              }
+            });
+        environment.schedule(Timing.BEHIND, () -> probe.close("it has been looked at"));
+      }
     }
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * acceptor  proof:     the same, and only once the dialler's has been checked
  * </pre>
  *
- * <p>A node that belongs to no cluster yet sends an empty id, which agrees with any other.
+ * <p>A node that belongs to no cluster yet sends an empty id.
  */
 final class Handshake {
   static final int MAX_MESSAGE_BYTES = 512;
@@ -64,7 +64,7 @@ final class Handshake {
   }
 
   /**
-   * Takes the other end's next message, and returns whether the link is now open.
+   * Takes the other end's next message, and returns whether it has now proved itself.
    *
    * @throws GeneralSecurityException if the other end is refused, with the reason for the operator
    */
@@ -84,11 +84,6 @@ final class Handshake {
     }
     if (!dialling) {
       out.accept(proof(false, remoteGreeting, clusterId));
-    }
-    if (!clusterId.isEmpty() && !remoteClusterId.isEmpty() && !clusterId.equals(remoteClusterId)) {
-      throw new GeneralSecurityException(
-          "it belongs to cluster %s, and this node's data to cluster %s"
-              .formatted(remoteClusterId, clusterId));
     }
     return true;
   }

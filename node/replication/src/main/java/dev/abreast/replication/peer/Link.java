@@ -26,6 +26,11 @@ public interface Link {
   /** The cluster id that the other end had when the link opened, or null if it had none yet. */
   @Nullable String remoteClusterId();
 
+  /** Whether the link was closed because the other end belongs to another cluster. */
+  default boolean isForeign() {
+    return false;
+  }
+
   /** Closes the link after what the socket can take at once. The listener hears of it later. */
   void close();
 

@@ -51,8 +51,8 @@ public final class PeerNetwork implements Executor, AutoCloseable {
   /**
    * Starts the thread.
    *
-   * @param clusterId asked as each link opens; null while this node belongs to no cluster. Two ends
-   *     with different ids refuse each other.
+   * @param clusterId asked before each message; null while this node belongs to no cluster. Two
+   *     ends with different ids refuse each other.
    */
   public PeerNetwork(
       String threadName, PeerSecurity security, Supplier<@Nullable String> clusterId) {

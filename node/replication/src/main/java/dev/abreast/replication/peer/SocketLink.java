@@ -40,6 +40,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final AtomicLong receivedBytes = new AtomicLong();
   private volatile boolean open;
   private volatile boolean closed;
+  private volatile boolean foreign;
   private volatile @Nullable String remoteClusterId;
   private @Nullable Channel channel;
   private @Nullable Handshake handshake;
@@ -120,6 +121,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public boolean isForeign() {
+    return foreign;
+  }
+
+  @Override
   public void close() {
     closed = true;
     network.execute(() -> fail("this node closed the link"));
@@ -178,7 +184,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (cause instanceof Error) {
       Fatal.escalate(cause);
     } else if (!(cause instanceof IOException) || cause instanceof ProtocolException) {
-      network.warn(remote, reason, open ? cause : null);
+      network.warn(remote, reason, open && !foreign ? cause : null);
     }
     fail(reason);
   }
@@ -210,13 +216,26 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private void receive(byte[] message) throws GeneralSecurityException {
     if (open) {
+      requireSameCluster();
       Objects.requireNonNull(listener).onMessage(this, message);
     } else if (Objects.requireNonNull(handshake).receive(message)) {
       remoteClusterId = handshake.remoteClusterId();
+      requireSameCluster();
       open = true;
       listener = listenerOnOpen.apply(this);
       listener.onOpen(this);
       writeUnsent();
+    }
+  }
+
+  /** A node with no cluster agrees with any, but may join another while the link is open. */
+  private void requireSameCluster() throws GeneralSecurityException {
+    String own = network.clusterId();
+    if (own != null && remoteClusterId != null && !own.equals(remoteClusterId)) {
+      foreign = true;
+      throw new GeneralSecurityException(
+          "it belongs to cluster %s, and this node's data to cluster %s"
+              .formatted(remoteClusterId, own));
     }
   }
 

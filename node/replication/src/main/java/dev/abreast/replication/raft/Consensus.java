@@ -146,6 +146,8 @@ final class Consensus {
 
   /** Housekeeping, a few times a second, on a thread that may wait. */
   void tick() throws IOException {
+    applyingAsLeader =
+        node.isLeader(false) && node.getLastCommittedIndex() > node.getLastAppliedLogIndex();
     Membership members = disk.membership();
     if (members != null && !members.voters().equals(voters)) {
       voters = members.voters();

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.Checkpoints;
+import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class Founding {
    */
   public static @Nullable String replay(DataFolder folder, StateMachine machine)
       throws IOException {
+    String trouble = folder.path() + " holds no data";
     try (Checkpoint latest = folder.checkpoints().latest()) {
       // Any log here belongs to what went before: a voter's time, or an interrupted founding.
       if (latest != null
@@ -34,11 +36,14 @@ public final class Founding {
         machine.load(latest);
         return null;
       }
+    } catch (DamagedFileException e) {
+      // An older checkpoint and the log may make up for it.
+      trouble = e.getMessage();
     }
     try (RaftDisk disk = new RaftDisk(folder, machine, machine::onFatal)) {
       if (folder.clusterId() == null || disk.position().equals(Position.NONE)) {
         throw new IOException(
-            Objects.requireNonNullElse(disk.damage(), folder.path() + " holds no data")
+            Objects.requireNonNullElse(disk.damage(), trouble)
                 + ". Recover from another node's folder, or restore a backup");
       }
       for (long i = disk.checkpointPosition().index() + 1; i <= disk.position().index(); i++) {

@@ -22,15 +22,16 @@ record LogScan(
     List<Path> files = Disk.list(folder, Segment.NAMES);
     List<Segment> all = new ArrayList<>();
     for (Path file : files) {
-      all.add(Segment.open(file));
+      all.add(Segment.open(file, checkpoint.index()));
     }
     List<Segment> kept = runAfter(checkpoint.index(), all);
     long next = kept.isEmpty() ? checkpoint.index() + 1 : kept.getLast().nextIndex();
-    long flushedBelow = all.stream().mapToLong(Segment::flushedBelow).max().orElse(0);
+    long flushedBelow =
+        all.stream().mapToLong(Segment::flushedBelow).reduce(LogEnd.read(folder), Math::max);
     String damage =
         flushedBelow <= next
             ? null
-            : "the log in %s is damaged: entry %d is unreadable, and %d had been written"
+            : "the log in %s is damaged: entry %d is missing or unreadable, and %d had been written"
                 .formatted(folder, next, flushedBelow - 1);
     if (contradicts(kept, checkpoint)) {
       // The leader's checkpoint arrived, and the process ended before it dropped the log replaced.
@@ -68,6 +69,7 @@ record LogScan(
         return !Position.of(entry).equals(checkpoint);
       }
     }
-    return false;
+    LogEntry first = run.isEmpty() ? null : run.getFirst().read(checkpoint.index() + 1);
+    return first != null && first.getId().getTerm() < checkpoint.term();
   }
 }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
@@ -12,16 +13,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that a voter keeps: checkpoint, log and vote. Opening it destroys nothing, since only the
  * other voters can say whether they have what a damaged file held.
  */
 final class RaftDisk implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftDisk.class);
+
   private final DataFolder folder;
   private final SegmentLog log;
   private final VoteFile vote;
   private final @Nullable String damage;
+  private long firstDamagedCheckpoint = Long.MAX_VALUE;
   private volatile @Nullable SnapshotMeta checkpoint;
   private volatile boolean repaired;
 
@@ -29,26 +35,39 @@ final class RaftDisk implements Closeable {
   RaftDisk(DataFolder folder, StateMachine machine, Consumer<Throwable> onFatal)
       throws IOException {
     this.folder = folder;
-    String checkpointDamage = null;
-    try (Checkpoint latest = folder.checkpoints().latest()) {
-      SnapshotMeta label = latest == null ? null : labelOf(latest);
-      if (latest != null && label != null) {
-        if (!latest.clusterId().equals(folder.clusterId())) {
-          throw new IOException(
-              "%s mixes the files of two clusters. If `abreast recover` was cut short, run it again"
-                  .formatted(folder.path()));
-        }
-        machine.load(latest);
-        checkpoint = label;
-      }
-    } catch (DamagedFileException e) {
-      checkpointDamage = e.getMessage();
-    }
+    String checkpointDamage = loadCheckpoint(machine);
     Path files = Disk.createFolder(filesOf(folder));
     LogScan scan = LogScan.of(files, checkpointPosition());
     log = new SegmentLog(files, scan, onFatal);
     vote = openVote(folder);
+    if (checkpointDamage != null && scan.damage() == null && !scan.kept().isEmpty()) {
+      LOG.warn("{}. The files before it and the log hold all that it did.", checkpointDamage);
+      checkpointDamage = null;
+    }
     damage = checkpointDamage != null ? checkpointDamage : scan.damage();
+  }
+
+  /** Loads the newest checkpoint that is intact, and returns what is wrong with a newer one. */
+  private @Nullable String loadCheckpoint(StateMachine machine) throws IOException {
+    String found = null;
+    while (true) {
+      try (Checkpoint newest = folder.checkpoints().newestBelow(firstDamagedCheckpoint)) {
+        SnapshotMeta label = newest == null ? null : labelOf(newest);
+        if (newest != null && label != null) {
+          if (!newest.clusterId().equals(folder.clusterId())) {
+            throw new IOException(
+                "%s mixes the files of two clusters. If `abreast recover` was cut short, run it again"
+                    .formatted(folder.path()));
+          }
+          machine.load(newest);
+          checkpoint = label;
+        }
+        return found;
+      } catch (DamagedFileException e) {
+        found = e.getMessage();
+        firstDamagedCheckpoint = Checkpoints.numberOf(e.file());
+      }
+    }
   }
 
   static Path filesOf(DataFolder folder) {
@@ -93,9 +112,7 @@ final class RaftDisk implements Closeable {
   /** Drops what can't be used, having first recorded the loss. */
   void repair() throws IOException {
     vote.setWhole(isWhole());
-    if (checkpoint == null) {
-      folder.checkpoints().clear();
-    }
+    folder.checkpoints().deleteFrom(checkpoint == null ? 0 : firstDamagedCheckpoint);
     log.repair();
     repaired = true;
   }

@@ -60,15 +60,19 @@ final class Segment implements Closeable {
     return new Segment(file, FileChannel.open(file, READ, WRITE));
   }
 
-  /** Opens a segment with the entries before its first bad record, and changes nothing. */
-  static Segment open(Path file) throws IOException {
+  /**
+   * Opens a segment with the entries before its first bad record, and changes nothing.
+   *
+   * @param coveredIndex a bad record up to this one is passed over, along with all before it
+   */
+  static Segment open(Path file, long coveredIndex) throws IOException {
     Segment segment = new Segment(file, FileChannel.open(file, READ, WRITE));
     try {
       FORMAT.readHeader(file, segment.channel, 0);
     } catch (DamagedFileException e) {
       LOG.warn("{}. Its records have checksums of their own.", e.getMessage());
     }
-    segment.scan(ByteBuffer.wrap(Files.readAllBytes(file)));
+    segment.scan(ByteBuffer.wrap(Files.readAllBytes(file)), coveredIndex);
     // What a killed process left in the page cache is about to be reported as durable.
     segment.channel.force(false);
     return segment;
@@ -201,7 +205,7 @@ final class Segment implements Closeable {
     return bytes();
   }
 
-  private void scan(ByteBuffer content) throws IOException {
+  private void scan(ByteBuffer content, long coveredIndex) throws IOException {
     for (int at = START; at < content.limit(); ) {
       LogRecord record = LogRecord.at(content, at);
       if (record == null) {
@@ -209,8 +213,13 @@ final class Segment implements Closeable {
         continue;
       }
       flushedBelow = Math.max(flushedBelow, record.flushedBelow());
-      if (at == START) {
+      boolean followsCoveredDamage =
+          !record.isSeal() && record.index() > nextIndex() && record.index() <= coveredIndex + 1;
+      if (at == START || followsCoveredDamage) {
         firstIndex = record.index();
+        offsets.clear();
+        offsets.add(at);
+        configurationsFound.clear();
       }
       if (at == bytes() && record.index() == nextIndex() && !record.isSeal()) {
         offsets.add(at + record.length());

@@ -56,6 +56,7 @@ final class SegmentLog implements LogStorage {
   private long nextNumber;
   private long firstIndex = 1;
   private Position last = Position.NONE;
+  private @Nullable LogEnd end;
   private @Nullable Segment open;
   private @Nullable CompletableFuture<Segment> spare;
   private volatile @Nullable Long flushingSinceNanos;
@@ -82,6 +83,7 @@ final class SegmentLog implements LogStorage {
 
   /** Durably removes all that the scan left out, and gets ready for appends. */
   void repair() throws IOException {
+    end = new LogEnd(folder, last().index() + 1);
     delete(dropped);
     dropped.clear();
     if (!segments.isEmpty()) {
@@ -217,7 +219,12 @@ final class SegmentLog implements LogStorage {
 
   @Override
   public boolean reset(long nextLogIndex) {
-    return succeeds(() -> dropAfter(0)) && truncatePrefix(nextLogIndex);
+    return succeeds(() -> {
+      dropAfter(0);
+      // A checkpoint holds what comes before, and its loss must be noticed too.
+      Objects.requireNonNull(end).raise(nextLogIndex);
+    })
+        && truncatePrefix(nextLogIndex);
   }
 
   /** JRaft may call this while others still read. {@link #close} ends the log. */
@@ -235,6 +242,9 @@ final class SegmentLog implements LogStorage {
     for (Segment segment : all) {
       segment.close();
     }
+    if (end != null) {
+      end.close();
+    }
     housekeeper.shutdownNow();
     housekeeper.close();
   }
@@ -248,6 +258,7 @@ final class SegmentLog implements LogStorage {
       prepareSpare();
     }
     segment.append(entries, scratch);
+    Objects.requireNonNull(end).raise(segment.nextIndex());
     flushingSinceNanos = null;
     synchronized (this) {
       segments.put(segment.firstIndex(), segment);
@@ -274,6 +285,7 @@ final class SegmentLog implements LogStorage {
       holder = segments.lastEntry();
     }
     open = null;
+    Objects.requireNonNull(end).lower(Math.min(index, last().index()) + 1);
     // Later files go first, so that a crash leaves no gap.
     delete(later);
     if (holder != null && holder.getValue().nextIndex() > index + 1) {

@@ -224,10 +224,19 @@ final class Transport implements AutoCloseable {
       } else if (!hello.to().equals(config.self())) {
         // One node under two names would have two votes.
         reply.accept(Wire.refusal("it calls itself " + config.self()));
+      } else if (frame.message() != Wire.Ask.STANDING && isUninvited(link, hello.from())) {
+        reply.accept(Wire.refusal("it was started with the voters " + Peers.list(config.voters())));
       } else if (!muted) {
         clock.hear(hello.from(), frame.clockMillis());
         handler.onRequest(hello.from(), frame.message(), reply);
       }
+    }
+
+    /** A cluster that once had a voter at this address must not capture one that founds another. */
+    private boolean isUninvited(Link link, Address from) {
+      return config.folder().clusterId() == null
+          && link.remoteClusterId() != null
+          && !config.voters().contains(from);
     }
 
     @Override

@@ -61,8 +61,18 @@ public final class Checkpoints {
    *
    * @throws DamagedFileException if one of its files is missing, or has a damaged header
    */
-  public synchronized @Nullable Checkpoint latest() throws IOException {
-    long newest = newestNumber();
+  public @Nullable Checkpoint latest() throws IOException {
+    return newestBelow(Long.MAX_VALUE);
+  }
+
+  /** The number of one of these files. A newer file has a higher one. */
+  public static long numberOf(Path file) {
+    return Long.parseLong(file.getFileName().toString(), 0, 18, 10);
+  }
+
+  /** As {@link #latest}, but as if no file had this number or a higher one. */
+  public synchronized @Nullable Checkpoint newestBelow(long number) throws IOException {
+    long newest = newestNumberBelow(number);
     if (newest == NO_PARENT) {
       return null;
     }
@@ -76,7 +86,8 @@ public final class Checkpoints {
         file.close();
       }
       throw e instanceof NoSuchFileException
-          ? new DamagedFileException(fileOf(newest), "it needs the missing " + e.getMessage())
+          ? new DamagedFileException(
+              fileOf(newest - files.size() + 1), "it needs the missing " + e.getMessage())
           : e;
     }
     openCheckpoints.incrementAndGet();
@@ -118,10 +129,12 @@ public final class Checkpoints {
     return draft(NO_PARENT, clusterId, label, _ -> true);
   }
 
-  /** Deletes every checkpoint. */
-  public synchronized void clear() throws IOException {
-    for (Path file : Disk.list(folder, FINISHED)) {
-      Files.delete(file);
+  /** Deletes the files with this number or a higher one. */
+  public synchronized void deleteFrom(long number) throws IOException {
+    for (Path file : Disk.list(folder, FINISHED).reversed()) {
+      if (numberOf(file) >= number) {
+        Files.delete(file);
+      }
     }
     Disk.syncFolder(folder);
   }
@@ -136,7 +149,7 @@ public final class Checkpoints {
     long number;
     boolean mayBeRead;
     synchronized (this) {
-      number = newestNumber() + 1;
+      number = newestNumberBelow(Long.MAX_VALUE) + 1;
       if (parent != NO_PARENT && parent != number - 1) {
         throw new IOException("another checkpoint has replaced the one that this adds to");
       }
@@ -177,11 +190,12 @@ public final class Checkpoints {
     }
   }
 
-  private long newestNumber() throws IOException {
-    List<Path> files = Disk.list(folder, FINISHED);
-    return files.isEmpty()
-        ? NO_PARENT
-        : Long.parseLong(files.getLast().getFileName().toString(), 0, 18, 10);
+  private long newestNumberBelow(long limit) throws IOException {
+    return Disk.list(folder, FINISHED).stream()
+        .mapToLong(Checkpoints::numberOf)
+        .filter(number -> number < limit)
+        .max()
+        .orElse(NO_PARENT);
   }
 
   private Path fileOf(long number) {

@@ -7,7 +7,14 @@ import java.nio.file.Path;
 public final class DamagedFileException extends IOException {
   private static final long serialVersionUID = 1;
 
+  private final transient Path file;
+
   public DamagedFileException(Path file, String how) {
     super(file + " is damaged: " + how);
+    this.file = file;
+  }
+
+  public Path file() {
+    return file;
   }
 }

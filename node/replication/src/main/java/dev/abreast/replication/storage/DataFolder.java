@@ -6,10 +6,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,16 +20,25 @@ import org.slf4j.LoggerFactory;
 public final class DataFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final FileFormat IDENTITY = new FileFormat(0x41424944, 1);
+  private static final FileFormat EPOCH = new FileFormat(0x41424550, 1);
+  private static final String SET_ASIDE = "set-aside-";
+
+  /** The vote goes first: without it, whatever a crash leaves here does not count as whole. */
+  private static final List<String> HISTORY = List.of("raft", "blocks", "checkpoints");
 
   private final Path path;
   private final FileChannel lock;
   private final Checkpoints checkpoints;
   private volatile @Nullable String clusterId;
+  private volatile long epoch;
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
     this.lock = lock;
-    clusterId = readClusterId(path.resolve("identity"));
+    ByteBuffer identity = readFields(path.resolve("identity"), IDENTITY);
+    clusterId = identity == null ? null : UTF_8.decode(identity).toString();
+    ByteBuffer stored = readFields(path.resolve("epoch"), EPOCH);
+    epoch = stored == null ? 0 : stored.getLong();
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
       try (Checkpoint checkpoint = checkpoints.latest()) {
@@ -95,20 +106,60 @@ public final class DataFolder implements Closeable {
     clusterId = id;
   }
 
+  /** The cluster's highest epoch that this node has heard of, or 0. */
+  public long epoch() {
+    return epoch;
+  }
+
+  public synchronized void raiseEpoch(long heard) throws IOException {
+    if (heard > epoch) {
+      byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(heard).array();
+      Disk.replace(path.resolve("epoch"), EPOCH.header(fields));
+      epoch = heard;
+    }
+  }
+
+  /**
+   * Moves the history into a folder inside this one, and returns that. This one still belongs to
+   * its cluster, so a voter can't found another on it. It must be closed next.
+   *
+   * <p>Only the first and the newest such folders are kept, or a faulty machine would fill its
+   * disk.
+   */
+  public synchronized Path setAside() throws IOException {
+    Path aside = path.resolve(SET_ASIDE + 1);
+    if (Files.exists(aside)) {
+      aside = path.resolve(SET_ASIDE + 2);
+      Disk.deleteTree(aside);
+    }
+    Disk.createFolder(aside);
+    if (clusterId != null) {
+      Disk.replace(aside.resolve("identity"), IDENTITY.header(clusterId.getBytes(UTF_8)));
+    }
+    for (String name : HISTORY) {
+      if (Files.exists(path.resolve(name))) {
+        Disk.rename(path.resolve(name), aside.resolve(name));
+        Disk.syncFolder(path);
+      }
+    }
+    return aside;
+  }
+
   /** Releases the lock. */
   @Override
   public void close() throws IOException {
     lock.close();
   }
 
-  private static @Nullable String readClusterId(Path file) throws IOException {
+  private static @Nullable ByteBuffer readFields(Path file, FileFormat format) throws IOException {
     if (!Files.exists(file)) {
       return null;
     }
     try (FileChannel channel = FileChannel.open(file)) {
-      return UTF_8.decode(IDENTITY.readHeader(file, channel, 0)).toString();
+      return format.readHeader(file, channel, 0);
     } catch (DamagedFileException e) {
-      LOG.warn("{}. The cluster id will be taken from the data.", e.getMessage());
+      LOG.warn(
+          "{}. What it held will be taken from the data, or from other nodes.", e.getMessage());
       return null;
     }
   }

@@ -62,7 +62,7 @@ public final class Disk {
     rename(draft, file);
   }
 
-  /** Renames a file within its folder, durably. */
+  /** Renames a file within its file system, durably. */
   public static void rename(Path from, Path to) throws IOException {
     Files.move(from, to, ATOMIC_MOVE);
     syncFolder(parent(to));
@@ -89,6 +89,22 @@ public final class Disk {
   public static List<Path> list(Path folder, String names) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(file -> file.getFileName().toString().matches(names)).sorted().toList();
+    }
+  }
+
+  /** Deletes a file, or a folder with all that it holds, if it is there. */
+  static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root)) {
+      for (Path file : tree(root).reversed()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** A folder and all that it holds, each folder before its content. Links are not followed. */
+  static List<Path> tree(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.toList();
     }
   }
 

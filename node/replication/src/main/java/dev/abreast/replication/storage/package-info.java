@@ -4,8 +4,10 @@
  * <pre>
  * lock                       held while a process uses the folder
  * identity                   the folder's format version and cluster id
+ * epoch                      how often the cluster has gone between one voter and several
  * checkpoints/N.checkpoint   the whole graph at one revision, or what changed since file N - 1
  * raft/                      a voter's log, term and vote
+ * set-aside-N/               a history that turned out not to be the cluster's
  * </pre>
  *
  * <p>Every file carries a version and checksums. Bytes that fail their checksum are never handed

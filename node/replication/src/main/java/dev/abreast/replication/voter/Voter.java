@@ -98,6 +98,11 @@ public final class Voter implements AutoCloseable {
     return raft.leader();
   }
 
+  /** Whether this voter leads a majority, and has committed entries left to apply. */
+  public boolean isApplyingAsLeader() {
+    return raft.isApplyingAsLeader();
+  }
+
   /** The voters as this one knows them, which may differ from those that it was started with. */
   public List<Address> voters() {
     return raft.voters();

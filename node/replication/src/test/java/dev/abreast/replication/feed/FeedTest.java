@@ -1,10 +1,8 @@
 package dev.abreast.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Head;
-import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Outcome;
@@ -148,10 +146,22 @@ class FeedTest {
   }
 
   @Test
-  void aRunningNodeWhoseHistoryDiffersHalts() {
-    Feed feed = settle(1).getFirst().feed;
-    feed.ring.reset(new Head(feed.ring.head().revision(), 0, 1));
-    assertThatThrownBy(() -> cluster.network.run(1_000)).isInstanceOf(BrokenInvariant.class);
+  void slowCommitsMakeNodesLagButEndNothing() {
+    SimNode replica = settle(20).getLast();
+    cluster.commitGapMillis = 0;
+    cluster.raft.beBusy(14_000);
+    SimClients.Attempt slow = cluster.clients.commit(replica);
+    cluster.clients.read(replica);
+    for (int i = 0; i < 130; i++) {
+      cluster.network.run(100);
+      assertThat(cluster.nodes)
+          .allMatch(node -> node.feed.silenceMillis() < 2_000 && node.feed.waitingFor() == null);
+    }
+    assertThat(replica.feed.lagMillis()).isGreaterThan(12_000);
+    assertThat(cluster.clients.readsBehind).isOne();
+    assertThat(cluster.clients.readsRefused).isZero();
+    cluster.settleAndCheck();
+    assertThat(slow.answer).isInstanceOf(Committed.class);
   }
 
   @Test

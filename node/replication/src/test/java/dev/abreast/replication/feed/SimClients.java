@@ -42,6 +42,7 @@ final class SimClients {
   final List<Attempt> attempts = new ArrayList<>();
   long readsAnswered;
   long readsRefused;
+  long readsBehind;
   private final SimNetwork network;
   private final Map<String, Attempt> byBody = new HashMap<>();
   private final TreeMap<Long, Long> revisionAtNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -80,14 +81,18 @@ final class SimClients {
 
   void read(SimNode node) {
     long committed = revisionAtNanos.lastEntry().getValue();
-    node.feed.confirm(revision -> {
-      if (revision == Feed.UNCONFIRMED) {
-        readsRefused++;
-      } else {
-        readsAnswered++;
-        assertThat(revision).as("a fresh read").isGreaterThanOrEqualTo(committed);
-      }
-    });
+    node.feed.confirm(
+        2_000,
+        revision -> {
+          if (revision == Feed.UNCONFIRMED) {
+            readsRefused++;
+          } else if (revision == Feed.BEHIND) {
+            readsBehind++;
+          } else {
+            readsAnswered++;
+            assertThat(revision).as("a fresh read").isGreaterThanOrEqualTo(committed);
+          }
+        });
   }
 
   /** A node holds everything that was committed as long ago as the lag that it admits. */

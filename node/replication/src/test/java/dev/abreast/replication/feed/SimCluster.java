@@ -107,6 +107,7 @@ final class SimCluster implements AutoCloseable {
     int replicas = replicas().size();
     for (SimNode node : running()) {
       assertThat(node.head).as("the head of %s", node.address()).isEqualTo(raft.head());
+      assertThat(node.diverged).isNull();
       assertThat(node.feed.waitingFor()).isNull();
       assertThat(node.feed.status().children()).isLessThanOrEqualTo(node.feed.fanOut());
       assertThat(node.feed.summary().replicas()).isEqualTo(replicas);

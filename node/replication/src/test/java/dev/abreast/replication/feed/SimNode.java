@@ -21,6 +21,15 @@ final class SimNode implements Host, ReplicaStore, SimRaft.Machine {
   Head head;
   Load load = Load.IDLE;
   int copiesInstalled;
+  long epoch;
+
+  /**
+   * Unless it is 0, a voter gets a wrong digest from each entry, as from a fault in applying it.
+   */
+  long flaw;
+
+  /** Why the feed had it set its data aside, or null. */
+  String diverged;
 
   /** How long a batch of blocks takes to apply. */
   long applyNanos = 100 * MICROSECOND;
@@ -56,8 +65,18 @@ final class SimNode implements Host, ReplicaStore, SimRaft.Machine {
   @Override
   public void applyEntries(List<SimRaft.Entry> entries) {
     for (SimRaft.Entry entry : entries) {
-      advance(entry.applied().block());
-      ((VoterFeed) feed).onBlock(entry.applied().block());
+      Block block = entry.applied().block();
+      if (flaw != 0) {
+        Head after = block.head();
+        block =
+            Block.seal(
+                block.bytes().clone(),
+                block.level(),
+                head,
+                new Head(after.revision(), after.timeMillis(), after.digest() ^ flaw));
+      }
+      advance(block);
+      ((VoterFeed) feed).onBlock(block);
     }
   }
 
@@ -74,6 +93,21 @@ final class SimNode implements Host, ReplicaStore, SimRaft.Machine {
   @Override
   public Load load() {
     return load;
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public void raiseEpoch(long heard) {
+    epoch = heard;
+  }
+
+  @Override
+  public void onDiverged(String why, List<Address> voters) {
+    diverged = why;
   }
 
   @Override

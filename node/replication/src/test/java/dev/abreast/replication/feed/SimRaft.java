@@ -46,6 +46,7 @@ public final class SimRaft implements AutoCloseable {
   private Address excluded;
   private Member leader;
   private long quorumNanos;
+  private long busyUntilNanos;
 
   public SimRaft(SimNetwork network, List<Address> addresses, Consumer<Entry> committed) {
     this.network = network;
@@ -57,6 +58,11 @@ public final class SimRaft implements AutoCloseable {
   /** Cuts a voter off from the others, but not from replicas. */
   public void exclude(Address voter) {
     excluded = voter;
+  }
+
+  /** The leader answers nothing for a while, as when it applies a slow commit. */
+  void beBusy(long millis) {
+    busyUntilNanos = network.now() + millis * MILLISECOND;
   }
 
   Head head() {
@@ -125,12 +131,17 @@ public final class SimRaft implements AutoCloseable {
     }
 
     @Override
+    public boolean isApplyingAsLeader() {
+      return leads() && network.now() < busyUntilNanos;
+    }
+
+    @Override
     public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
       Address mine = believedLeader;
       entries.add(() -> answer.accept(commit(commits, process.address.equals(mine))));
       if (entries.size() == 1) {
         process.schedule(
-            MILLISECOND,
+            Math.max(MILLISECOND, busyUntilNanos - network.now()),
             () -> {
               List<Runnable> due = List.copyOf(entries);
               entries.clear();
@@ -142,7 +153,7 @@ public final class SimRaft implements AutoCloseable {
     @Override
     public void confirm(LongConsumer answer) {
       process.schedule(
-          MILLISECOND / 2,
+          Math.max(MILLISECOND / 2, busyUntilNanos - network.now()),
           () -> {
             if (leads()) {
               follow();

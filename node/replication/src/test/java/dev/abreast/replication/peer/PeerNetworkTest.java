@@ -28,6 +28,7 @@ class PeerNetworkTest {
 
   private final List<PeerNetwork> networks = new ArrayList<>();
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+  private volatile String joined;
   @TempDir Path folder;
 
   @AfterEach
@@ -66,6 +67,19 @@ class PeerNetworkTest {
   void anotherClusterIsRefused() throws Exception {
     dial(SECRET, "b", echo(SECRET, "a")).send(new byte[] {1});
     assertThat(events.take()).asString().contains("cluster a", "cluster b");
+  }
+
+  @Test
+  void anOpenLinkIsClosedOnceItsEndJoinsAnotherCluster() throws Exception {
+    Link link = dial(SECRET, null, echo(SECRET, "a"));
+    link.send(new byte[] {1});
+    assertThat(events.take()).isEqualTo(new byte[] {1});
+
+    joined = "b";
+    link.send(new byte[] {2});
+
+    assertThat(events.take()).asString().contains("cluster a", "cluster b");
+    assertThat(link.isForeign()).isTrue();
   }
 
   @Test
@@ -167,7 +181,8 @@ class PeerNetworkTest {
   }
 
   private PeerNetwork network(PeerSecurity security, String clusterId) {
-    networks.add(new PeerNetwork("peer-test", security, () -> clusterId));
+    networks.add(
+        new PeerNetwork("peer-test", security, () -> clusterId == null ? joined : clusterId));
     return networks.getLast();
   }
 

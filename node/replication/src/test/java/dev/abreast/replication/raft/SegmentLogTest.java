@@ -70,9 +70,10 @@ class SegmentLogTest {
     append(1, 5, 300);
     Path file = Disk.list(folder, Segment.NAMES).getFirst();
     byte[] before = Arrays.copyOf(Files.readAllBytes(file), 4096);
+    byte[] endBefore = Files.readAllBytes(folder.resolve("end"));
     append(1, 5, 300);
     byte[] after = Arrays.copyOf(Files.readAllBytes(file), 4096);
-    // The seal is written only after the flush, which never ended.
+    // The seal and the end are written only after the flush, which never ended.
     Arrays.fill(after, (int) log.bytes(), after.length, (byte) 0);
 
     for (int sectors = 0; sectors < 32; sectors++) {
@@ -82,6 +83,7 @@ class SegmentLogTest {
           System.arraycopy(after, (3 + i) * 512, torn, (3 + i) * 512, 512);
         }
       }
+      Files.write(folder.resolve("end"), endBefore);
       reopenOn(file, torn);
       assertThat(damage).isNull();
       assertThat(log.last().index()).isBetween(5L, 10L);
@@ -121,8 +123,48 @@ class SegmentLogTest {
     assertThat(log.last().index()).isEqualTo(15);
 
     reopen(Position.NONE);
-    assertThat(damage).contains("entry 1 is unreadable");
+    assertThat(damage).contains("entry 1 is missing or unreadable");
     assertThat(log.last()).isEqualTo(Position.NONE);
+  }
+
+  @Test
+  void anEndThatIsDeletedCutOrZeroedIsDamage() throws IOException {
+    reopen(Position.NONE);
+    append(1, 5, 100);
+    int firstFlush = (int) log.bytes();
+    append(1, 5, 100);
+    Path file = Disk.list(folder, Segment.NAMES).getFirst();
+    byte[] cut = Arrays.copyOf(Files.readAllBytes(file), firstFlush);
+
+    for (byte[] content : List.of(cut, Arrays.copyOf(cut, 4096))) {
+      reopenOn(file, content);
+      assertThat(damage).contains("entry 6 is missing", "10 had been written");
+    }
+    Files.delete(file);
+    reopen(Position.NONE);
+    assertThat(damage).contains("entry 1 is missing", "10 had been written");
+    reopen(Position.NONE);
+    assertThat(damage).as("once the loss has been recorded").isNull();
+  }
+
+  @Test
+  void aFlippedBitThatTheCheckpointCoversLosesNothingAfterIt() throws IOException {
+    reopen(Position.NONE);
+    List<LogEntry> entries = append(1, 10, 3);
+    int recordBytes = LogRecord.HEADER_BYTES + 3;
+    Path file = Disk.list(folder, Segment.NAMES).getFirst();
+    byte[] good = Arrays.copyOf(Files.readAllBytes(file), 512);
+
+    for (int at = 0; at < FileFormat.headerBytes(0) + 5 * recordBytes; at++) {
+      byte[] flipped = good.clone();
+      flipped[at] ^= 1;
+      Files.write(file, flipped);
+      reopen(new Position(1, 5));
+
+      assertThat(damage).as("byte %d", at).isNull();
+      assertThat(log.read(6)).isEqualTo(entries.get(5));
+      assertThat(log.last().index()).isEqualTo(10);
+    }
   }
 
   @Test

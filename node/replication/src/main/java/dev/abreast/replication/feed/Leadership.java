@@ -1,0 +1,123 @@
+package dev.abreast.replication.feed;
+
+import dev.abreast.replication.feed.Jury.Testimony;
+import dev.abreast.replication.feed.Message.Disputed;
+import dev.abreast.replication.feed.Message.Outvoted;
+import dev.abreast.replication.peer.Address;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One spell as the leader, whose way upstream is its own Raft. It confirms a revision only while
+ * its {@link Jury} upholds its history.
+ */
+final class Leadership implements Upstream {
+  static final String DISPUTED =
+      "The voters' graphs differ, and no majority of them agrees: start any voter that is down";
+
+  /** A request that a majority has confirmed, and what the followers had said before it. */
+  private record Hearing(long id, long revision, Map<Child, Testimony> heard) {}
+
+  private final Feed feed;
+  private final Consensus consensus;
+  private final Jury jury;
+
+  /** Those whose revision has not reached the ring yet. */
+  private final ArrayDeque<Hearing> hearings = new ArrayDeque<>();
+
+  private boolean over;
+  private volatile @Nullable String doubt;
+
+  Leadership(Feed feed, Consensus consensus) {
+    this.feed = feed;
+    this.consensus = consensus;
+    jury = new Jury(feed.options.self(), feed.ring, !feed.freshness.isCorroborated());
+  }
+
+  /** Why it takes no commits, if that may last. Any thread may ask. */
+  @Nullable String doubt() {
+    return doubt;
+  }
+
+  void end() {
+    over = true;
+  }
+
+  @Override
+  public boolean takesCommits() {
+    return !jury.isInDoubt();
+  }
+
+  @Override
+  public void forward(long id, List<byte[]> commits) {
+    consensus.submit(commits, outcomes -> feed.forwarder.onOutcomes(id, outcomes));
+  }
+
+  @Override
+  public void confirm(long id, boolean urgent) {
+    Map<Child, Testimony> heard = feed.downstream.testimonies();
+    consensus.confirm(revision -> {
+      hearings.add(new Hearing(id, revision, heard));
+      onBlocks();
+    });
+  }
+
+  /** The ring may have grown. */
+  void onBlocks() {
+    while (!over
+        && !hearings.isEmpty()
+        && hearings.getFirst().revision() <= feed.ring.head().revision()) {
+      conclude(hearings.remove());
+    }
+  }
+
+  private void conclude(Hearing hearing) {
+    List<Address> voters = consensus.voters();
+    boolean wasInDoubt = jury.isInDoubt();
+    switch (jury.judge(List.copyOf(hearing.heard().values()), voters)) {
+      case UPHELD -> uphold(hearing, voters);
+      case UNPROVEN -> doubt = "Waiting for a majority of the voters to reach this leader's graph";
+      case HUNG -> dispute(hearing);
+      case OUTVOTED -> feed.onDiverged("a majority of the voters agrees on another graph", voters);
+    }
+    if (wasInDoubt != jury.isInDoubt()) {
+      feed.review();
+    }
+  }
+
+  private void dispute(Hearing hearing) {
+    doubt = DISPUTED;
+    // By then, any follower that agrees has had its turn to say so.
+    if (feed.freshness.unansweredNanos() >= Timing.BEHIND) {
+      feed.freshness.distrust(DISPUTED);
+      hearing
+          .heard()
+          .forEach((follower, testimony) -> {
+            if (testimony.head() != null) {
+              follower.connection().send(new Disputed());
+            }
+          });
+    }
+  }
+
+  private void uphold(Hearing hearing, List<Address> voters) {
+    doubt = null;
+    hearing
+        .heard()
+        .forEach((follower, testimony) -> {
+          if (jury.contradicts(testimony)) {
+            follower.connection().send(new Outvoted(voters));
+          }
+        });
+    boolean several = voters.size() > 1;
+    long epoch = Math.max(feed.host.epoch(), feed.downstream.highestEpoch());
+    if (epoch == 0) {
+      epoch = several ? 2 : 1;
+    } else if (several != (epoch % 2 == 0)) {
+      epoch++;
+    }
+    feed.freshness.onConfirmed(hearing.id(), Confirmation.of(feed.ring.head(), epoch), several);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.abreast.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Head;
+import dev.abreast.model.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes whose graphs go wrong, in the simulation. */
+class DivergenceTest {
+  private final SimCluster cluster = new SimCluster(7, 3);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aFollowerThatDiffersIsOutvotedAndNoOtherNodeMinds() {
+    settle(3);
+    SimNode wrong = followers().getFirst();
+    wrong.flaw = 1;
+    for (int i = 0; i < 200; i++) {
+      cluster.network.run(10);
+      assertThat(cluster.nodes)
+          .allMatch(node -> node.equals(wrong) || node.feed.lagMillis() < 1_000);
+    }
+    assertThat(wrong.diverged).isNotNull();
+
+    assertServesNobody(wrong);
+    cluster.restart(wrong, Head.EMPTY);
+    cluster.settleAndCheck();
+  }
+
+  @Test
+  void aLeaderThatDiffersIsOutvotedByItsFollowers() {
+    settle(3);
+    SimNode wrong = cluster.leader();
+    wrong.flaw = 1;
+    cluster.await("the verdict", () -> wrong.diverged != null);
+
+    assertServesNobody(wrong);
+    wrong.process.kill();
+    cluster.settleAndCheck();
+  }
+
+  @Test
+  void aVoterThatDiffersAtTheSameRevisionIsFoundOutWithNoCommit() {
+    settle(3);
+    cluster.commitGapMillis = 0;
+    cluster.network.run(1_000);
+    SimNode wrong = followers().getFirst();
+    wrong.feed.ring.reset(new Head(wrong.head.revision(), 0, 1));
+    cluster.network.run(1_000);
+
+    assertThat(wrong.diverged).isNotNull();
+    assertServesNobody(wrong);
+  }
+
+  @Test
+  void withNoMajorityAllStayDownUntilOneDecides() {
+    settle(3);
+    SimNode absent = followers().getFirst();
+    SimNode wrong = followers().getLast();
+    absent.process.pause();
+    wrong.flaw = 1;
+    cluster.network.run(10_000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.diverged == null);
+    assertServesNobody(wrong);
+    assertServesNobody(cluster.leader());
+    assertThat(cluster.leader().feed.waitingFor()).contains("no majority");
+    SimClients.Attempt refused = cluster.clients.commit(cluster.leader());
+    cluster.network.run(1_000);
+    assertThat(refused.failedWith(ErrorCode.UNAVAILABLE)).isTrue();
+
+    absent.process.resume();
+    cluster.await("the verdict", () -> wrong.diverged != null);
+    wrong.process.kill();
+    cluster.settleAndCheck();
+  }
+
+  @Test
+  void threeDifferentGraphsAreAllKept() {
+    settle(3);
+    followers().getFirst().flaw = 1;
+    followers().getLast().flaw = 2;
+    cluster.network.run(10_000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.diverged == null);
+    cluster.nodes.forEach(this::assertServesNobody);
+  }
+
+  @Test
+  void aLeaderThatWasNeverComparedTakesNoCommitUntilItIs() {
+    cluster.commitGapMillis = 0;
+    cluster.add(3);
+    cluster.nodes.forEach(node -> node.feed.ring.reset(new Head(0, 0, node.address().hashCode())));
+    cluster.network.run(1_000);
+    SimClients.Attempt early = cluster.clients.commit(cluster.leader());
+    cluster.network.run(5_000);
+
+    assertThat(early.failedWith(ErrorCode.UNAVAILABLE)).isTrue();
+    cluster.nodes.forEach(this::assertServesNobody);
+  }
+
+  @Test
+  void aReplicaThatDiffersStartsAfresh() {
+    settle(4);
+    SimNode wrong = cluster.replicas().getFirst();
+    wrong.feed.ring.reset(new Head(wrong.feed.ring.head().revision(), 0, 1));
+    cluster.await("the verdict", () -> wrong.diverged != null);
+
+    assertServesNobody(wrong);
+    cluster.restart(wrong, Head.EMPTY);
+    cluster.settleAndCheck();
+  }
+
+  @Test
+  void everyNodeLearnsTheEpochAndNoneFollowsALowerOne() {
+    settle(6);
+    assertThat(cluster.nodes).allMatch(node -> node.epoch == 2);
+
+    SimNode later = cluster.replicas().getFirst();
+    later.epoch = 4;
+    later.feed.parent().connection().close("it is to look for another");
+    cluster.network.run(5_000);
+    assertThat(later.feed.parent()).isNull();
+  }
+
+  private void settle(int nodes) {
+    cluster.add(nodes).network.run(8_000);
+  }
+
+  private List<SimNode> followers() {
+    return cluster.nodes.stream().filter(node -> node.feed.role() == Role.FOLLOWER).toList();
+  }
+
+  private void assertServesNobody(SimNode node) {
+    List<Long> answers = new ArrayList<>();
+    node.feed.confirm(2_000, answers::add);
+    cluster.network.run(4_000);
+    assertThat(answers).singleElement().isIn(Feed.UNCONFIRMED, Feed.BEHIND);
+    assertThat(node.feed.verified()).isFalse();
+    assertThat(node.feed.waitingFor()).isNotNull();
+    assertThat(node.feed.silenceMillis()).isGreaterThan(3_000);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.abreast.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Head;
+import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.Confirm;
+import dev.abreast.replication.feed.Message.Confirmed;
+import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.peer.Address;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class MessageTest {
+  private static final Address NODE = new Address("a", 7400);
+  private static final Head HEAD = new Head(7, 8, 9);
+
+  /** The lengths are those of 0.2.0's messages, which ends each at its last field. */
+  @Test
+  void aMessageOfAnOlderNodeIsTheStartOfOurs() {
+    assertExtends(new Attach(NODE), 1, new Attach(null));
+    assertExtends(new Confirm(5, true, HEAD, 2), 10, new Confirm(5, true, null, 0));
+    assertExtends(
+        new Confirmed(5, Confirmation.of(HEAD, 2)),
+        17,
+        new Confirmed(5, new Confirmation(7, OptionalLong.empty(), 0)));
+    assertExtends(
+        new Place(List.of(), true, true, true), 7, new Place(List.of(), true, true, false));
+    assertExtends(
+        new Follow(NODE, HEAD, true, true, 3, 4, 2),
+        56,
+        new Follow(NODE, HEAD, true, true, 3, 4, 0));
+  }
+
+  private static void assertExtends(Message ours, int oldBytes, Message asFromOld) {
+    byte[] bytes = MessageWriter.encode(ours);
+    assertThat(MessageReader.decode(bytes)).isEqualTo(ours);
+    assertThat(MessageReader.decode(Arrays.copyOf(bytes, oldBytes))).isEqualTo(asFromOld);
+  }
+}
