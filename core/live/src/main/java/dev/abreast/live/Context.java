@@ -1,6 +1,7 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.live.budget.EncodedCache;
 import dev.abreast.live.budget.MemoryMeter;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.SlowLane;
@@ -23,6 +24,7 @@ public final class Context {
   public final SlowLane slowLane;
   public final MemoryMeter memory;
   public final RequestMemory requests;
+  public final EncodedCache encoded;
   public final Counters counters = new Counters();
   public final WatchIndex watches = new WatchIndex();
 
@@ -49,6 +51,7 @@ public final class Context {
                 Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()));
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
     requests = new RequestMemory(options.memoryBytes() / 4);
+    encoded = new EncodedCache(options.memoryBytes() / 8);
     memory = new MemoryMeter(options.memoryBytes());
   }
 

@@ -52,7 +52,7 @@ public final class Refusals {
     }
     LOG.error("A query was stopped by a fault in the engine", thrown);
     return new Failure(
-        ErrorCode.UNSUPPORTED, "the engine failed on this query; the node's log has the cause");
+        ErrorCode.INTERNAL, "the engine failed on this query; the node's log has the cause");
   }
 
   public static Failure inMember(String name, Failure failure) {

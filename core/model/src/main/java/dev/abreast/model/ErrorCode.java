@@ -26,7 +26,8 @@ public enum ErrorCode {
   UNAUTHORIZED,
   FORBIDDEN,
   QUERY_FAILED,
-  TOO_MANY_ROWS;
+  TOO_MANY_ROWS,
+  INTERNAL;
 
   private final String wireName = name().toLowerCase(Locale.ROOT);
 

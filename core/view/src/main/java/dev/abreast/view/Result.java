@@ -33,4 +33,7 @@ public interface Result {
     Failure failure = failure();
     return failure != null ? failure : new Rows(columns(), rows());
   }
+
+  /** An estimate of the heap that its rows take, which costs no walk over them. */
+  long bytes();
 }

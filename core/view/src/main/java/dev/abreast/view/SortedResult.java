@@ -63,6 +63,11 @@ final class SortedResult extends Output implements Result {
   }
 
   @Override
+  public long bytes() {
+    return tree().bytes();
+  }
+
+  @Override
   public int rowCount() {
     return failure == null ? (int) tree().size() : 0;
   }

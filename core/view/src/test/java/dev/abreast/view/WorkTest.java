@@ -12,6 +12,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -299,5 +300,22 @@ class WorkTest {
 
     assertThat(watched.catchUp().rows()).hasSize(ITEMS).containsOnly(List.of(-19L, 4L));
     assertThat(watched.view.work()).isLessThan(3 * firstWork);
+  }
+
+  @Test
+  void aHopOverManyTypesHoldsOneWatchForEachVertex() {
+    String types = IntStream.range(0, 1000).mapToObj(n -> "T" + n).collect(Collectors.joining("|"));
+    Watched many = warehouse.watch("MATCH (:Bin {id: 0})<-[:IN|" + types + "]-(i) RETURN count(*)");
+    Watched one = warehouse.watch("MATCH (:Bin {id: 0})<-[:IN]-(i) RETURN count(*)");
+    assertThat(many.view.result().rows()).isEqualTo(one.view.result().rows());
+    assertThat(many.watchCount()).isEqualTo(one.watchCount());
+  }
+
+  @Test
+  void aReadOfRepeatedRowsMeasuresThemOnce() {
+    Result result =
+        warehouse.read("WITH range(1, 100000) AS list UNWIND range(1, 50) AS i RETURN list");
+    assertThat(result.rowCount()).isEqualTo(50);
+    assertThat(result.bytes()).isBetween(1_000_000L, 5_000_000L);
   }
 }

@@ -37,6 +37,7 @@ public final class Protocol {
   public static int httpStatus(ErrorCode code) {
     return switch (code) {
       case BAD_REQUEST, BAD_QUERY, UNSUPPORTED -> 400;
+      case INTERNAL -> 500;
       case UNAUTHORIZED -> 401;
       case FORBIDDEN -> 403;
       case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, SEQ_REUSED, WRONG_CLUSTER, OUT_OF_ORDER -> 409;

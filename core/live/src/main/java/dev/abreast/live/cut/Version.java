@@ -1,5 +1,6 @@
 package dev.abreast.live.cut;
 
+import dev.abreast.live.budget.EncodedCache;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.MemberUpdate;
@@ -25,24 +26,31 @@ public final class Version {
   /** Shared by a run of versions that differ only because time passed. */
   private final Token dataToken;
 
-  private volatile byte @Nullable [] whole;
-  private volatile byte @Nullable [] stepFromPrevious;
+  private final @Nullable EncodedCache cache;
+  private volatile EncodedCache.@Nullable Entry whole;
+  private volatile EncodedCache.@Nullable Entry stepFromPrevious;
   private volatile @Nullable Leap lastLeap;
 
   private static final class Token {}
 
   /** The update from a version other than the previous one. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared, and copying would defeat sharing.
-  private record Leap(Token baseToken, byte[] json) {}
+  private record Leap(Token baseToken, EncodedCache.Entry kept) {}
 
+  /** A version that serves only as a base. */
   public Version(Result result) {
+    this(result, null);
+  }
+
+  public Version(Result result, @Nullable EncodedCache cache) {
     this.result = result;
+    this.cache = cache;
     previousToken = null;
     dataToken = token;
   }
 
   private Version(Result result, Version previous, boolean byTimeAlone) {
     this.result = result;
+    cache = previous.cache;
     previousToken = previous.token;
     dataToken = byTimeAlone ? previous.dataToken : token;
   }
@@ -70,31 +78,32 @@ public final class Version {
       return UNCHANGED;
     }
     if (base.token == previousToken) {
-      byte[] step = stepFromPrevious;
+      byte[] step = jsonOf(stepFromPrevious);
       if (step == null) {
         step = encodeUpdate(base);
-        stepFromPrevious = step;
+        stepFromPrevious = keep(step);
       }
       return step;
     }
     Leap leap = lastLeap;
-    if (leap == null || leap.baseToken != base.token) {
-      leap = new Leap(base.token, encodeUpdate(base));
-      lastLeap = leap;
+    byte[] json = leap != null && leap.baseToken == base.token ? leap.kept.json() : null;
+    if (json == null) {
+      json = encodeUpdate(base);
+      lastLeap = new Leap(base.token, keep(json));
     }
-    return leap.json;
+    return json;
   }
 
   /** How many rows {@code jsonFrom(null)} has yet to encode. */
   public int rowsToEncode() {
-    return whole == null ? result.rowCount() : 0;
+    return jsonOf(whole) == null ? result.rowCount() : 0;
   }
 
   private byte[] whole() {
-    byte[] json = whole;
+    byte[] json = jsonOf(whole);
     if (json == null) {
       json = MemberJson.encode(result.toMemberResult());
-      whole = json;
+      whole = keep(json);
     }
     return json;
   }
@@ -116,5 +125,13 @@ public final class Version {
       inserts.add(new MemberUpdate.Insert(diff.addedAt().getInt(i), diff.added().get(i)));
     }
     return MemberJson.encode(new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()));
+  }
+
+  private EncodedCache.Entry keep(byte[] json) {
+    return cache == null ? EncodedCache.uncounted(json) : cache.keep(json);
+  }
+
+  private static byte @Nullable [] jsonOf(EncodedCache.@Nullable Entry kept) {
+    return kept == null ? null : kept.json();
   }
 }

@@ -8,7 +8,6 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
-import dev.abreast.view.eval.Sizes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluation {
   /** Past this many long jobs on the slow lane, a read that turns out long is refused. */
   private static final int MOST_LONG_JOBS = 1024;
-
-  /** A view below this size is taken to be all result, which spares measuring that. */
-  private static final long SMALL_VIEW_BYTES = 1 << 20;
 
   private final Context context;
   private final Roster roster;
@@ -111,12 +107,7 @@ public final class Evaluation {
 
   /** Counts the memory of a finished member's rows, which stay until the last member is done. */
   private void keep(View finished) {
-    Result result = finished.result();
-    long bytes = finished.memoryBytes();
-    resultBytes +=
-        bytes < SMALL_VIEW_BYTES || result.failure() != null
-            ? bytes
-            : Math.min(bytes, Sizes.of(result.rows()));
+    resultBytes += finished.result().bytes();
     long limit = Math.max(context.options.memoryBytes() / 2, context.options.memberMemoryBytes());
     if (resultBytes > limit) {
       throw new AbreastException(

@@ -166,7 +166,7 @@ public final class Advance {
       view.begin(to, to, to.timeMillis(), parts);
       step = Step.LAST;
     } else {
-      version = before == null ? new Version(result) : before.next(result, sameData);
+      version = before == null ? runner.firstVersion(result) : before.next(result, sameData);
       thresholdMillis = Math.max(view.nextThresholdMillis(), to.timeMillis() + 1);
       step = Step.ENDED;
     }

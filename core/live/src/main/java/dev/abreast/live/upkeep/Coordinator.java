@@ -179,6 +179,7 @@ public final class Coordinator {
 
   private void onTick() {
     waits.expire();
+    context.encoded.expire(frontier.turnMillis);
     scheduler.alarms.commitIfNothingElseDoes();
     boolean needRoom = context.memory.isFull();
     SharedView view;

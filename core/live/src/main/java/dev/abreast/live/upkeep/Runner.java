@@ -3,7 +3,9 @@ package dev.abreast.live.upkeep;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.cut.Version;
 import dev.abreast.model.Member;
+import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.ViewKey;
 import dev.abreast.view.Watches;
@@ -89,6 +91,10 @@ final class Runner implements Watches {
     long bytes = running.memoryBytes() + memberBytes + watches * BYTES_A_WATCH;
     chargedBytes = context.memory.charge(chargedBytes, bytes);
     return bytes;
+  }
+
+  Version firstVersion(Result result) {
+    return new Version(result, context.encoded);
   }
 
   void close() {

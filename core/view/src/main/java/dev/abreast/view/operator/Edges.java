@@ -5,27 +5,37 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.Watches;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a vertex's edges a hop follows: one segment for each of its types and directions. */
 public final class Edges {
+  /** A hop over more types than this takes all edges, and leaves out those of other types. */
+  private static final int FEW_TYPES = 8;
+
   private final List<Name> types;
+
+  /** The types, if they are too many for a segment each. */
+  private final @Nullable Set<Name> sought;
+
   private final List<Direction> directions;
 
   /** With no types, it follows edges of any. */
   public Edges(List<Name> types, List<Direction> directions) {
     this.types = types;
+    this.sought = types.size() > FEW_TYPES ? new HashSet<>(types) : null;
     this.directions = directions;
   }
 
   int segments() {
-    return Math.max(1, types.size()) * directions.size();
+    return (sought != null ? 1 : Math.max(1, types.size())) * directions.size();
   }
 
   @Nullable Name type(int segment) {
-    return types.isEmpty() ? null : types.get(segment / directions.size());
+    return types.isEmpty() || sought != null ? null : types.get(segment / directions.size());
   }
 
   Direction direction(int segment) {
@@ -37,7 +47,7 @@ public final class Edges {
   }
 
   boolean hasTypeOf(long edge, Snapshot graph) {
-    return types.isEmpty() || types.contains(graph.type(edge));
+    return types.isEmpty() || (sought != null ? sought : types).contains(graph.type(edge));
   }
 
   boolean leadOnlyTo(Name label, Snapshot graph) {
@@ -51,8 +61,8 @@ public final class Edges {
   }
 
   /** If not, a cursor may give an edge that has to be left out. */
-  boolean goOneWay() {
-    return directions.size() == 1;
+  boolean takesAllOfCursor() {
+    return directions.size() == 1 && sought == null;
   }
 
   /** A self-loop is in both directions' segments, and counts only in the first. */
@@ -65,10 +75,12 @@ public final class Edges {
     while (true) {
       while (walk.segments > 0 && walk.cursor.next()) {
         walk.vertex = far == Snapshot.NONE ? walk.cursor.vertex() : far;
-        if (!repeats(walk.segments - 1, near, walk.vertex)) {
-          walk.edge = walk.cursor.edge();
+        walk.edge = walk.cursor.edge();
+        if (!repeats(walk.segments - 1, near, walk.vertex)
+            && (sought == null || hasTypeOf(walk.edge, graph))) {
           return true;
         }
+        walk.passed++;
       }
       if (walk.segments == segments()) {
         return false;

@@ -88,7 +88,7 @@ final class Hop extends Lookup {
 
   @Override
   boolean canCount() {
-    return step.edges.goOneWay();
+    return step.edges.takesAllOfCursor();
   }
 
   @Override

@@ -298,7 +298,10 @@ abstract class Lookup extends Operator {
       boolean counts = admitsAll && step.isBlind() && canCount();
       walk.prefetches = (step.prefetches() || !admitsAll) && ranking == null;
       for (long end = run.sliceEnd(); run.work() < end; ) {
-        if (step.isDecided(run) || !advance(walk, input.source, graph)) {
+        boolean ended = step.isDecided(run) || !advance(walk, input.source, graph);
+        run.charge(walk.passed);
+        walk.passed = 0;
+        if (ended) {
           walk.giveBack();
           return true;
         }

@@ -20,6 +20,9 @@ final class Walk {
   /** Whether the records of the vertices will be read, and so are best fetched many at a time. */
   boolean prefetches;
 
+  /** How many edges it has passed over since they were last charged for. */
+  int passed;
+
   int vertex;
   long edge;
 
@@ -33,6 +36,7 @@ final class Walk {
 
   Walk reset() {
     segments = 0;
+    passed = 0;
     prefetches = false;
     edge = Lookup.NO_EDGE;
     return this;

@@ -1,0 +1,22 @@
+package dev.abreast.live.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class EncodedCacheTest {
+  @Test
+  void theOldestJsonGoesWhenTheCacheIsFullOrTimePasses() {
+    var cache = new EncodedCache(25_000);
+    var first = cache.keep(new byte[10_000]);
+    var second = cache.keep(new byte[10_000]);
+    var third = cache.keep(new byte[10_000]);
+    assertThat(first.json()).isNull();
+    assertThat(second.json()).isNotNull();
+    assertThat(cache.bytes()).isBetween(20_000L, 25_000L);
+
+    cache.expire(60_000);
+    assertThat(third.json()).isNull();
+    assertThat(cache.bytes()).isZero();
+  }
+}
