@@ -2,9 +2,9 @@ package dev.abreast.graph;
 
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
+import dev.abreast.graph.checkpoint.Dictionaries;
 import dev.abreast.graph.checkpoint.Frames;
 import dev.abreast.graph.layout.Entity;
-import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
@@ -44,7 +44,7 @@ public final class Checkpoint implements AutoCloseable {
   private final Bytes header = new Bytes();
   private final List<Cells> tables;
   private final int[] limits;
-  private final Bytes names = new Bytes();
+  private final Bytes names;
   private final Frames frames = new Frames();
   private final Bytes value = new Bytes();
 
@@ -95,14 +95,7 @@ public final class Checkpoint implements AutoCloseable {
     for (int limit : limits) {
       header.writeInt(limit);
     }
-    List<Names> all = store.dictionaries();
-    for (int dictionary = 0; dictionary < all.size(); dictionary++) {
-      for (int number = 0; number < all.get(dictionary).acceptedSize(); number++) {
-        Names.Entry entry = all.get(dictionary).get(number);
-        names.writeByte(dictionary).writeSized(entry.utf8);
-        names.writeVarint(entry.members).writeVarint(entry.count);
-      }
-    }
+    names = Dictionaries.encode(store);
   }
 
   /**
@@ -160,7 +153,7 @@ public final class Checkpoint implements AutoCloseable {
         writeUnchangedCells(table, channel);
       }
       // The scan may have met a change that is not published yet.
-      writeChangedCells(lock.get(store.undo::head), channel);
+      writeChangedCells(awaitUndoHead(channel), channel);
       frames.start(Frames.END);
       write(channel);
     } finally {
@@ -207,9 +200,9 @@ public final class Checkpoint implements AutoCloseable {
       outcomes.read(from, length, frames.start(Frames.OUTCOMES));
       check(outcomesHold);
       write(channel);
-      writeChangedCells(publishedPosition(), channel);
+      writeChangedCells(store.history.settledPosition(), channel);
     }
-    lock.run(outcomesHold::release);
+    outcomesHold.moveTo(Long.MAX_VALUE);
   }
 
   private void writeUnchangedCells(int table, WritableByteChannel channel) throws IOException {
@@ -223,13 +216,19 @@ public final class Checkpoint implements AutoCloseable {
         }
       }
       write(channel);
-      writeChangedCells(publishedPosition(), channel);
+      writeChangedCells(store.history.settledPosition(), channel);
     }
   }
 
-  /** Unlike the undo log's head, this can be had without waiting for the writer. */
-  private long publishedPosition() {
-    return store.history.pinNewest().position;
+  /** Waits for the block in progress to end, and keeps up with it meanwhile. */
+  private long awaitUndoHead(WritableByteChannel channel) throws IOException {
+    while (true) {
+      Long head = lock.getSoon(store.undo::head);
+      if (head != null) {
+        return head;
+      }
+      writeChangedCells(store.history.settledPosition(), channel);
+    }
   }
 
   /** Follows the undo log, and so the cells that the scan finds changed, as far as {@code end}. */

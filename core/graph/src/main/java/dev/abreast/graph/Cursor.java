@@ -71,13 +71,7 @@ public final class Cursor {
 
   /** The current edge. */
   public long edge() {
-    int cell = (int) walk.key();
-    if (cell != 0) {
-      return Edges.ofCell(cell);
-    }
-    return isOutgoing
-        ? Edges.pack(nearEnd, lists.type(), vertex)
-        : Edges.pack(vertex, lists.type(), nearEnd);
+    return Edges.inList(nearEnd, lists.type(), isOutgoing, vertex, (int) walk.key());
   }
 
   /** A property of the current edge, or null. For an outgoing edge this needs no search. */
@@ -194,7 +188,7 @@ public final class Cursor {
       return true;
     }
     while (source == Source.ALL_LISTS && lists.next()) {
-      if (lists.code == EdgeLists.code(lists.type(), isOutgoing ? Direction.OUT : Direction.IN)) {
+      if (lists.isOutgoing() == isOutgoing) {
         lists.open(walk, at.store.parts, at.position, firstKey, lastKey);
         return true;
       }

@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class Name {
   private final String text;
   private final long hash;
+  private final int keyedHash;
 
   private Name(String text) {
     // Interned, so that a dictionary compares names by reference.
     this.text = text.intern();
     byte[] utf8 = text.getBytes(UTF_8);
     this.hash = Hashes.of(utf8, 0, utf8.length);
+    this.keyedHash = KeyedHash.of(utf8, 0, utf8.length);
   }
 
   public static Name of(String text) {
@@ -30,6 +33,11 @@ public final class Name {
 
   public long hash() {
     return hash;
+  }
+
+  /** The {@link KeyedHash} of its UTF-8. */
+  public int keyedHash() {
+    return keyedHash;
   }
 
   @Override

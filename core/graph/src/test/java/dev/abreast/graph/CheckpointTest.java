@@ -101,9 +101,8 @@ class CheckpointTest {
   @Test
   void aStalledCheckpointFailsInsteadOfHoldingMemoryWithoutBound() {
     Checkpoint checkpoint = graph.checkpoint(true);
-    graph.apply(5, Commit.of(Graphs.put(Graphs.truck(1), "text", "x".repeat(8 << 20))));
-    for (int i = 0; i < 140; i++) {
-      graph.apply(5, Commit.of(Graphs.add(Graphs.truck(1), "n", 1L)));
+    for (int i = 0; i < 141; i++) {
+      graph.apply(5, Commit.of(put(Graphs.truck(1), "text", "x".repeat((8 << 20) - i))));
     }
     assertThat(graph.stats().memoryBytes()).isLessThan(64 << 20);
     assertThatThrownBy(() -> Graphs.bytes(checkpoint)).hasMessageContaining("more slowly");

@@ -54,16 +54,24 @@ final class HubCommits {
     String type = random.nextInt(10) == 0 ? "T" + random.nextInt(200) : "R";
     String key = hub.id().equals(0L) && random.nextInt(3) == 0 ? "k" + random.nextInt(3) : "";
     EdgeId edge = new EdgeId(outward ? hub : spoke, type, outward ? spoke : hub, key);
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(11)) {
       case 0 -> changes.add(new Change.Delete(spoke));
       case 1, 2 -> changes.add(new Change.Unlink(new EdgePattern(edge.from(), type, edge.to())));
       case 3 -> changes.add(new Change.Put(random.nextBoolean() ? hub : spoke, update()));
+      case 4 -> changes.add(unlinkByKey(edge, outward));
       default -> {
         changes.add(Graphs.put(hub));
         changes.add(Graphs.put(spoke, "n", (long) random.nextInt(5)));
         changes.add(new Change.Link(edge, hub.id().equals(1L) ? Update.NONE : update()));
       }
     }
+  }
+
+  /** Searches a hub's list for a key, which few edges have, or none. */
+  private Change unlinkByKey(EdgeId edge, boolean outward) {
+    String key = random.nextInt(40) == 0 ? edge.key() : "k" + random.nextInt(2, 40);
+    return new Change.Unlink(
+        new EdgePattern(outward ? edge.from() : null, "R", outward ? null : edge.to(), key));
   }
 
   private VertexId hub() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Failure;
@@ -27,7 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs random commits through the naive store, two voters and a replica. One voter keeps a short
  * history and is often restarted from a checkpoint, so its handles and layout drift from the
- * other's. {@code -Dabreast.seeds=N} runs more seeds.
+ * other's. With odd seeds, the first half runs at the first feature level. {@code
+ * -Dabreast.seeds=N} runs more seeds.
  */
 class ModelTest {
   private static final GraphOptions SHORT_HISTORY = new GraphOptions(300, 1 << 20);
@@ -39,9 +41,9 @@ class ModelTest {
   /** Gets each revision's effects, as a consumer of the change feed would. */
   private final NaiveStore mirror = new NaiveStore();
 
-  private final Graph voter = new Graph();
-  private final Graph replica = new Graph(SHORT_HISTORY);
-  private Graph restarted = new Graph(SHORT_HISTORY);
+  private final Graph voter = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
+  private final Graph replica = new Graph(SHORT_HISTORY, FeatureLevel.ONE);
+  private Graph restarted = new Graph(SHORT_HISTORY, FeatureLevel.ONE);
   private final List<Commit> sent = new ArrayList<>();
   private long timeMillis = 1_000_000;
 
@@ -68,6 +70,9 @@ class ModelTest {
       throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     for (int entry = 0; entry < entries; entry++) {
+      if (entry == (seed % 2 == 0 ? 0 : entries / 2)) {
+        List.of(voter, restarted).forEach(graph -> graph.raiseLevel(FeatureLevel.NEWEST));
+      }
       Checkpoint checkpoint = random.nextInt(20) == 0 ? restarted.checkpoint(true) : null;
       timeMillis += random.nextInt(100);
       List<Commit> batch = new ArrayList<>();
@@ -140,10 +145,17 @@ class ModelTest {
       assertThat(again.block().bytes()).isEqualTo(applied.block().bytes());
       replica.replay(Block.of(applied.block().bytes().clone()));
       for (long next = mirror.newest().revision() + 1; next <= voter.revision(); next++) {
-        mirror.apply(timeMillis, new Commit(List.of(), voter.effectsOf(next)));
+        mirror.apply(timeMillis, new Commit(List.of(), effectsOf(next, batch, applied)));
         assertThat(mirror.newest()).isEqualTo(model.at(next));
       }
     }
+  }
+
+  /** Freeing a name may cut history short. The commit's own changes then stand in. */
+  private List<Change> effectsOf(long revision, List<Commit> batch, Applied applied) {
+    return revision > voter.oldestRevision()
+        ? voter.effectsOf(revision)
+        : batch.get(applied.outcomes().indexOf(new Committed(revision, timeMillis))).changes();
   }
 
   private void checkSomeRevisions(Graph graph, SplittableRandom random) {

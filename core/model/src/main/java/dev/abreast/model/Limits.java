@@ -8,6 +8,9 @@ public final class Limits {
   /** Counts the edges that a delete or an unlink removes. */
   public static final int CHANGES_IN_COMMIT = 1_000_000;
 
+  /** Counts the edges that match the pattern of each guard that also asks for values. */
+  public static final int EDGES_COMPARED_IN_COMMIT = 30_000_000;
+
   public static final int MEMBERS_IN_GROUP = 64;
   public static final int ROWS_IN_MEMBER = 100_000;
 

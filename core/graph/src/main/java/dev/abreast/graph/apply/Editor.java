@@ -9,7 +9,6 @@ import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Keys;
-import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
@@ -24,30 +23,25 @@ import dev.abreast.graph.tree.TreeEditor;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.model.Limits;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of a commit, all or none. Voters and replicas run the same code. */
 final class Editor {
   private static final int MAX_BYTES_IN_VERTEX = Scale.of(256, 12);
-  private static final int MAX_BYTES_IN_EDGE = Scale.of(63, 12);
 
   private final Store store;
   private final Finder finder;
   private final Prefetcher prefetcher;
   private final PropertyEditor properties;
   private final EdgeListEditor list;
+  private final EdgeRemover remover;
   private final TreeEditor members;
 
   private final Entity record = new Entity();
   private final Properties old = new Properties();
   private final Bytes identity = new Bytes();
   private final EncodedEdges pattern = new EncodedEdges();
-  private final EdgeEnds ends = new EdgeEnds();
-  private final LongArrayList matches = new LongArrayList();
 
-  private int changesLeft;
   private long effect;
 
   Editor(Store store, Finder finder, Prefetcher prefetcher) {
@@ -56,6 +50,7 @@ final class Editor {
     this.finder = finder;
     properties = new PropertyEditor(store);
     list = new EdgeListEditor(store);
+    remover = new EdgeRemover(store, finder, properties);
     members = new TreeEditor(store.parts);
   }
 
@@ -67,7 +62,7 @@ final class Editor {
   @Nullable Failure apply(EncodedCommit commit, long revision, @Nullable Limit limit) {
     int count = commit.changeCount;
     commit.in.seek(commit.changesAt);
-    changesLeft = Limits.CHANGES_IN_COMMIT - count;
+    remover.beginCommit(count);
     effect = 0;
     store.beginStep();
     for (int index = 0; index < count; index++) {
@@ -92,7 +87,7 @@ final class Editor {
 
   /** A hash of what the last commit did to the data, which no handle or layout enters. */
   long effect() {
-    return Hashes.combine(effect, changesLeft);
+    return Hashes.combine(effect, remover.changesLeft());
   }
 
   private void applyChange(EncodedCommit commit) {
@@ -134,7 +129,7 @@ final class Editor {
   private int startVertex(EncodedCommit commit, int place) {
     Names.Entry label = commit.find(commit.label(place), store.labels);
     if (label == null) {
-      label = store.labels.add(commit.name(commit.label(place)), members.plant());
+      label = store.labels.add(commit.name(commit.label(place)), members::plant);
     }
     int deleted =
         store.entities.find(commit.identity(place, label, identity), Cells.NEWEST, record);
@@ -154,11 +149,7 @@ final class Editor {
     if (vertex == NONE) {
       return;
     }
-    finder.openEdges(vertex, OUT);
-    removeMatches();
-    finder.openEdges(vertex, IN);
-    removeMatches();
-
+    remover.removeAll(vertex);
     store.entities.read(vertex, Cells.NEWEST, record);
     old.open(record.body(), store.parts, Cells.NEWEST);
     Names.Entry label = touchVertex(vertex, Keys.EXISTENCE | properties.clear(old));
@@ -171,11 +162,11 @@ final class Editor {
     store.touches.key(Keys.vertexId(label.name, commit.id(place)), vertex);
   }
 
-  /** Notes the change from {@link #old} to the edited properties, and returns the label. */
+  /** Notes the edit of its properties, and returns the label. */
   private Names.Entry touchVertex(int vertex, long mask) {
     Names.Entry label = store.labels.get(record.identity().readVarint() - 1);
     store.touches.vertex(vertex, label.number, mask);
-    store.indexes.changed(label.name, vertex, mask, old, properties.result());
+    store.indexes.changed(label.name, vertex, mask, properties.before(), properties.after());
     addEffect(mask);
     return label;
   }
@@ -195,7 +186,7 @@ final class Editor {
       throw new Refusal(ErrorCode.MISSING_VERTEX, commit.vertexId(missing) + " does not exist");
     }
     if (type == null) {
-      type = store.types.add(commit.name(pattern.type), 0);
+      type = store.types.add(commit.name(pattern.type));
     }
     long edge = finder.handle(commit, pattern, from, type.number, to);
     if (edge != NO_EDGE && list.seek(from, type.number, OUT, to, Edges.cell(edge))) {
@@ -210,6 +201,7 @@ final class Editor {
       list.insert();
       updateEdge(commit, flags, edge, Keys.EXISTENCE);
       finishEdge(from, type, to, Edges.cell(edge));
+      store.edgesByKey.follow(edge, true);
     }
   }
 
@@ -217,7 +209,7 @@ final class Editor {
   private void updateEdge(EncodedCommit commit, int flags, long edge, long existence) {
     long mask = properties.apply(commit, (flags & REPLACE) != 0, list.properties(old));
     if (mask != 0) {
-      list.setField(properties.store(old, MAX_BYTES_IN_EDGE));
+      list.setField(properties.store(old, PropertyStorage.MAX_BYTES_IN_LEAF));
     }
     if ((mask | existence) != 0) {
       list.save();
@@ -241,45 +233,10 @@ final class Editor {
 
   private void unlink(EncodedCommit commit) {
     pattern.read(commit.in);
-    finder.openMatches(commit, pattern);
-    removeMatches();
-  }
-
-  private void removeMatches() {
-    matches.clear();
-    for (long edge = finder.nextMatch(); edge != NO_EDGE; edge = finder.nextMatch()) {
-      if (--changesLeft < 0) {
-        throw new Refusal(
-            ErrorCode.TOO_LARGE,
-            "a commit makes at most "
-                + Limits.CHANGES_IN_COMMIT
-                + " changes, counting the edges that it removes: unlink them in several commits");
-      }
-      matches.add(edge);
-    }
-    for (int i = 0; i < matches.size(); i++) {
-      removeEdge(matches.getLong(i));
-    }
-  }
-
-  private void removeEdge(long edge) {
-    ends.read(edge, finder.snapshot);
-    list.seek(ends.from, ends.type, OUT, ends.to, ends.cell);
-    store.touches.edge(edge, Keys.EXISTENCE | properties.clear(list.properties(old)));
-    properties.store(old, MAX_BYTES_IN_EDGE);
-    list.remove();
-    list.save();
-    list.seek(ends.to, ends.type, IN, ends.from, ends.cell);
-    list.remove();
-    list.save();
-    if (ends.cell != 0) {
-      store.entities.delete(ends.cell, store.entities.read(ends.cell, Cells.NEWEST, record));
-    }
-    store.types.count(store.types.get(ends.type), -1);
-    store.size.add(-LogicalSize.ofEdge(ends.type, ends.keyBytes()));
+    remover.removeMatches(commit, pattern);
   }
 
   private void addEffect(long mask) {
-    effect = Hashes.combine(effect + mask, properties.resultHash());
+    effect = properties.addToDigest(effect + (mask & Keys.EXISTENCE));
   }
 }

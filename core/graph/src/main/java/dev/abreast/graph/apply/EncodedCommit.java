@@ -10,6 +10,7 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Commit;
 import dev.abreast.model.RetryKey;
@@ -69,13 +70,16 @@ final class EncodedCommit {
 
   private int[] nameFrom = new int[0];
   private int[] nameTo = new int[0];
-  private long[] nameHashes = new long[0];
+  private int[] nameHashes = new int[0];
 
   /** For each name: the number that it had in the dictionary where it was last found. */
   private int[] nameNumbers = new int[0];
 
   /** For each name: that dictionary's {@link Names#kind}, or 0. */
   private int[] nameKinds = new int[0];
+
+  /** For each name: that dictionary's {@link Names#epoch} then. */
+  private int[] nameEpochs = new int[0];
 
   void open(byte[] commit, FeatureLevel level) {
     awaitsLevel = CommitCodec.levelNeeded(commit) > level.number();
@@ -139,15 +143,16 @@ final class EncodedCommit {
     if (count > nameFrom.length) {
       nameFrom = new int[count * 2];
       nameTo = new int[count * 2];
-      nameHashes = new long[count * 2];
+      nameHashes = new int[count * 2];
       nameNumbers = new int[count * 2];
       nameKinds = new int[count * 2];
+      nameEpochs = new int[count * 2];
     }
     for (int i = 0; i < count; i++) {
       nameFrom[i] = in.skipSized();
       nameTo[i] = in.at;
       nameKinds[i] = 0;
-      nameHashes[i] = Hashes.of(in.data, nameFrom[i], nameTo[i]);
+      nameHashes[i] = KeyedHash.of(in.data, nameFrom[i], nameTo[i]);
     }
   }
 
@@ -175,15 +180,15 @@ final class EncodedCommit {
     return new String(in.data, nameFrom[place], nameTo[place] - nameFrom[place], UTF_8);
   }
 
-  /** A name that is found stays: only the refusal of the commit that added it takes it back. */
   Names.@Nullable Entry find(int place, Names names) {
-    if (nameKinds[place] == names.kind) {
+    if (nameKinds[place] == names.kind && nameEpochs[place] == names.epoch()) {
       return names.get(nameNumbers[place]);
     }
     Names.Entry entry = names.find(nameHashes[place], in.data, nameFrom[place], nameTo[place]);
     if (entry != null) {
       nameKinds[place] = names.kind;
       nameNumbers[place] = entry.number;
+      nameEpochs[place] = names.epoch();
     }
     return entry;
   }

@@ -31,6 +31,10 @@ final class EncodedEdges {
     keyEnd = in.at;
   }
 
+  boolean isOneEdge() {
+    return from != ANY && to != ANY && keyAt != ANY;
+  }
+
   boolean hasEmptyKey() {
     return keyTextAt == keyEnd;
   }

@@ -6,6 +6,7 @@ import static dev.abreast.graph.apply.EncodedEdges.ANY;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.index.EdgesByKey;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
@@ -28,6 +29,11 @@ final class Finder {
   private final Cursor cursor = new Cursor();
   private long onlyMatch = NO_EDGE;
   private @Nullable String wantedKey;
+
+  /** Whether the candidates come from {@link Store#edgesByKey}, and not from the cursor. */
+  private boolean isByKey;
+
+  private int candidatesSeen;
 
   Finder(Store store) {
     this.store = store;
@@ -67,6 +73,8 @@ final class Finder {
     cursor.openNothing();
     onlyMatch = NO_EDGE;
     wantedKey = null;
+    isByKey = false;
+    candidatesSeen = 0;
     Names.Entry type = commit.find(pattern.type, store.types);
     int from = pattern.from == ANY ? 0 : vertex(commit, pattern.from);
     int to = pattern.to == ANY ? 0 : vertex(commit, pattern.to);
@@ -75,8 +83,17 @@ final class Finder {
     }
     if (pattern.from == ANY || pattern.to == ANY) {
       Direction direction = pattern.to == ANY ? Direction.OUT : Direction.IN;
-      snapshot.edges(pattern.to == ANY ? from : to, type.name, direction, cursor);
-      wantedKey = pattern.keyAt == ANY ? null : pattern.key(commit);
+      int nearEnd = pattern.to == ANY ? from : to;
+      if (pattern.keyAt != ANY) {
+        wantedKey = pattern.key(commit);
+        int keyFrom = pattern.keyEnd - pattern.keyBytes();
+        isByKey =
+            store.edgesByKey.open(
+                nearEnd, type.number, direction, commit.in.data, keyFrom, pattern.keyEnd);
+      }
+      if (!isByKey) {
+        snapshot.edges(nearEnd, type.name, direction, cursor);
+      }
     } else if (pattern.keyAt == ANY) {
       snapshot.edgesBetween(from, type.name, to, cursor);
     } else {
@@ -85,18 +102,27 @@ final class Finder {
     }
   }
 
-  /** Starts on all edges of a vertex in one direction. */
-  void openEdges(int vertex, Direction direction) {
-    onlyMatch = NO_EDGE;
-    wantedKey = null;
-    snapshot.edges(vertex, null, direction, cursor);
+  /** Takes all the matches that are left, and returns how many they were. */
+  long countMatches() {
+    long count = 0;
+    while (nextMatch() != NO_EDGE) {
+      count += wantedKey == null ? 1 + cursor.skipSome() : 1;
+    }
+    return count;
   }
 
   /** The next edge, or {@link #NO_EDGE}. */
   long nextMatch() {
-    while (cursor.next()) {
-      if (wantedKey == null || wantedKey.equals(snapshot.key(cursor.edge()))) {
-        return cursor.edge();
+    while (isByKey ? store.edgesByKey.next() : cursor.next()) {
+      long candidate = isByKey ? store.edgesByKey.edge() : cursor.edge();
+      if (wantedKey == null) {
+        return candidate;
+      }
+      if (!isByKey && ++candidatesSeen == EdgesByKey.LONG_SEARCH_EDGES) {
+        store.edgesByKey.noteLongSearch();
+      }
+      if (wantedKey.equals(snapshot.key(candidate))) {
+        return candidate;
       }
     }
     long edge = onlyMatch;

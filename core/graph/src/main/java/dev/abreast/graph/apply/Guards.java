@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Names;
@@ -12,6 +13,7 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ final class Guards {
   private final Snapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
 
+  /** How many more edges the commit's guards may compare with values. */
+  private long comparisonsLeft;
+
   Guards(Store store, Finder finder) {
     this.store = store;
     this.finder = finder;
@@ -31,13 +36,19 @@ final class Guards {
   /** The failure of the first guard that doesn't hold at {@code revision}, the newest, or null. */
   @Nullable Failure check(EncodedCommit commit, long revision) {
     Bytes in = commit.in.seek(commit.guardsAt);
+    comparisonsLeft = Limits.EDGES_COMPARED_IN_COMMIT;
     for (int index = 0, count = in.readVarint(); index < count; index++) {
       int flags = in.readByte();
       boolean mustExist = (flags & CommitCodec.MUST_EXIST) != 0;
-      String problem =
-          (flags & CommitCodec.OF_EDGES) != 0
-              ? checkEdges(commit, mustExist)
-              : checkVertex(commit, mustExist);
+      String problem;
+      try {
+        problem =
+            (flags & CommitCodec.OF_EDGES) != 0
+                ? checkEdges(commit, mustExist)
+                : checkVertex(commit, mustExist);
+      } catch (Refusal refusal) {
+        return refusal.at(index, revision);
+      }
       if (problem != null) {
         return new Failure(ErrorCode.GUARD_FAILED, problem, index, revision, Failure.NONE);
       }
@@ -64,6 +75,10 @@ final class Guards {
 
   private @Nullable String checkEdges(EncodedCommit commit, boolean mustExist) {
     pattern.read(commit.in);
+    boolean hasValues = commit.in.data[commit.in.at] != 0;
+    if (hasValues && !pattern.isOneEdge() && store.level.atLeast(FeatureLevel.TWO)) {
+      chargeForSearch(commit);
+    }
     finder.openMatches(commit, pattern);
     long first = finder.nextMatch();
     if (!mustExist) {
@@ -78,6 +93,22 @@ final class Guards {
     return "no edge matches "
         + pattern.describe(commit)
         + (first == NO_EDGE ? "" : " with those values");
+  }
+
+  /**
+   * A search stops at the first edge with the right values, in an order that differs between nodes,
+   * so it is charged for all that match the pattern. A commit's first search is never refused.
+   */
+  private void chargeForSearch(EncodedCommit commit) {
+    if (comparisonsLeft < 0) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "the guards of a commit search at most "
+              + Limits.EDGES_COMPARED_IN_COMMIT
+              + " edges for values: name both ends and the key, or use several commits");
+    }
+    finder.openMatches(commit, pattern);
+    comparisonsLeft -= finder.countMatches();
   }
 
   /** Which of several matches comes first differs between nodes, so only a lone one is named. */

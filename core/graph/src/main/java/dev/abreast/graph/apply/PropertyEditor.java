@@ -6,27 +6,58 @@ import static dev.abreast.graph.layout.Values.NULL;
 import static dev.abreast.graph.layout.Values.TAG_BITS;
 import static dev.abreast.graph.layout.Values.TAG_MASK;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
-/** Works out the {@link Properties} that an update leaves, and which of them it changed. */
+/**
+ * Works out the {@link Properties} that an update leaves, and which of them it changed. Of those
+ * that are kept apart, it reads and writes only the ones that the update names.
+ */
 final class PropertyEditor {
   private static final int MAX_BYTES = Limits.REQUEST_BYTES;
   private static final int NO_MORE = Integer.MAX_VALUE;
 
+  /** From feature level 2, longer properties are kept apart. The digest depends on this number. */
+  private static final int MAX_BYTES_TOGETHER = Scale.of(2048, 20);
+
   private final Store store;
+  private final PropertyStorage storage;
+
+  /** The old properties, or of those in a tree the ones that are edited. */
+  private Properties before = new Properties();
+
+  private final Bytes fromTree = new Bytes();
+  private final Properties fromTreeView = new Properties();
+
+  /** What becomes of {@link #before}. */
   private final Bytes result = new Bytes();
+
   private final Properties resultView = new Properties();
-  private final Bytes field = new Bytes();
+
+  /** The length of all the properties after the update. */
+  private int length;
+
+  /** Whether the old properties are too long to be kept together. */
+  private boolean wasLong;
+
+  /** If they are, three ints for each that changed: its number, and its bounds in the result. */
+  private final IntArrayList changed = new IntArrayList();
+
+  /** The mask of what changed, as the digest has it: by number alone. */
+  private long numberBits;
 
   /** Each edit's property number, over where the edit starts in the commit: sets sort first. */
   private long[] edits = new long[8];
@@ -37,6 +68,7 @@ final class PropertyEditor {
 
   PropertyEditor(Store store) {
     this.store = store;
+    storage = new PropertyStorage(store.parts);
   }
 
   /** Passes over the properties that {@code in} is about to read. */
@@ -57,7 +89,7 @@ final class PropertyEditor {
     int resumeAt = source.at;
     long mask = merge(replace, old);
     source.seek(resumeAt);
-    if (result.length > MAX_BYTES) {
+    if (length > MAX_BYTES) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "the properties of one vertex or edge take at most " + MAX_BYTES + " bytes");
@@ -71,27 +103,55 @@ final class PropertyEditor {
     return merge(true, old);
   }
 
-  Properties result() {
+  /** The old values of all that the update changed, and maybe more. */
+  Properties before() {
+    return before;
+  }
+
+  /** What became of {@link #before}. */
+  Properties after() {
     return resultView.wrap(result);
   }
 
-  long resultHash() {
-    return result.hash();
+  /** Folds the update into a hash, which no layout enters. */
+  long addToDigest(long digest) {
+    if (!wasLong) {
+      return Hashes.combine(digest + numberBits, result.hash());
+    }
+    long hash = Hashes.combine(digest, length);
+    for (int i = 0; i < changed.size(); i += 3) {
+      long property = Hashes.of(result.data, changed.getInt(i + 1), changed.getInt(i + 2));
+      hash = Hashes.combine(hash + changed.getInt(i), property);
+    }
+    return hash;
   }
 
   /** Stores the result in place of {@code old}, and returns the field that its owner must hold. */
   Bytes store(Properties old, int maxBytesInField) {
-    store.size.add(result.length - old.length());
-    field.clear();
-    if (result.length > maxBytesInField) {
-      int cell = old.cell() != 0 ? old.cell() : store.parts.allocate();
-      store.parts.write(cell, result);
-      return field.writeVarint(cell * 2L + 1);
+    store.size.add(length - old.length());
+    if (old.root() != 0) {
+      return storeInTree(old, maxBytesInField);
     }
-    if (old.cell() != 0) {
-      store.parts.free(old.cell());
+    return isLong(length)
+        ? storage.apart(result, old.cell())
+        : storage.together(result.data, 0, length, old.cell(), maxBytesInField);
+  }
+
+  private Bytes storeInTree(Properties old, int maxBytesInField) {
+    for (int i = 0; i < changed.size(); i += 3) {
+      storage.set(
+          old.root(), changed.getInt(i), result.data, changed.getInt(i + 1), changed.getInt(i + 2));
     }
-    return field.writeVarint(result.length * 2L).write(result);
+    if (isLong(length)) {
+      return storage.fieldOfTree(old.root(), length);
+    }
+    old.copyFromTree(0, Integer.MAX_VALUE, fromTree.clear());
+    storage.free(old.root(), fromTree);
+    return storage.together(fromTree.data, 0, length, 0, maxBytesInField);
+  }
+
+  private boolean isLong(int bytes) {
+    return bytes > MAX_BYTES_TOGETHER && store.level.atLeast(FeatureLevel.TWO);
   }
 
   private void readEdits(EncodedCommit commit) {
@@ -108,10 +168,11 @@ final class PropertyEditor {
       Values.skip(tag, source);
       Names.Entry name = commit.find(place, store.propertyNames);
       if (name == null && tag != NULL) {
-        name = store.propertyNames.add(commit.name(place), 0);
+        name = store.propertyNames.add(commit.name(place));
         store.touches.key(Keys.propertyName(name.name), 0);
       }
       if (name != null) {
+        store.propertyNames.reserve(name);
         edits[editCount++] = Node.key(name.number, editAt);
       }
     }
@@ -120,14 +181,43 @@ final class PropertyEditor {
     }
   }
 
+  /** Of properties in a tree, those that the edits concern. */
+  private Properties pick(boolean replace, Properties old) {
+    fromTree.clear();
+    if (replace) {
+      old.copyFromTree(0, Integer.MAX_VALUE, fromTree);
+    }
+    for (int i = 0; i < editCount && !replace; i++) {
+      int number = Node.high(edits[i]);
+      if (i == 0 || number != Node.high(edits[i - 1])) {
+        old.copyFromTree(number, number, fromTree);
+      }
+    }
+    return fromTreeView.wrap(fromTree);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Under G1, storing a reference costs a memory fence.
   private long merge(boolean replace, Properties old) {
+    Properties edited = old.root() == 0 ? old : pick(replace, old);
+    if (before != edited) {
+      before = edited;
+    }
+    wasLong = isLong(old.length());
+    long mask = mergeIntoResult(replace);
+    length = old.length() - before.length() + result.length;
+    return mask;
+  }
+
+  private long mergeIntoResult(boolean replace) {
     result.clear();
+    changed.clear();
     nextEdit = 0;
+    numberBits = 0;
     long mask = 0;
-    Bytes in = old.first();
-    while (in.at < old.end() || nextEdit < editCount) {
+    Bytes in = before.first();
+    while (in.at < before.end() || nextEdit < editCount) {
       int oldFrom = in.at;
-      int header = oldFrom < old.end() ? in.readVarint() : NO_MORE;
+      int header = oldFrom < before.end() ? in.readVarint() : NO_MORE;
       int number = Math.min(header >>> TAG_BITS, nextEditNumber());
       if (number == header >>> TAG_BITS) {
         Values.skip(header & TAG_MASK, in);
@@ -144,10 +234,25 @@ final class PropertyEditor {
         edited = true;
       }
       if (edited && !Arrays.equals(in.data, oldFrom, in.at, result.data, from, result.length)) {
-        mask |= Keys.bit(number);
+        mask |= noteChange(number, oldFrom < in.at, from);
       }
     }
     return mask;
+  }
+
+  /** Notes that the property from {@code from} to the result's end changed, and returns its bit. */
+  private long noteChange(int number, boolean existed, int from) {
+    numberBits |= Keys.bit(number);
+    if (wasLong) {
+      changed.add(number);
+      changed.add(from);
+      changed.add(result.length);
+    }
+    Names.Entry name = store.propertyNames.get(number);
+    if (existed != (from < result.length) && name.canBeFreed()) {
+      store.propertyNames.count(name, existed ? -1 : 1);
+    }
+    return name.bit;
   }
 
   private int nextEditNumber() {

@@ -195,6 +195,7 @@ public final class Writer {
   }
 
   private Outcome change(EncodedCommit commit, @Nullable Limit within) {
+    store.history.trimWithinBlock();
     Failure failure = editor.apply(commit, revision, within);
     if (failure != null) {
       return failure;

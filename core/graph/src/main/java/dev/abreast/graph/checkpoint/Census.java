@@ -1,18 +1,22 @@
 package dev.abreast.graph.checkpoint;
 
-import dev.abreast.graph.Direction;
 import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.LogicalSize;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 
-/** Works out the {@link LogicalSize} of a loaded graph, by visiting all of it. */
+/**
+ * Works out what a checkpoint of the first feature level lacks, by visiting all of the loaded
+ * graph: its {@link LogicalSize}, and how often each property name is used.
+ */
 final class Census {
   private final Store store;
   private final StoreSnapshot snapshot;
@@ -33,7 +37,6 @@ final class Census {
       census.visit(cell);
     }
     store.size.add(store.types.totalCount() * LogicalSize.EDGE_BYTES);
-    store.size.endStep(true);
   }
 
   private void visit(int cell) {
@@ -41,7 +44,7 @@ final class Census {
       store.size.add(LogicalSize.ofVertex(record.identityLength()));
       count(properties.open(record.body(), store.parts, Cells.NEWEST));
       for (lists.rewind(record); lists.next(); ) {
-        if (lists.code == EdgeLists.code(lists.type(), Direction.OUT)) {
+        if (lists.isOutgoing()) {
           visitList();
         }
       }
@@ -59,5 +62,11 @@ final class Census {
 
   private void count(Properties found) {
     store.size.add(found.length());
+    for (Bytes in = found.first(); in.at < found.end(); ) {
+      Names.Entry name = store.propertyNames.get(Properties.skipOne(in));
+      if (name.canBeFreed()) {
+        store.propertyNames.count(name, 1);
+      }
+    }
   }
 }

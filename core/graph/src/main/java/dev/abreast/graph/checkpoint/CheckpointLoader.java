@@ -8,7 +8,6 @@ import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Entity;
-import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.store.Store;
@@ -75,10 +74,9 @@ public final class CheckpointLoader {
         throw new IOException("the checkpoint is damaged: an increment follows another's parent");
       }
     }
-    loadNames();
+    Dictionaries.load(names, store);
     store.registers.load(registers);
     index(store.entities);
-    Census.take(store);
     index(retries.writers);
     retries.indexOutcomes();
     for (Cells cells : tables) {
@@ -137,16 +135,6 @@ public final class CheckpointLoader {
         tables.get(table).write(cell, frame.data, from, frame.at - from);
       }
     }
-  }
-
-  private void loadNames() {
-    List<Names> dictionaries = store.dictionaries();
-    while (names.hasMore()) {
-      Names dictionary = dictionaries.get(names.readByte());
-      Names.Entry entry = dictionary.add(names.readString(), names.readVarint());
-      dictionary.count(entry, names.readVarlong());
-    }
-    dictionaries.forEach(dictionary -> dictionary.endStep(true));
   }
 
   private void index(Entities entities) {

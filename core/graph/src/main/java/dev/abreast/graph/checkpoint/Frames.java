@@ -20,7 +20,7 @@ public final class Frames {
   /** The heads, the clocks, the sizes of the tables, and in an increment its parent's checksum. */
   public static final int HEADER = 1;
 
-  /** Names, each with its dictionary, in order of number. */
+  /** The next bytes of the {@link Dictionaries}. */
   public static final int NAMES = 2;
 
   /** Cells, each with its table and number, in any order. One may come twice. */

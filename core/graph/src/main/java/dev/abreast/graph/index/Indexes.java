@@ -1,6 +1,5 @@
 package dev.abreast.graph.index;
 
-import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
@@ -72,7 +71,7 @@ public final class Indexes {
     for (int i = 0; i < indexes.size(); i++) {
       PropertyIndex index = indexes.get(i);
       Names.Entry property = store.propertyNames.find(index.property);
-      if (property != null && (mask & Keys.bit(property.number)) != 0) {
+      if (property != null && (mask & property.bit) != 0) {
         Object from = before.get(property.number);
         Object to = after.get(property.number);
         if (!Objects.equals(from, to)) {

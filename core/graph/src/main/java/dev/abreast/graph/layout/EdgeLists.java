@@ -46,6 +46,10 @@ public final class EdgeLists {
     return code >>> 1;
   }
 
+  public boolean isOutgoing() {
+    return (code & 1) == 0;
+  }
+
   /** Goes to before the first list of the record that {@code vertex} now holds. */
   public EdgeLists rewind(Entity vertex) {
     if (vertex.isAlive()) {

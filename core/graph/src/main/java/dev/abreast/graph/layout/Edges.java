@@ -36,6 +36,14 @@ public final class Edges {
     return (long) HAS_CELL << TYPE_SHIFT | cell;
   }
 
+  /** The edge that an entry in one of a vertex's lists stands for. */
+  public static long inList(int nearEnd, int type, boolean isOutgoing, int farEnd, int cell) {
+    if (cell != 0) {
+      return ofCell(cell);
+    }
+    return isOutgoing ? pack(nearEnd, type, farEnd) : pack(farEnd, type, nearEnd);
+  }
+
   /** The edge's cell, or 0 if it is packed. */
   public static int cell(long edge) {
     return packedType(edge) == HAS_CELL ? (int) edge : 0;

@@ -11,7 +11,7 @@ public final class ListOwners {
   private static final int NONE = 0;
   private static final int SEVERAL = -1;
 
-  /** By code: a label's number plus one, or one of the above. It is replaced, never changed. */
+  /** By code: a label's number plus one, or one of the above. A reader may see a later note. */
   private volatile int[] owners = {};
 
   /** Notes that the vertex with this record has a list. */
@@ -19,7 +19,7 @@ public final class ListOwners {
     int owner = vertex.identity().readVarint();
     int known = ownerOf(code);
     if (known != owner && known != SEVERAL) {
-      int[] next = Arrays.copyOf(owners, Math.max(owners.length, code + 1));
+      int[] next = code < owners.length ? owners : Arrays.copyOf(owners, 2 * code + 2);
       next[code] = known == NONE ? owner : SEVERAL;
       owners = next;
     }

@@ -1,77 +1,118 @@
 package dev.abreast.graph.layout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.apply.Refusal;
-import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.store.LogicalSize;
+import dev.abreast.graph.store.Store;
 import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the labels, the edge types or the property names, in order of first use by an accepted
- * commit. So the numbers, and the limit, are the same on every node.
+ * Numbers the labels, the edge types or the property names. Only accepted commits decide the
+ * numbers, so they and the limit are the same on every node.
+ *
+ * <p>From feature level 2, once many names are unused, a new name takes the number of the one that
+ * has been unused longest. A node that still has the old name's last use in history forgets that
+ * far, so a number has one meaning throughout history.
  *
  * <p>A reader may find a name that is being added, and is then taken back. That is harmless: its
  * number occurs in no revision that the reader can have pinned.
  */
 public final class Names {
-  /** A name in use. */
+  /** The first names are never freed, so most graphs needn't count the uses of property names. */
+  public static final int PERMANENT = Scale.of(1024, 2);
+
+  /** With this many unused, the oldest one's last use has usually left history anyway. */
+  private static final int UNUSED_BEFORE_REUSE = Scale.of(16_384, 8);
+
+  /** A name and its number. */
   public static final class Entry {
     public final Name name;
     public final byte[] utf8;
     public final int number;
-    private final long hash;
+    final int keyedHash;
+
+    /** For a property, its bit in masks. A name that is freed and comes back has the same one. */
+    public final long bit;
 
     /** For a label, the root of the tree of its vertices; else 0. */
     public final int members;
 
-    /** How many vertices or edges have the name. Readers take it as an estimate. */
+    /**
+     * How many vertices or edges have the name, unless it is a permanent property name. Readers
+     * take it as an estimate.
+     */
     public long count;
 
+    /** False once the name has been freed or taken back. */
+    boolean isCurrent;
+
+    private boolean isInStep;
     private long countInStep;
+
+    /** The revision from which nothing has had the name, or 0 if that was at feature level 1. */
+    private long unusedSince;
 
     private Entry(String text, int number, int members) {
       this.name = Name.of(text);
       this.utf8 = text.getBytes(UTF_8);
       this.number = number;
       this.members = members;
-      this.hash = name.hash();
+      this.keyedHash = name.keyedHash();
+      this.bit = Keys.bit(canBeFreed() ? (int) name.hash() & Integer.MAX_VALUE : number);
     }
 
-    /** Takes bytes that have this name's hash. */
-    private boolean isSpelled(byte[] bytes, int from, int to) {
-      return to - from == utf8.length
-          && (utf8.length <= Hashes.EXACT_BYTES
-              || Arrays.equals(utf8, 0, utf8.length, bytes, from, to));
+    public boolean canBeFreed() {
+      return number >= PERMANENT;
+    }
+
+    public long unusedSince() {
+      return unusedSince;
     }
   }
 
   /** Tells a graph's dictionaries apart, and is not 0. */
   public final int kind;
 
+  private final Store store;
   private final String plural;
   private final int maxSize;
-  private final List<Entry> countedInStep = new ArrayList<>();
-
-  /** Linear probing, filled in order of number, so that the newest can simply be cleared. */
-  private volatile @Nullable Entry[] byHash = new Entry[8];
-
+  private final NameTable table = new NameTable();
   private volatile Entry[] byNumber = new Entry[4];
   private volatile int acceptedSize;
   private int size;
   private long totalCount;
 
-  public Names(int kind, String plural, int maxSize) {
+  /** The names that may be freed, next first: nothing has them, and this step needs none. */
+  private final NavigableSet<Entry> unused =
+      new TreeSet<>(comparingLong(Entry::unusedSince).thenComparingInt(entry -> entry.number));
+
+  /** From this revision on, nothing has a name whose {@link Entry#unusedSince} is 0. */
+  private long levelOneUnusedSince;
+
+  private final List<Entry> inStep = new ArrayList<>();
+  private final List<Entry> freedInStep = new ArrayList<>();
+
+  public Names(Store store, int kind, String plural, int maxSize) {
+    this.store = store;
     this.kind = kind;
     this.plural = plural;
     this.maxSize = maxSize;
   }
 
-  /** How many names accepted commits have used. Their numbers are final. */
+  /** How many numbers accepted commits have given out. */
   public int acceptedSize() {
     return acceptedSize;
   }
@@ -80,82 +121,146 @@ public final class Names {
     return totalCount;
   }
 
+  /** Changes whenever a number stops standing for its name. */
+  public int epoch() {
+    return table.removals;
+  }
+
   public Entry get(int number) {
     return byNumber[number];
   }
 
   public @Nullable Entry find(Name name) {
-    @Nullable Entry[] table = byHash;
-    for (int slot = (int) name.hash(); ; slot++) {
-      Entry entry = table[slot & (table.length - 1)];
-      if (entry == null || entry.name.equals(name)) {
-        return entry;
-      }
-    }
+    return table.find(name);
   }
 
-  public @Nullable Entry find(long hash, byte[] utf8, int from, int to) {
-    @Nullable Entry[] table = byHash;
-    for (int slot = (int) hash; ; slot++) {
-      Entry entry = table[slot & (table.length - 1)];
-      if (entry == null || (entry.hash == hash && entry.isSpelled(utf8, from, to))) {
-        return entry;
-      }
-    }
+  public @Nullable Entry find(int keyedHash, byte[] utf8, int from, int to) {
+    return table.find(keyedHash, utf8, from, to);
   }
 
-  public Entry add(String text, int members) {
+  /** Adds a name that is not a label. */
+  public Entry add(String text) {
+    return add(text, () -> 0);
+  }
+
+  /** Adds a name. A label that gets a new number gets its {@link Entry#members} from the caller. */
+  public Entry add(String text, IntSupplier newMembers) {
+    if (unused.size() >= (size == maxSize ? 1 : UNUSED_BEFORE_REUSE)
+        && store.level.atLeast(FeatureLevel.TWO)) {
+      return replaceUnused(text);
+    }
     if (size == maxSize) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a graph has at most " + maxSize + " " + plural);
     }
+    return install(append(text, newMembers.getAsInt()));
+  }
+
+  /** Adds a name from a checkpoint. {@link #endLoading} follows the last. */
+  public void load(String text, int members, long count, long unusedSince) {
+    Entry entry = install(append(text, members));
+    entry.unusedSince = unusedSince;
+    count(entry, count);
+  }
+
+  private Entry append(String text, int members) {
     if (size == byNumber.length) {
-      Entry[] entries = Arrays.copyOf(byNumber, size * 2);
-      @Nullable Entry[] table = new Entry[size * 4];
-      for (int number = 0; number < size; number++) {
-        table[slotOf(entries[number], table)] = entries[number];
-      }
-      byNumber = entries;
-      byHash = table;
+      byNumber = Arrays.copyOf(byNumber, size * 2);
     }
-    Entry entry = new Entry(text, size, members);
-    byNumber[size++] = entry;
-    byHash[slotOf(entry, byHash)] = entry;
+    return new Entry(text, size++, members);
+  }
+
+  private Entry replaceUnused(String text) {
+    Entry old = unused.removeFirst();
+    store.history.forgetBefore(old.unusedSince != 0 ? old.unusedSince : levelOneUnusedSince);
+    table.remove(old);
+    freedInStep.add(old);
+    return install(new Entry(text, old.number, old.members));
+  }
+
+  private Entry install(Entry entry) {
+    byNumber[entry.number] = entry;
+    table.add(entry);
+    reserve(entry);
     return entry;
   }
 
-  public void count(Entry entry, long change) {
-    if (entry.countInStep == 0) {
-      countedInStep.add(entry);
+  /** Keeps a name from being freed in this step. */
+  public void reserve(Entry entry) {
+    if (entry.canBeFreed()) {
+      count(entry, 0);
     }
+  }
+
+  public void count(Entry entry, long change) {
+    if (!entry.isInStep) {
+      entry.isInStep = true;
+      inStep.add(entry);
+      if (entry.count == 0) {
+        unused.remove(entry);
+      }
+    }
+    long before = entry.count + entry.countInStep;
     entry.countInStep += change;
+    if (entry.canBeFreed()) {
+      int cameIntoUse = Long.signum(before + change) - Long.signum(before);
+      store.size.add((long) cameIntoUse * LogicalSize.ofName(entry.utf8.length));
+    }
   }
 
   /** Keeps this step's names and counts, or takes them back. */
   public void endStep(boolean kept) {
-    while (!countedInStep.isEmpty()) {
-      Entry entry = countedInStep.removeLast();
-      if (kept) {
-        entry.count += entry.countInStep;
-        totalCount += entry.countInStep;
+    if (!kept) {
+      takeBackNames();
+    }
+    while (!inStep.isEmpty()) {
+      Entry entry = inStep.removeLast();
+      if (kept && entry.canBeFreed() && entry.count + entry.countInStep == 0) {
+        noteLastUse(entry);
       }
-      entry.countInStep = 0;
+      settle(entry, kept);
     }
-    if (kept && size != acceptedSize) {
+    freedInStep.clear();
+    if (size != acceptedSize) {
       acceptedSize = size;
-    }
-    while (size > acceptedSize) {
-      byHash[slotOf(byNumber[--size], byHash)] = null;
     }
   }
 
-  /** The slot that holds the entry, or else the one that it belongs in. */
-  private static int slotOf(Entry entry, @Nullable Entry[] table) {
-    for (int probe = (int) entry.name.hash(); ; probe++) {
-      int slot = probe & (table.length - 1);
-      Entry found = table[slot];
-      if (found == null || found.number == entry.number) {
-        return slot;
-      }
+  public void endLoading() {
+    while (!inStep.isEmpty()) {
+      settle(inStep.removeLast(), true);
+    }
+    acceptedSize = size;
+  }
+
+  private void noteLastUse(Entry entry) {
+    if (store.level.atLeast(FeatureLevel.TWO)) {
+      entry.unusedSince = store.history.nextRevision();
+    } else {
+      levelOneUnusedSince = store.history.nextRevision();
+    }
+  }
+
+  private void settle(Entry entry, boolean kept) {
+    if (kept) {
+      entry.count += entry.countInStep;
+      totalCount += entry.countInStep;
+    }
+    entry.countInStep = 0;
+    entry.isInStep = false;
+    if (entry.count == 0 && entry.canBeFreed() && entry.isCurrent) {
+      unused.add(entry);
+    }
+  }
+
+  private void takeBackNames() {
+    while (size > acceptedSize) {
+      table.remove(byNumber[--size]);
+    }
+    for (Entry old : freedInStep) {
+      table.remove(byNumber[old.number]);
+      byNumber[old.number] = old;
+      table.add(old);
+      unused.add(old);
     }
   }
 }

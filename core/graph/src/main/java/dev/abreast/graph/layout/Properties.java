@@ -4,6 +4,7 @@ import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +15,37 @@ import org.jspecify.annotations.Nullable;
  * <p>Their owner stores them in a <b>field</b>: a varint that is either twice their length, with
  * the properties after it, or one more than twice a cell that holds them. Large ones get a cell so
  * that changing an edge never copies them.
+ *
+ * <p>No property has the tag {@link Values#NULL}, so a varint with that tag starts something else,
+ * which its number names. Number 0 says that the properties are in a {@link PropertyTree}, and is
+ * followed by its root and their length, as ints. Other numbers are free, such as for more labels.
  */
 public final class Properties {
   /** The field of something that has no properties. */
   public static final int NO_PROPERTIES = 0;
+
+  private static final int IN_TREE = 0;
+  private static final int ROOT_AT = 1;
+  private static final int LENGTH_AT = ROOT_AT + Integer.BYTES;
+  private static final int TREE_BYTES = LENGTH_AT + Integer.BYTES;
 
   private final Bytes spilled = new Bytes(0);
   private Bytes bytes = spilled;
   private int start;
   private int end;
   private int cell;
+
+  /** The root of their tree, or 0. The fields below mean something only if there is one. */
+  private int root;
+
+  private int lengthInTree;
+  private long position;
+  private @Nullable PropertyTree tree;
+
+  /** Writes the field of properties that are in a tree. */
+  public static Bytes writeTreeField(int root, int length, Bytes out) {
+    return out.writeVarint(TREE_BYTES * 2L).writeByte(IN_TREE).writeInt(root).writeInt(length);
+  }
 
   public static void skipField(Bytes in) {
     long field = in.readVarlong();
@@ -33,11 +55,15 @@ public final class Properties {
   /** Views the field that {@code in} is about to read, for as long as {@code in} is unchanged. */
   public Properties open(Bytes in, Cells parts, long position) {
     long field = in.readVarlong();
+    root = 0;
     if ((field & 1) == 0) {
       cell = 0;
       bytes = in;
       start = in.at;
       end = start + (int) (field >>> 1);
+      if (field == TREE_BYTES * 2 && in.data[start] == IN_TREE) {
+        openTree(parts, position);
+      }
     } else {
       cell = (int) (field >>> 1);
       bytes = parts.read(cell, position, spilled);
@@ -47,7 +73,18 @@ public final class Properties {
     return this;
   }
 
+  private void openTree(Cells parts, long at) {
+    root = bytes.intAt(start + ROOT_AT);
+    lengthInTree = bytes.intAt(start + LENGTH_AT);
+    position = at;
+    end = start;
+    if (tree == null || tree.parts != parts) {
+      tree = new PropertyTree(parts);
+    }
+  }
+
   public Properties clear() {
+    root = 0;
     cell = 0;
     start = 0;
     end = 0;
@@ -62,7 +99,7 @@ public final class Properties {
     return this;
   }
 
-  /** The bytes, about to read the first property. */
+  /** The bytes, about to read the first property, unless they are in a tree. */
   public Bytes first() {
     return bytes.seek(start);
   }
@@ -73,7 +110,7 @@ public final class Properties {
 
   /** How many bytes they take together. */
   public int length() {
-    return end - start;
+    return root != 0 ? lengthInTree : end - start;
   }
 
   /** The cell that holds them, or 0 if they are in their field. */
@@ -81,7 +118,16 @@ public final class Properties {
     return cell;
   }
 
+  /** The root of the tree that holds them, or 0. */
+  public int root() {
+    return root;
+  }
+
   public @Nullable Object get(int number) {
+    if (root != 0) {
+      PropertyTree found = inTree(number, number);
+      return found.next() ? found.read().get(number) : null;
+    }
     for (Bytes in = first(); in.at < end; ) {
       int header = in.readVarint();
       if (header >>> Values.TAG_BITS >= number) {
@@ -94,16 +140,51 @@ public final class Properties {
     return null;
   }
 
-  public Map<String, Object> toMap(Names names) {
-    if (start == end) {
+  /** Those whose {@linkplain Names.Entry#bit bits} are in {@code mask}, in order of name. */
+  public Map<String, Object> toMap(Names names, long mask) {
+    if (length() == 0) {
       return Map.of();
     }
     Map<String, Object> map = new TreeMap<>();
+    addTo(map, names, mask);
+    return Collections.unmodifiableMap(map);
+  }
+
+  private void addTo(Map<String, Object> map, Names names, long mask) {
+    if (root != 0) {
+      for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
+        if ((names.get(all.number()).bit & mask) != 0) {
+          all.read().addTo(map, names, mask);
+        }
+      }
+    }
     for (Bytes in = first(); in.at < end; ) {
       int header = in.readVarint();
-      String name = names.get(header >>> Values.TAG_BITS).name.text();
-      map.put(name, Values.read(header & Values.TAG_MASK, in));
+      Names.Entry name = names.get(header >>> Values.TAG_BITS);
+      if ((name.bit & mask) != 0) {
+        map.put(name.name.text(), Values.read(header & Values.TAG_MASK, in));
+      } else {
+        Values.skip(header & Values.TAG_MASK, in);
+      }
     }
-    return Collections.unmodifiableMap(map);
+  }
+
+  /** Of properties in a tree, appends those numbered from {@code first} to {@code last}. */
+  public void copyFromTree(int first, int last, Bytes out) {
+    for (PropertyTree some = inTree(first, last); some.next(); ) {
+      Properties one = some.read();
+      out.write(one.bytes.data, one.start, one.end);
+    }
+  }
+
+  /** Passes over the property that {@code in} is about to read, and returns its name's number. */
+  public static int skipOne(Bytes in) {
+    int header = in.readVarint();
+    Values.skip(header & Values.TAG_MASK, in);
+    return header >>> Values.TAG_BITS;
+  }
+
+  private PropertyTree inTree(int first, int last) {
+    return Objects.requireNonNull(tree).open(root, position, first, last);
   }
 }

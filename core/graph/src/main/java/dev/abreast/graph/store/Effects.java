@@ -1,15 +1,14 @@
 package dev.abreast.graph.store;
 
-import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.version.Touches;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Update;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  * Compares what a revision touched with the revision before, and states the difference as changes.
  */
 public final class Effects implements Touches.SubjectVisitor {
-  private final Snapshot before;
-  private final Snapshot after;
-  private final IntSet vertices = new IntLinkedOpenHashSet(4);
-  private final LongSet edges = new LongLinkedOpenHashSet(4);
+  private final StoreSnapshot before;
+  private final StoreSnapshot after;
+
+  // The mask of each subject. Only the properties in it are read.
+  private final Int2LongMap vertices = new Int2LongLinkedOpenHashMap(4);
+  private final Long2LongMap edges = new Long2LongLinkedOpenHashMap(4);
+
   private final List<Change> changes = new ArrayList<>();
 
-  private Effects(Snapshot before, Snapshot after) {
+  private Effects(StoreSnapshot before, StoreSnapshot after) {
     this.before = before;
     this.after = after;
   }
@@ -43,19 +45,19 @@ public final class Effects implements Touches.SubjectVisitor {
 
   @Override
   public void vertex(int vertex, int label, long mask, long revision) {
-    vertices.add(vertex);
+    vertices.put(vertex, vertices.get(vertex) | mask);
   }
 
   @Override
   public void edge(long edge, long mask, long revision) {
-    edges.add(edge);
+    edges.put(edge, edges.get(edge) | mask);
   }
 
-  private void compareVertex(int vertex) {
+  private void compareVertex(int vertex, long mask) {
     boolean existed = before.hasVertex(vertex);
-    Map<String, Object> old = before.vertexProperties(vertex);
     if (after.hasVertex(vertex)) {
-      Update update = difference(old, after.vertexProperties(vertex));
+      Update update =
+          difference(before.vertexProperties(vertex, mask), after.vertexProperties(vertex, mask));
       if (!existed || !update.set().isEmpty()) {
         changes.add(new Change.Put(after.vertexId(vertex), update));
       }
@@ -64,10 +66,11 @@ public final class Effects implements Touches.SubjectVisitor {
     }
   }
 
-  private void compareEdge(long edge) {
+  private void compareEdge(long edge, long mask) {
     boolean existed = before.hasEdge(edge);
     if (after.hasEdge(edge)) {
-      Update update = difference(before.edgeProperties(edge), after.edgeProperties(edge));
+      Update update =
+          difference(before.edgeProperties(edge, mask), after.edgeProperties(edge, mask));
       if (!existed || !update.set().isEmpty()) {
         changes.add(new Change.Link(after.edgeId(edge), update));
       }

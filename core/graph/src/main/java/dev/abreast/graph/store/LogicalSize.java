@@ -16,6 +16,9 @@ public final class LogicalSize {
   /** What an edge takes besides, if its key or its type keeps it from being packed. */
   private static final int EDGE_CELL_BYTES = 54;
 
+  /** A name's objects on the heap. */
+  private static final int NAME_BYTES = 200;
+
   private long keptBytes;
   private long growthInStep;
 
@@ -28,6 +31,11 @@ public final class LogicalSize {
   public static int ofEdge(int type, int keyBytes) {
     boolean isPlain = keyBytes == 0 && Edges.canPack(0, type, 0);
     return isPlain ? EDGE_BYTES : EDGE_BYTES + EDGE_CELL_BYTES + keyBytes;
+  }
+
+  /** A name that is in use and can be freed. */
+  public static int ofName(int utf8Bytes) {
+    return NAME_BYTES + 2 * utf8Bytes;
   }
 
   /** For the writer: the size with the changes of the step in progress. */

@@ -4,6 +4,7 @@ import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.index.EdgesByKey;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entities;
@@ -41,13 +42,14 @@ public final class Store {
   /** Nodes of edge lists and of labels' trees, and large {@link Properties}. */
   public final Cells parts = newCells(Cells.PARTS);
 
-  public final Names labels = new Names(1, "labels", MAX_LABELS_OR_TYPES);
-  public final Names types = new Names(2, "edge types", MAX_LABELS_OR_TYPES);
-  public final Names propertyNames = new Names(3, "property names", MAX_PROPERTY_NAMES);
+  public final Names labels = new Names(this, 1, "labels", MAX_LABELS_OR_TYPES);
+  public final Names types = new Names(this, 2, "edge types", MAX_LABELS_OR_TYPES);
+  public final Names propertyNames = new Names(this, 3, "property names", MAX_PROPERTY_NAMES);
 
   public final LogicalSize size = new LogicalSize();
   public final Touches touches = new Touches(this);
   public final Indexes indexes = new Indexes(this);
+  public final EdgesByKey edgesByKey = new EdgesByKey(this);
   public final ListOwners owners = new ListOwners();
   public final Registers registers = new Registers();
   public final History history;
@@ -121,5 +123,6 @@ public final class Store {
     propertyNames.endStep(kept);
     size.endStep(kept);
     indexes.endStep(kept);
+    edgesByKey.endStep(kept);
   }
 }

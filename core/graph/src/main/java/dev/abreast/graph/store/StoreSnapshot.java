@@ -86,19 +86,19 @@ public final class StoreSnapshot implements Snapshot {
   public long mask(Name property) {
     int accepted = store.propertyNames.acceptedSize();
     Names.Entry known = store.propertyNames.find(property);
-    return known != null && known.number < accepted ? Keys.bit(known.number) : Keys.ALL_PROPERTIES;
+    return known != null && known.number < accepted ? known.bit : Keys.ALL_PROPERTIES;
   }
 
   @Override
   public List<Name> labels() {
     return IntStream.range(0, store.labels.acceptedSize())
-        .mapToObj(number -> store.labels.get(number).name)
+        .mapToObj(number -> name(store.labels, number))
         .toList();
   }
 
   @Override
   public int findVertex(Name label, Object id) {
-    Names.Entry known = store.labels.find(label);
+    Names.Entry known = find(store.labels, label);
     if (known == null) {
       return NONE;
     }
@@ -129,7 +129,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public Name label(int vertex) {
-    return store.labels.get(vertexIdentity(vertex).readVarint() - 1).name;
+    return name(store.labels, vertexIdentity(vertex).readVarint() - 1);
   }
 
   @Override
@@ -141,13 +141,18 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public @Nullable Object vertexProperty(int vertex, Name property) {
-    Names.Entry known = store.propertyNames.find(property);
+    Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : propertiesOfVertex(vertex).get(known.number);
   }
 
   @Override
   public Map<String, Object> vertexProperties(int vertex) {
-    return propertiesOfVertex(vertex).toMap(store.propertyNames);
+    return vertexProperties(vertex, Keys.ALL_PROPERTIES);
+  }
+
+  /** Those of a vertex's properties whose {@linkplain #mask bits} are in {@code mask}. */
+  Map<String, Object> vertexProperties(int vertex, long mask) {
+    return toMap(propertiesOfVertex(vertex), mask);
   }
 
   @Override
@@ -177,7 +182,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public Name type(long edge) {
-    return store.types.get(Edges.cell(edge) == 0 ? Edges.packedType(edge) : ends(edge).type).name;
+    return name(store.types, Edges.cell(edge) == 0 ? Edges.packedType(edge) : ends(edge).type);
   }
 
   @Override
@@ -187,13 +192,17 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public @Nullable Object edgeProperty(long edge, Name property) {
-    Names.Entry known = store.propertyNames.find(property);
+    Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : propertiesOfEdge(edge).get(known.number);
   }
 
   @Override
   public Map<String, Object> edgeProperties(long edge) {
-    return propertiesOfEdge(edge).toMap(store.propertyNames);
+    return edgeProperties(edge, Keys.ALL_PROPERTIES);
+  }
+
+  Map<String, Object> edgeProperties(long edge, long mask) {
+    return toMap(propertiesOfEdge(edge), mask);
   }
 
   @Override
@@ -219,7 +228,7 @@ public final class StoreSnapshot implements Snapshot {
 
   private Cursor openEdges(
       int vertex, @Nullable Name type, Direction direction, long first, long last, Cursor cursor) {
-    Names.Entry known = type == null ? null : store.types.find(type);
+    Names.Entry known = type == null ? null : find(store.types, type);
     return type != null && known == null
         ? cursor.openNothing()
         : cursor.openEdges(this, vertex, known, direction, first, last);
@@ -228,7 +237,7 @@ public final class StoreSnapshot implements Snapshot {
   @Override
   public Cursor vertices(@Nullable Name label, Cursor cursor) {
     store.horizon.checkRevision(revision);
-    Names.Entry known = label == null ? null : store.labels.find(label);
+    Names.Entry known = label == null ? null : find(store.labels, label);
     return label != null && known == null ? cursor.openNothing() : cursor.openVertices(this, known);
   }
 
@@ -269,8 +278,8 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean leadsOnlyTo(Name type, Direction direction, Name label) {
-    Names.Entry knownType = store.types.find(type);
-    Names.Entry knownLabel = store.labels.find(label);
+    Names.Entry knownType = find(store.types, type);
+    Names.Entry knownLabel = find(store.labels, label);
     return knownType != null
         && knownLabel != null
         && store.owners.areAll(EdgeLists.code(knownType.number, direction.reverse()), knownLabel);
@@ -278,7 +287,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public long estimateDegree(int vertex, @Nullable Name type, Direction direction) {
-    Names.Entry known = type == null ? null : store.types.find(type);
+    Names.Entry known = type == null ? null : find(store.types, type);
     if (type != null && known == null) {
       return 0;
     }
@@ -328,7 +337,7 @@ public final class StoreSnapshot implements Snapshot {
 
   /** A property of the edge that {@code walk} is at, in an outgoing list. */
   public @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
-    Names.Entry known = store.propertyNames.find(property);
+    Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : walk.properties(store.parts, position, scratch).get(known.number);
   }
 
@@ -353,6 +362,28 @@ public final class StoreSnapshot implements Snapshot {
       }
     }
     throw store.horizon.compacted("the revision that a handle came from");
+  }
+
+  // A name is freed only after its last use has left history, so these three check the horizon.
+
+  private Names.@Nullable Entry find(Names names, Name name) {
+    Names.Entry known = names.find(name);
+    if (known == null) {
+      store.horizon.checkRevision(revision);
+    }
+    return known;
+  }
+
+  private Name name(Names names, int number) {
+    Name name = names.get(number).name;
+    store.horizon.checkRevision(revision);
+    return name;
+  }
+
+  private Map<String, Object> toMap(Properties properties, long mask) {
+    Map<String, Object> map = properties.toMap(store.propertyNames, mask);
+    store.horizon.checkRevision(revision);
+    return map;
   }
 
   private Bytes vertexIdentity(int vertex) {

@@ -49,13 +49,26 @@ public final class TreeEditor {
     }
   }
 
-  public void remove(int root, long key) {
+  /** Returns whether that took the tree's last entry. */
+  public boolean remove(int root, long key) {
     Node leaf = seek(root, key);
     int index = leaf.search(key);
-    if (leaf.holds(index, key)) {
-      leaf.remove(index, index + 1);
-      save();
+    if (!leaf.holds(index, key)) {
+      return false;
     }
+    leaf.remove(index, index + 1);
+    return !save();
+  }
+
+  /** Frees all the nodes of a tree, but no cell that a field of theirs names. */
+  public void free(int root) {
+    if (Node.isInner(cells.firstByte(root))) {
+      Node inner = new Node().read(cells, root, Cells.NEWEST);
+      for (int i = 0; i < inner.count(); i++) {
+        free(inner.child(i));
+      }
+    }
+    cells.free(root);
   }
 
   /** A copy of the leaf that {@code key} belongs in. Change one entry, then call {@link #save}. */

@@ -17,10 +17,14 @@ public final class History {
   private static final int RECORD_BYTES = 24;
 
   /**
-   * Refused commits add undo entries but no revision. Past this many bytes of them, snapshots of
-   * the newest revision are cancelled, and must be pinned again.
+   * Refused commits and an unfinished block add undo entries after the newest revision. Past this
+   * many bytes of them, or the limit on history if that is more, snapshots of that revision are
+   * cancelled, and must be pinned again.
    */
   private static final long MIN_BYTES_AFTER_NEWEST = 64 << 20;
+
+  /** How far a block may overshoot before it trims, so that few of its commits pay for that. */
+  private static final long SLACK_BYTES = 4 << 20;
 
   private record Newest(Head head, StoreSnapshot snapshot) {}
 
@@ -29,13 +33,20 @@ public final class History {
   private final PagedLog records;
   private final long firstRevision;
   private volatile Newest newest;
+  private volatile long settledPosition;
+  private final long maxBytesInBlock;
   private long bytes;
+
+  /** The last revision that was added, published or not. */
+  private long lastRevision;
 
   public History(Store store, GraphOptions options, Head head) {
     this.store = store;
     this.options = options;
     records = new PagedLog(store.memory);
     firstRevision = head.revision();
+    maxBytesInBlock = Math.max(options.historyBytes(), MIN_BYTES_AFTER_NEWEST);
+    lastRevision = firstRevision - 1;
     addRevision(head.timeMillis());
     store.horizon.moveTo(firstRevision, store.undo.head());
     newest = newest(head);
@@ -73,33 +84,73 @@ public final class History {
     records.append(store.undo.head());
     records.append(store.touches.head());
     records.append(timeMillis);
+    lastRevision++;
+  }
+
+  /** For the writer: the revision that the step in progress will be, if it is a commit and kept. */
+  public long nextRevision() {
+    return lastRevision + 1;
+  }
+
+  /** How far any thread may follow the undo log. It moves on within a long block too. */
+  public long settledPosition() {
+    return Math.max(settledPosition, pinNewest().position);
   }
 
   /** Publishes the revisions added so far, and forgets those that are past the bounds. */
   public void publish(Head head) {
-    long oldest = store.horizon.revision();
-    long position = store.horizon.position();
-    long keepFromMillis = head.timeMillis() - options.historyMillis();
-    while (oldest < head.revision()
-        && (get(oldest + 1, TIME_AT) < keepFromMillis
-            || bytesSince(oldest, position) > options.historyBytes())) {
-      position = get(++oldest, UNDO_AT);
-    }
-    boolean shedsRefusals =
-        bytesSince(oldest, position) > Math.max(options.historyBytes(), MIN_BYTES_AFTER_NEWEST);
-    if (shedsRefusals) {
-      position = store.undo.head();
-    }
-    if (shedsRefusals || head.revision() != head().revision()) {
+    if (head.revision() != head().revision()) {
       newest = newest(head);
     }
-    if (oldest != store.horizon.revision() || shedsRefusals) {
-      store.horizon.moveTo(oldest, position);
-      store.undo.dropBefore(position);
-      store.touches.dropBefore(touchesEnd(oldest));
-      records.dropBefore(recordAt(oldest));
+    trim(options.historyBytes(), head.timeMillis() - options.historyMillis());
+  }
+
+  /**
+   * Keeps history to its limit between two commits of a block. If the block alone outgrows that, no
+   * revision can be read until it is published.
+   */
+  public void trimWithinBlock() {
+    Horizon horizon = store.horizon;
+    if (bytesSince(horizon.revision(), horizon.position()) - SLACK_BYTES > maxBytesInBlock) {
+      settledPosition = store.undo.head();
+      trim(maxBytesInBlock, Long.MIN_VALUE);
+    }
+  }
+
+  /** Forgets the revisions before this one, but never the last. A step may be in progress. */
+  public void forgetBefore(long revision) {
+    long oldest = Math.min(revision, lastRevision);
+    if (oldest > store.horizon.revision()) {
+      moveHorizon(oldest, get(oldest, UNDO_AT));
+    }
+  }
+
+  private void trim(long maxBytes, long keepFromMillis) {
+    long oldest = store.horizon.revision();
+    long position = store.horizon.position();
+    while (oldest < lastRevision
+        && (get(oldest + 1, TIME_AT) < keepFromMillis || bytesSince(oldest, position) > maxBytes)) {
+      position = get(++oldest, UNDO_AT);
+    }
+    if (bytesSince(oldest, position) > maxBytesInBlock) {
+      // All that is left is what refused commits wrote and took back.
+      position = store.undo.head();
+      records.set(recordAt(oldest) + UNDO_AT, position);
+      if (oldest == head().revision()) {
+        newest = newest(head());
+      }
+    }
+    if (oldest != store.horizon.revision() || position != store.horizon.position()) {
+      moveHorizon(oldest, position);
     }
     bytes = bytesSince(oldest, position);
+  }
+
+  private void moveHorizon(long oldest, long position) {
+    store.horizon.moveTo(oldest, position);
+    store.undo.dropBefore(position);
+    store.touches.dropBefore(touchesEnd(oldest));
+    records.dropBefore(recordAt(oldest));
   }
 
   public long bytes() {

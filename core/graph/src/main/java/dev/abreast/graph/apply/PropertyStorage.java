@@ -1,0 +1,79 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.version.Cells;
+
+/** Puts {@link Properties} in a field, a cell or a tree. Each field it returns is overwritten. */
+final class PropertyStorage {
+  /** The most that an entry of a B-tree holds itself. */
+  static final int MAX_BYTES_IN_LEAF = Scale.of(63, 12);
+
+  private final Cells parts;
+  private final TreeEditor tree;
+  private final Bytes field = new Bytes();
+  private final Properties replaced = new Properties();
+
+  PropertyStorage(Cells parts) {
+    this.parts = parts;
+    tree = new TreeEditor(parts);
+  }
+
+  /** Stores {@code [from, to)} in one piece. It uses or frees {@code oldCell}, unless that is 0. */
+  Bytes together(byte[] properties, int from, int to, int oldCell, int maxBytesInField) {
+    field.clear();
+    if (to - from > maxBytesInField) {
+      int cell = oldCell != 0 ? oldCell : parts.allocate();
+      parts.write(cell, properties, from, to - from);
+      return field.writeVarint(cell * 2L + 1);
+    }
+    if (oldCell != 0) {
+      parts.free(oldCell);
+    }
+    return field.writeVarint((to - from) * 2L).write(properties, from, to);
+  }
+
+  /** Stores all of {@code properties} in a new tree, and frees {@code oldCell} unless it is 0. */
+  Bytes apart(Bytes properties, int oldCell) {
+    if (oldCell != 0) {
+      parts.free(oldCell);
+    }
+    int root = parts.allocate();
+    for (properties.seek(0); properties.hasMore(); ) {
+      int from = properties.at;
+      set(root, Properties.skipOne(properties), properties.data, from, properties.at);
+    }
+    return fieldOfTree(root, properties.length);
+  }
+
+  Bytes fieldOfTree(int root, int length) {
+    return Properties.writeTreeField(root, length, field.clear());
+  }
+
+  /** Makes {@code [from, to)} a property of a tree, or removes the property if that is empty. */
+  void set(int root, int number, byte[] property, int from, int to) {
+    long key = Node.key(number, 0);
+    Node leaf = tree.seek(root, key);
+    int index = leaf.search(key);
+    if (!leaf.holds(index, key)) {
+      leaf.insert(index, key);
+    }
+    int oldCell = leaf.properties(index, parts, Cells.NEWEST, replaced).cell();
+    leaf.setField(index, together(property, from, to, oldCell, MAX_BYTES_IN_LEAF));
+    if (from == to) {
+      leaf.remove(index, index + 1);
+    }
+    tree.save();
+  }
+
+  /** Frees a tree that holds just {@code properties}. */
+  void free(int root, Bytes properties) {
+    for (properties.seek(0); properties.hasMore(); ) {
+      set(root, Properties.skipOne(properties), properties.data, 0, 0);
+    }
+    parts.free(root);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.abreast.graph.layout;
+
+import dev.abreast.graph.Name;
+import dev.abreast.graph.layout.Names.Entry;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a dictionary's entries by their text, with linear probing. Any thread may search. Entries
+ * never move within an array, so a search misses only one that is coming or going.
+ */
+final class NameTable {
+  private volatile @Nullable Entry[] slots = new Entry[8];
+
+  /** Counts the entries that were removed too, which hold their slots until the next rebuild. */
+  private int used;
+
+  int removals;
+
+  @Nullable Entry find(Name name) {
+    @Nullable Entry[] table = slots;
+    for (int slot = name.keyedHash(); ; slot++) {
+      Entry entry = table[slot & (table.length - 1)];
+      if (entry == null || (entry.name.equals(name) && entry.isCurrent)) {
+        return entry;
+      }
+    }
+  }
+
+  @Nullable Entry find(int keyedHash, byte[] utf8, int from, int to) {
+    @Nullable Entry[] table = slots;
+    for (int slot = keyedHash; ; slot++) {
+      Entry entry = table[slot & (table.length - 1)];
+      if (entry == null
+          || (entry.keyedHash == keyedHash
+              && entry.isCurrent
+              && Arrays.equals(entry.utf8, 0, entry.utf8.length, utf8, from, to))) {
+        return entry;
+      }
+    }
+  }
+
+  void add(Entry entry) {
+    if (used >= slots.length / 2) {
+      rebuild();
+    }
+    place(entry, slots);
+    entry.isCurrent = true;
+  }
+
+  void remove(Entry entry) {
+    entry.isCurrent = false;
+    removals++;
+  }
+
+  private void rebuild() {
+    long current = Arrays.stream(slots).filter(entry -> entry != null && entry.isCurrent).count();
+    @Nullable Entry[] table = new Entry[Integer.highestOneBit(3 * (int) current + 4) * 2];
+    used = 0;
+    for (Entry entry : slots) {
+      if (entry != null && entry.isCurrent) {
+        place(entry, table);
+      }
+    }
+    slots = table;
+  }
+
+  private void place(Entry entry, @Nullable Entry[] table) {
+    for (int slot = entry.keyedHash; ; slot++) {
+      Entry found = table[slot & (table.length - 1)];
+      if (found == null || !found.isCurrent) {
+        used += found == null ? 1 : 0;
+        table[slot & (table.length - 1)] = entry;
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.abreast.graph.layout;
+
+import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeWalk;
+import dev.abreast.graph.version.Cells;
+
+/**
+ * Walks {@link Properties} that are kept apart, so that reading or writing one costs nothing for
+ * the others: a B-tree whose keys are their names' numbers, and whose fields hold one each.
+ */
+final class PropertyTree {
+  final Cells parts;
+
+  private final TreeWalk walk = new TreeWalk();
+  private final Properties one = new Properties();
+  private long position;
+
+  PropertyTree(Cells parts) {
+    this.parts = parts;
+  }
+
+  /** Goes to before the properties numbered from {@code first} up to and with {@code last}. */
+  PropertyTree open(int root, long position, int first, int last) {
+    this.position = position;
+    walk.open(parts, root, position, Node.key(first, 0), Node.key(last, 0));
+    return this;
+  }
+
+  boolean next() {
+    return walk.next();
+  }
+
+  int number() {
+    return Node.high(walk.key());
+  }
+
+  /** Reads the current property. */
+  Properties read() {
+    return walk.properties(parts, position, one);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.add;
+import static dev.abreast.graph.Graphs.link;
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.graph.Graphs.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Legal commits that would hold up apply, or fill memory, if they cost more than they change. */
+class CostTest {
+  private static final VertexId HUB = new VertexId("Depot", 0);
+  private static final String BODY = "x".repeat(2 << 20);
+  private static final int SPOKES = 200_000;
+
+  private Graph graph = new Graph();
+
+  @AfterEach
+  void close() {
+    graph.close();
+  }
+
+  @Test
+  void aWriteCostsNothingForALongPropertyBesideIt() {
+    EdgeId loop = new EdgeId(HUB, "AT", HUB);
+    Update addOne = new Update(Map.of(), Map.of("n", 1L), false, false);
+    apply(put(HUB, "body", BODY), new Change.Link(loop, Update.setting(Map.of("body", BODY))));
+    assertThat(historyCostOf(add(HUB, "n", 1L))).isLessThan(1024);
+    assertThat(historyCostOf(new Change.Link(loop, addOne))).isLessThan(1024);
+    assertThat(graph.effectsOf(2)).containsExactly(put(HUB, "n", 1L));
+    assertThat(Graphs.contents(graph.pinNewest()).edges().get(loop))
+        .isEqualTo(Map.of("body", BODY, "n", 1L));
+  }
+
+  @Test
+  void aWriteCostsNothingForManyPropertiesBesideIt() {
+    Map<String, Object> many = new HashMap<>();
+    LongStream.range(0, 100_000).forEach(i -> many.put("p" + i, i));
+    apply(new Change.Put(HUB, Update.setting(many)));
+    assertThat(historyCostOf(add(HUB, "p777", 1L))).isLessThan(1024);
+    many.put("p777", 778L);
+    assertThat(Graphs.contents(graph.pinNewest()).vertices().get(HUB)).isEqualTo(many);
+  }
+
+  /** At the first level each of these commits copies the body, which makes 1 GiB of history. */
+  @Test
+  void historyKeepsToItsLimitWithinABlock() {
+    graph = new Graph(new GraphOptions(60_000, 64 << 20), FeatureLevel.ONE);
+    apply(put(HUB, "body", BODY));
+    byte[] small = CommitCodec.encode(Commit.of(add(HUB, "n", 1L)));
+    byte[] refused = CommitCodec.encode(Commit.of(add(HUB, "n", 1L), add(HUB, "body", 1L)));
+    LongSummaryStatistics memory = new LongSummaryStatistics();
+    graph.apply(
+        0,
+        new AbstractList<>() {
+          @Override
+          public byte[] get(int index) {
+            memory.accept(graph.stats().memoryBytes());
+            return index < 250 ? small : refused;
+          }
+
+          @Override
+          public int size() {
+            return 500;
+          }
+        });
+    assertThat(memory.getMax()).isBetween(64L << 20, 80L << 20);
+    assertThat(Graphs.property(graph.pinNewest(), HUB, "n")).isEqualTo(250L);
+  }
+
+  /** Walking the hub for each key would take this test many minutes. */
+  @Test
+  void aHubIsSearchedByKeyWithoutBeingWalkedEachTime() {
+    makeHub();
+    List<Change> changes = new ArrayList<>();
+    List<Guard> guards = new ArrayList<>();
+    for (int i = 0; i < 50_000; i++) {
+      guards.add(new Guard.Absent(new EdgePattern(null, "AT", HUB, "k" + i)));
+      changes.add(new Change.Link(new EdgeId(truck(i), "AT", HUB, "k" + 2 * i), Update.NONE));
+      changes.add(new Change.Unlink(new EdgePattern(null, "AT", HUB, "k" + i)));
+    }
+    assertThat(graph.apply(0, new Commit(guards, changes))).isInstanceOf(Committed.class);
+    assertThat(graph.stats().edges()).isEqualTo(SPOKES + 25_000);
+    apply(new Change.Unlink(new EdgePattern(null, "AT", HUB, "")));
+    assertThat(graph.stats().edges()).isEqualTo(25_000);
+  }
+
+  @Test
+  void guardsThatSearchForValuesAreChargedForAllTheEdgesThatMatch() {
+    makeHub();
+    Guard search =
+        new Guard.Exists(new EdgePattern(null, "AT", HUB), Collections.singletonMap("n", null));
+    int allowed = Limits.EDGES_COMPARED_IN_COMMIT / SPOKES + 1;
+    assertThat(graph.apply(0, new Commit(Collections.nCopies(allowed, search), List.of())))
+        .isInstanceOf(Committed.class);
+    Failure failure =
+        (Failure) graph.apply(0, new Commit(Collections.nCopies(50_000, search), List.of()));
+    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(failure.index()).isEqualTo(allowed);
+  }
+
+  @Test
+  void aDeleteWithTooManyEdgesIsRefusedBeforeItRemovesAny() {
+    makeHub();
+    apply(link(HUB, "AT", HUB), link(HUB, "AT", truck(1)));
+    List<Change> changes = new ArrayList<>(List.of(new Change.Delete(HUB)));
+    changes.addAll(Collections.nCopies(Limits.CHANGES_IN_COMMIT - SPOKES - 2, put(truck(1))));
+    long history = graph.stats().historyBytes();
+    assertThat(graph.apply(0, new Commit(List.of(), changes))).isInstanceOf(Failure.class);
+    assertThat(graph.stats().historyBytes()).isEqualTo(history);
+    changes.removeLast();
+    assertThat(graph.apply(0, new Commit(List.of(), changes))).isInstanceOf(Committed.class);
+    assertThat(graph.stats().edges()).isZero();
+  }
+
+  private void makeHub() {
+    List<Change> changes = new ArrayList<>(List.of(put(HUB)));
+    for (int id = 0; id < SPOKES; id++) {
+      changes.addAll(List.of(put(truck(id)), link(truck(id), "AT", HUB)));
+    }
+    graph.apply(0, new Commit(List.of(), changes));
+  }
+
+  private long historyCostOf(Change change) {
+    long before = graph.stats().historyBytes();
+    apply(change);
+    return graph.stats().historyBytes() - before;
+  }
+
+  private void apply(Change... changes) {
+    assertThat(graph.apply(0, Commit.of(changes))).isInstanceOf(Committed.class);
+  }
+}
