@@ -11,7 +11,10 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Outcome;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
+import dev.abreast.model.MemoryCharge;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.concurrent.Executor;
 
 /**
@@ -179,7 +182,14 @@ public final class Graph implements AutoCloseable {
    *     history
    */
   public List<Change> effectsOf(long revision) {
-    return Effects.of(store, revision);
+    List<Change> changes = new ArrayList<>();
+    effectsOf(revision, MemoryCharge.NONE, changes::add);
+    return changes;
+  }
+
+  /** The same changes, one at a time. They mean nothing if this throws. */
+  public void effectsOf(long revision, MemoryCharge charge, Consumer<Change> changes) {
+    Effects.visit(store, revision, charge, changes);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.abreast.live.budget.EncodedCache;
 import dev.abreast.live.budget.MemoryMeter;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.SlowLane;
+import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.route.WatchIndex;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -25,6 +26,7 @@ public final class Context {
   public final MemoryMeter memory;
   public final RequestMemory requests;
   public final EncodedCache encoded;
+  public final WorkMemory work;
   public final Counters counters = new Counters();
   public final WatchIndex watches = new WatchIndex();
 
@@ -53,6 +55,7 @@ public final class Context {
     requests = new RequestMemory(options.memoryBytes() / 4);
     encoded = new EncodedCache(options.memoryBytes() / 8);
     memory = new MemoryMeter(options.memoryBytes());
+    work = new WorkMemory(options.memoryBytes(), () -> memory.bytes() + requests.bytes());
   }
 
   synchronized void replaceGraph(Graph next) {

@@ -38,7 +38,7 @@ final class CommitWriter {
     changes(out, commit.changes());
   }
 
-  static void changes(JsonGenerator out, List<Change> changes) {
+  private static void changes(JsonGenerator out, List<Change> changes) {
     out.writeArrayPropertyStart("do");
     changes.forEach(change -> change(out, change));
     out.writeEndArray();
@@ -56,7 +56,7 @@ final class CommitWriter {
     out.writeEndObject();
   }
 
-  private static void change(JsonGenerator out, Change change) {
+  static void change(JsonGenerator out, Change change) {
     out.writeStartObject();
     switch (change) {
       case Change.Delete(VertexId vertex) -> target(out, "delete", vertex);

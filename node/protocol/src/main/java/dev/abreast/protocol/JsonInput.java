@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
+import dev.abreast.model.MemoryCharge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -40,10 +41,19 @@ final class JsonInput {
   private static final Pattern PARSER_ADVICE =
       Pattern.compile(", from `[^`]*`| \\((start marker|for \\w+ starting) at .*|: enable `.*");
 
-  private final JsonParser parser;
+  // About what values take of a heap with 64-bit references, with their places in what holds them.
+  private static final int ELEMENT_BYTES = 32;
+  private static final int LIST_BYTES = 96;
+  private static final int ENTRY_BYTES = 96;
+  private static final int MAP_BYTES = 192;
+  private static final int STRING_BYTES = 48;
 
-  private JsonInput(JsonParser parser) {
+  private final JsonParser parser;
+  private final MemoryCharge charge;
+
+  private JsonInput(JsonParser parser, MemoryCharge charge) {
     this.parser = parser;
+    this.charge = charge;
   }
 
   private static JsonFactory factory(int depth) {
@@ -66,8 +76,19 @@ final class JsonInput {
    */
   static <T extends @Nullable Object> T read(
       JsonFactory factory, byte[] json, int offset, int length, Function<JsonInput, T> reader) {
+    return read(factory, json, offset, length, MemoryCharge.NONE, reader);
+  }
+
+  /** The same, and tells {@code charge} of each list, map and string that is made. */
+  static <T extends @Nullable Object> T read(
+      JsonFactory factory,
+      byte[] json,
+      int offset,
+      int length,
+      MemoryCharge charge,
+      Function<JsonInput, T> reader) {
     try (var parser = factory.createParser(ObjectReadContext.empty(), json, offset, length)) {
-      var in = new JsonInput(parser);
+      var in = new JsonInput(parser, charge);
       if (parser.nextToken() == null) {
         throw new AbreastException(ErrorCode.BAD_REQUEST, "the message is empty");
       }
@@ -124,11 +145,13 @@ final class JsonInput {
 
   /** Moves to a list's next element, if it has one. */
   boolean nextElement() {
+    charge.add(ELEMENT_BYTES);
     return parser.nextToken() != JsonToken.END_ARRAY;
   }
 
   <T extends @Nullable Object> List<T> list(Function<JsonInput, T> element) {
     beginList();
+    charge.add(LIST_BYTES);
     var list = new ArrayList<T>();
     while (nextElement()) {
       list.add(element.apply(this));
@@ -139,8 +162,20 @@ final class JsonInput {
   /** An object whose field names are data. It keeps their order. */
   <T extends @Nullable Object> Map<String, T> map(Function<JsonInput, T> value) {
     beginObject();
-    var map = new LinkedHashMap<String, T>();
-    for (String name; (name = nextField()) != null; ) {
+    String name = nextField();
+    if (name == null) {
+      return Collections.emptyMap();
+    }
+    charge.add(ENTRY_BYTES);
+    Map<String, T> first = Collections.singletonMap(wellFormed(name), value.apply(this));
+    if ((name = nextField()) == null) {
+      return first;
+    }
+    charge.add(MAP_BYTES);
+    var map = new LinkedHashMap<String, T>(4);
+    map.putAll(first);
+    for (; name != null; name = nextField()) {
+      charge.add(ENTRY_BYTES);
       int size = map.size();
       map.put(wellFormed(name), value.apply(this));
       once(map.size() > size);
@@ -169,6 +204,7 @@ final class JsonInput {
 
   String string() {
     expect(JsonToken.VALUE_STRING, "a string");
+    charge.add(STRING_BYTES);
     return wellFormed(parser.getString());
   }
 

@@ -3,7 +3,12 @@ package dev.abreast.protocol;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
-import java.io.ByteArrayOutputStream;
+import dev.abreast.model.MemoryCharge;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -22,20 +27,35 @@ final class JsonOutput {
   private JsonOutput() {}
 
   static byte[] write(Consumer<JsonGenerator> writer) {
-    var bytes = new BoundedBytes();
+    return write(MemoryCharge.NONE, writer);
+  }
+
+  static byte[] write(MemoryCharge charge, Consumer<JsonGenerator> writer) {
+    var bytes = new BoundedBytes(charge);
     try (var out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
       writer.accept(out);
     }
-    return bytes.toByteArray();
+    return bytes.join();
   }
 
   /** One object, whose fields {@code fields} writes. */
   static byte[] object(Consumer<JsonGenerator> fields) {
-    return write(out -> {
-      out.writeStartObject();
-      fields.accept(out);
-      out.writeEndObject();
-    });
+    return object(MemoryCharge.NONE, fields);
+  }
+
+  static byte[] object(MemoryCharge charge, Consumer<JsonGenerator> fields) {
+    return write(
+        charge,
+        out -> {
+          out.writeStartObject();
+          fields.accept(out);
+          out.writeEndObject();
+        });
+  }
+
+  /** How much one of this class's generators has written. */
+  static long length(JsonGenerator out) {
+    return ((BoundedBytes) out.streamWriteOutputTarget()).length + (long) out.streamWriteOutputBuffered();
   }
 
   static void id(JsonGenerator out, long id) {
@@ -61,20 +81,44 @@ final class JsonOutput {
     ValueJson.write(out, value);
   }
 
-  /** Stops early, since rows that repeat one large value can have more text than the heap holds. */
-  private static final class BoundedBytes extends ByteArrayOutputStream {
-    BoundedBytes() {
-      super(128);
+  /**
+   * Stops early, since rows that repeat one large value can have more text than the heap holds. The
+   * generator hands over its buffer when that is full, so most messages are one piece.
+   */
+  private static final class BoundedBytes extends OutputStream {
+    private final MemoryCharge charge;
+    private final List<byte[]> pieces = new ArrayList<>(1);
+    private int length;
+
+    BoundedBytes(MemoryCharge charge) {
+      this.charge = charge;
     }
 
     @Override
-    public synchronized void write(byte[] bytes, int offset, int length) {
-      if (count + length > Limits.PUSH_BYTES) {
+    public void write(int one) {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int count) {
+      if (length + count > Limits.PUSH_BYTES) {
         throw new AbreastException(
             ErrorCode.TOO_LARGE,
             "the message is past the limit of " + Limits.PUSH_BYTES + " bytes");
       }
-      super.write(bytes, offset, length);
+      charge.add(count);
+      pieces.add(Arrays.copyOfRange(bytes, offset, offset + count));
+      length += count;
+    }
+
+    byte[] join() {
+      if (pieces.size() == 1) {
+        return pieces.get(0);
+      }
+      charge.add(length);
+      ByteBuffer whole = ByteBuffer.allocate(length);
+      pieces.forEach(whole::put);
+      return whole.array();
     }
   }
 }

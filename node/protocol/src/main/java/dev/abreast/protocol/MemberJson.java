@@ -30,9 +30,8 @@ public final class MemberJson {
     out.writeStartObject();
     switch (result) {
       case Rows rows -> {
-        WrappedNumber.refuseLookalikes(rows.rows());
         JsonOutput.field(out, "columns", rows.columns());
-        JsonOutput.field(out, "rows", rows.rows());
+        ValueJson.writeResult(out.writeName("rows"), rows.rows());
       }
       case Failure failure -> {
         out.writeObjectPropertyStart("error");
@@ -50,9 +49,8 @@ public final class MemberJson {
     if (!edit.add().isEmpty()) {
       out.writeArrayPropertyStart("add");
       for (MemberUpdate.Insert insert : edit.add()) {
-        WrappedNumber.refuseLookalikes(insert.row());
         out.writeStartArray().writeNumber(insert.position());
-        ValueJson.write(out, insert.row());
+        ValueJson.writeResult(out, insert.row());
         out.writeEndArray();
       }
       out.writeEndArray();

@@ -7,10 +7,10 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
+import dev.abreast.model.MemoryCharge;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonToken;
 
 /**
  * The JSON of requests, as UTF-8.
@@ -20,14 +20,23 @@ import tools.jackson.core.JsonToken;
  * yet, a request that names any cluster gets {@code unavailable}.
  */
 public final class RequestJson {
+  /** The text itself, the parser's characters at two bytes each, and the strings made of them. */
+  private static final int TEXT_COPIES = 5;
+
   private RequestJson() {}
 
   /** Reads a WebSocket message. Bad input gives a {@link Request.Invalid}, never an exception. */
   public static Request decode(byte[] json, int offset, int length, @Nullable String cluster) {
+    return decode(json, offset, length, cluster, MemoryCharge.NONE);
+  }
+
+  /** The same, for a message that may be large. */
+  public static Request decode(
+      byte[] json, int offset, int length, @Nullable String cluster, MemoryCharge charge) {
     try {
-      return read(null, json, offset, length, cluster);
+      return read(null, json, offset, length, cluster, charge);
     } catch (AbreastException e) {
-      return new Salvage().refuse(json, offset, length, e.failure());
+      return Salvage.refuse(json, offset, length, e.failure());
     }
   }
 
@@ -37,7 +46,12 @@ public final class RequestJson {
    * @throws AbreastException if it is refused
    */
   public static Commit decodeCommit(byte[] json, int offset, int length, @Nullable String cluster) {
-    return ((Request.Commit) read("commit", json, offset, length, cluster)).commit();
+    return ((Request.Commit) read("commit", json, offset, length, cluster, MemoryCharge.NONE)).commit();
+  }
+
+  /** The same, for a body that may be large. */
+  public static Commit decodeCommit(byte[] json, @Nullable String cluster, MemoryCharge charge) {
+    return ((Request.Commit) read("commit", json, 0, json.length, cluster, charge)).commit();
   }
 
   /**
@@ -47,18 +61,25 @@ public final class RequestJson {
    */
   public static Request.Query decodeQuery(
       byte[] json, int offset, int length, @Nullable String cluster) {
-    return (Request.Query) read("query", json, offset, length, cluster);
+    return (Request.Query) read("query", json, offset, length, cluster, MemoryCharge.NONE);
+  }
+
+  /** The same, for a body that may be large. */
+  public static Request.Query decodeQuery(
+      byte[] json, @Nullable String cluster, MemoryCharge charge) {
+    return (Request.Query) read("query", json, 0, json.length, cluster, charge);
   }
 
   private static Request read(
-      @Nullable String bodyOp, byte[] json, int offset, int length, @Nullable String cluster) {
+      @Nullable String bodyOp, byte[] json, int offset, int length, @Nullable String cluster, MemoryCharge charge) {
     if (length > Limits.REQUEST_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
           "the request has %d bytes, past the limit of %d".formatted(length, Limits.REQUEST_BYTES));
     }
+    charge.add((long) TEXT_COPIES * length);
     var reader = new RequestReader(bodyOp);
-    Request request = JsonInput.read(JsonInput.REQUESTS, json, offset, length, reader::read);
+    Request request = JsonInput.read(JsonInput.REQUESTS, json, offset, length, charge, reader::read);
     String named = reader.cluster();
     if (named == null || named.equals(cluster)) {
       return request;
@@ -70,35 +91,6 @@ public final class RequestJson {
         ErrorCode.WRONG_CLUSTER,
         "\"cluster\" is \"%s\", but this node is in \"%s\""
             .formatted(JsonInput.shown(named), cluster));
-  }
-
-  /** Finds the id and op of a refused message, wherever they stand before its first break. */
-  private static final class Salvage {
-    private long id = Protocol.NO_ID;
-    private @Nullable String op;
-
-    Request.Invalid refuse(byte[] json, int offset, int length, Failure failure) {
-      try {
-        JsonInput.read(JsonInput.RESPONSES, json, offset, length, this::scan);
-      } catch (AbreastException broken) {
-        // The client is told of the first fault, which the caller has found.
-      }
-      return new Request.Invalid(id, op, failure);
-    }
-
-    private Salvage scan(JsonInput in) {
-      in.beginObject();
-      for (String name; (name = in.nextField()) != null; ) {
-        if (name.equals("op") && op == null && in.token() == JsonToken.VALUE_STRING) {
-          op = in.string();
-        } else if (name.equals("id") && id == Protocol.NO_ID) {
-          id = ValueJson.readResult(in) instanceof Long number ? number : Protocol.NO_ID;
-        } else {
-          in.skip();
-        }
-      }
-      return this;
-    }
   }
 
   /** A WebSocket message. */

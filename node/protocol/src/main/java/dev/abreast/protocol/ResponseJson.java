@@ -2,6 +2,7 @@ package dev.abreast.protocol;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
+import dev.abreast.model.MemoryCharge;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,15 @@ public final class ResponseJson {
 
   /** A WebSocket message. */
   public static byte[] encode(Response response) {
+    return encode(response, MemoryCharge.NONE);
+  }
+
+  /** The same, for an answer that may be large. */
+  public static byte[] encode(Response response, MemoryCharge charge) {
     if (response instanceof Response.Push push) {
       return encodePush(push);
     }
-    return JsonOutput.object(out -> {
+    return JsonOutput.object(charge, out -> {
       out.writeStringProperty("op", op(response));
       JsonOutput.id(out, response.id());
       fields(out, response);
@@ -53,7 +59,12 @@ public final class ResponseJson {
 
   /** An HTTP body: the response without its op and id. Pushes have no such form. */
   public static byte[] encodeBody(Response response) {
-    return JsonOutput.object(out -> fields(out, response));
+    return encodeBody(response, MemoryCharge.NONE);
+  }
+
+  /** The same, for an answer that may be large. */
+  public static byte[] encodeBody(Response response, MemoryCharge charge) {
+    return JsonOutput.object(charge, out -> fields(out, response));
   }
 
   private static byte[] encodePush(Response.Push push) {
@@ -123,15 +134,13 @@ public final class ResponseJson {
         out.writeEndObject();
       }
       case Response.Lagging lagging -> out.writeNumberProperty("ms", lagging.millis());
-      case Response.Changed changed -> {
-        out.writeArrayPropertyStart("revisions");
-        for (Response.Revision revision : changed.revisions()) {
-          stamp(out.writeStartObject(), revision.revision(), revision.timeMillis());
-          CommitWriter.changes(out, revision.changes());
-          out.writeEndObject();
-        }
-        out.writeEndArray();
-      }
+      case Response.Changed changed ->
+          new FeedWriter(out)
+              .revisions(feed -> {
+                for (Response.Revision one : changed.revisions()) {
+                  feed.revision(one.revision(), one.timeMillis(), one.changes()::forEach);
+                }
+              });
       case Response.Explained explained -> JsonOutput.field(out, "plans", explained.plans());
       case Response.Refused refused -> refusal(out, refused);
       case Response.Alive _,
@@ -142,7 +151,7 @@ public final class ResponseJson {
     }
   }
 
-  private static void stamp(JsonGenerator out, long revision, long timeMillis) {
+  static void stamp(JsonGenerator out, long revision, long timeMillis) {
     out.writeNumberProperty("revision", revision).writeNumberProperty("time", timeMillis);
   }
 

@@ -33,6 +33,18 @@ public final class ValueJson {
   }
 
   static void write(JsonGenerator out, @Nullable Object value) {
+    write(out, value, false);
+  }
+
+  /**
+   * Throws {@code unsupported} for a map that a client would read as a number. That is checked while
+   * writing, which has a limit, since rows may repeat one large value without end.
+   */
+  static void writeResult(JsonGenerator out, @Nullable Object value) {
+    write(out, value, true);
+  }
+
+  private static void write(JsonGenerator out, @Nullable Object value, boolean isResult) {
     switch (value) {
       case null -> out.writeNull();
       case String text -> out.writeString(text);
@@ -43,12 +55,15 @@ public final class ValueJson {
       case Float number -> writeDouble(out, number.doubleValue());
       case List<?> list -> {
         out.writeStartArray();
-        list.forEach(element -> write(out, element));
+        list.forEach(element -> write(out, element, isResult));
         out.writeEndArray();
       }
       case Map<?, ?> map -> {
+        if (isResult) {
+          WrappedNumber.refuseLookalike(map);
+        }
         out.writeStartObject();
-        map.forEach((name, element) -> write(out.writeName(name.toString()), element));
+        map.forEach((name, element) -> write(out.writeName(name.toString()), element, isResult));
         out.writeEndObject();
       }
       case VertexId vertex -> {
@@ -59,7 +74,7 @@ public final class ValueJson {
       case Vertex vertex -> {
         out.writeStartObject().writeStringProperty("label", vertex.id().label());
         JsonOutput.field(out, "id", vertex.id().id());
-        JsonOutput.field(out, "properties", vertex.properties());
+        write(out.writeName("properties"), vertex.properties(), isResult);
         out.writeEndObject();
       }
       case Edge(EdgeId id, var properties) -> {
@@ -69,13 +84,13 @@ public final class ValueJson {
         if (!id.key().isEmpty()) {
           out.writeStringProperty("key", id.key());
         }
-        JsonOutput.field(out, "properties", properties);
+        write(out.writeName("properties"), properties, isResult);
         out.writeEndObject();
       }
       case Path path -> {
         out.writeStartObject();
-        JsonOutput.field(out, "vertices", path.vertices());
-        JsonOutput.field(out, "edges", path.edges());
+        write(out.writeName("vertices"), path.vertices(), isResult);
+        write(out.writeName("edges"), path.edges(), isResult);
         out.writeEndObject();
       }
       default ->

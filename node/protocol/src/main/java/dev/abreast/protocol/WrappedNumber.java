@@ -1,11 +1,7 @@
 package dev.abreast.protocol;
 
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Edge;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Path;
-import dev.abreast.model.Vertex;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +23,14 @@ final class WrappedNumber {
     return object.size() == 1 && (object.containsKey(INT) || object.containsKey(DOUBLE));
   }
 
-  /** Throws {@code unsupported} if a result holds a map that a client would read as a number. */
-  static void refuseLookalikes(@Nullable Object value) {
-    switch (value) {
-      case List<?> list -> list.forEach(WrappedNumber::refuseLookalikes);
-      case Map<?, ?> map when unwrap(map) != null ->
-          throw new AbreastException(
-              ErrorCode.UNSUPPORTED,
-              "a result holds the map "
-                  + map
-                  + ", which is how a number is sent: return its value, or add a second key");
-      case Map<?, ?> map -> map.values().forEach(WrappedNumber::refuseLookalikes);
-      case Vertex vertex -> refuseLookalikes(vertex.properties());
-      case Edge edge -> refuseLookalikes(edge.properties());
-      case Path path -> refuseLookalikes(List.of(path.vertices(), path.edges()));
-      case null, default -> {}
+  /** Throws {@code unsupported} if a client would read this map of a result as a number. */
+  static void refuseLookalike(Map<?, ?> map) {
+    if (unwrap(map) != null) {
+      throw new AbreastException(
+          ErrorCode.UNSUPPORTED,
+          "a result holds the map "
+              + map
+              + ", which is how a number is sent: return its value, or add a second key");
     }
   }
 

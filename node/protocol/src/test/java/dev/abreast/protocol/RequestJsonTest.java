@@ -1,5 +1,6 @@
 package dev.abreast.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +9,11 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.model.VertexId;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Failure;
+import dev.abreast.model.MemoryCharge;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -66,6 +71,45 @@ class RequestJsonTest {
 
   private static Request.Invalid refusal(String json) {
     return (Request.Invalid) decode(json);
+  }
+
+  @Test
+  void aRefusalHasTheIdThatStandsAfterTheFault() {
+    String deep = "[".repeat(5000) + "]".repeat(5000);
+    for (String set :
+        List.of(
+            "{\"a\\ud83d\":1}",
+            "{\"\\ude00\":1}",
+            "{\"a\":NaN}",
+            "{\"a\":\"\n\\q\"}",
+            "{\"a\":1,}",
+            "{\"a\":" + "9".repeat(5000) + "}",
+            "{\"a\":" + deep + "}")) {
+      Request.Invalid refused =
+          refusal("{\"do\":[{\"put\":[\"A\",1],\"set\":" + set + "}],\"op\":\"commit\",\"id\":7}");
+      assertThat(refused.id()).as(refused.toString()).isEqualTo(7);
+    }
+    byte[] latin = "{\"op\":\"auth\",\"token\":\"é\",\"id\":{\"$int\":\"7\"}}".getBytes(ISO_8859_1);
+    assertThat(RequestJson.decode(latin, 0, latin.length, "here"))
+        .isInstanceOfSatisfying(Request.Invalid.class, it -> assertThat(it.id()).isEqualTo(7));
+  }
+
+  @Test
+  void decodingStopsAtTheValueThatItsChargeRefuses() {
+    String rows = "[" + "[],".repeat(100_000) + "broken]";
+    byte[] json =
+        ("{\"op\":\"query\",\"id\":7,\"members\":{\"m\":{\"params\":{\"p\":" + rows + "}}}}")
+            .getBytes(UTF_8);
+    var charged = new AtomicLong();
+    MemoryCharge tight =
+        bytes -> {
+          if (charged.addAndGet(bytes) > 10L * json.length) {
+            throw new AbreastException(ErrorCode.OVERLOADED, "full");
+          }
+        };
+
+    assertThat(RequestJson.decode(json, 0, json.length, "here", tight))
+        .isEqualTo(new Request.Invalid(7, "query", new Failure(ErrorCode.OVERLOADED, "full")));
   }
 
   @ParameterizedTest

@@ -40,6 +40,14 @@ class ResponseJsonTest {
           .lines()
           .toList();
 
+  @Test
+  void rowsThatRepeatWithoutEndAreRefusedWithoutBeingWalked() {
+    List<Object> row = List.of(Collections.nCopies(1_000_000, Collections.nCopies(1_000_000, "x")));
+    var rows = new Rows(List.of("a"), Collections.nCopies(100_000, row));
+
+    assertThatThrownBy(() -> MemberJson.encode(rows)).hasMessageContaining("past the limit");
+  }
+
   private static Response decode(byte[] json) {
     return ResponseJson.decode(json, 0, json.length);
   }

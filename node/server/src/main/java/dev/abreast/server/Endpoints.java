@@ -13,6 +13,7 @@ import dev.abreast.live.ViewCost;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
@@ -64,12 +65,12 @@ final class Endpoints {
             POST,
             "/v1/voters/add",
             Role.ADMIN,
-            body -> changeVoters(body, replication::addVoter, Set::add)),
+            body -> changeVoters(body.bytes(), replication::addVoter, Set::add)),
         new Route(
             POST,
             "/v1/voters/remove",
             Role.ADMIN,
-            body -> changeVoters(body, replication::removeVoter, Set::remove)),
+            body -> changeVoters(body.bytes(), replication::removeVoter, Set::remove)),
         new Route(GET, "/metrics", Role.READ, _ -> aside(metrics::scrape)),
         // Load balancers probe with any of these.
         new Route(GET, "/readyz", null, _ -> readiness()),
@@ -77,25 +78,23 @@ final class Endpoints {
         new Route(OPTIONS, "/readyz", null, _ -> readiness()));
   }
 
-  private CompletableFuture<Reply> commit(byte[] body) {
-    long arrivedNanos = System.nanoTime();
-    Commit commit = RequestJson.decodeCommit(body, 0, body.length, replication.clusterId());
+  private CompletableFuture<Reply> commit(Route.Body body) {
+    Commit commit = RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge());
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    replication.commit(
+    backend.commit(
         CommitCodec.encode(commit),
         outcome -> {
-          backend.traffic().commitEnded(arrivedNanos, outcome);
-          reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome)));
+          reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome), MemoryCharge.NONE));
         });
     return reply;
   }
 
-  private CompletableFuture<Reply> query(byte[] body) {
-    Request.Query query = RequestJson.decodeQuery(body, 0, body.length, replication.clusterId());
+  private CompletableFuture<Reply> query(Route.Body body) {
+    Request.Query query = RequestJson.decodeQuery(body.bytes(), replication.clusterId(), body.charge());
     backend.requireVerified();
     CompletableFuture<Response> response = new CompletableFuture<>();
     // A result that is too large to encode fails the reply.
-    CompletableFuture<Reply> reply = response.thenApply(Reply::of);
+    CompletableFuture<Reply> reply = response.thenApply(result -> backend.engine().context.work.charged(charge -> Reply.of(result, charge)));
     Runnable cancel = backend.engine().read(query, response::complete);
     var _ =
         reply.whenComplete((_, _) -> {

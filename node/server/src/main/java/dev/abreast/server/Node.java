@@ -14,14 +14,12 @@ import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.ClientPort;
 import dev.abreast.server.port.Traffic;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.time.InstantSource;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +47,8 @@ public final class Node implements AutoCloseable {
     if (config.tls() == null && !isLocal) {
       LOG.warn("Without --tls-cert and --tls-key, data and tokens cross the network in the clear");
     }
-    SslContext clientTls = clientTls(config.tls());
+    ClientPort.requireEpoll();
+    SslContext clientTls = config.tls() == null ? null : Certificates.load(config.tls());
     PrometheusRegistry registry = new PrometheusRegistry();
     traffic = new Traffic(maxConnections(), registry);
 
@@ -79,7 +78,7 @@ public final class Node implements AutoCloseable {
             secret == null ? null : new Tokens(secret, InstantSource.system()),
             config.allowedOrigins());
     Backend backend =
-        new Backend(config.name(), replication, engine, gate, traffic, threads.background());
+        new Backend(config.name(), replication, engine, gate, traffic, threads.background(engine.context.work));
     port = new ClientPort(backend, threads.socketThreads());
     port.listen(
         config.listen(),
@@ -127,13 +126,6 @@ public final class Node implements AutoCloseable {
             : PeerSecurity.withSecret(secret.derive("abreast peer 1"));
     NodeConfig.Tls tls = config.tls();
     return tls == null ? security : security.withTls(tls.certificateChain(), tls.privateKey());
-  }
-
-  private static @Nullable SslContext clientTls(NodeConfig.@Nullable Tls tls) throws IOException {
-    return tls == null
-        ? null
-        : SslContextBuilder.forServer(tls.certificateChain().toFile(), tls.privateKey().toFile())
-            .build();
   }
 
   private static int maxConnections() {

@@ -3,6 +3,8 @@ package dev.abreast.server;
 import dev.abreast.live.Host;
 import java.util.ArrayList;
 import java.util.List;
+import dev.abreast.live.budget.WorkMemory;
+import dev.abreast.server.port.Background;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,8 +41,9 @@ final class Threads {
         System::currentTimeMillis);
   }
 
-  Executor background() {
-    return pool("background", half());
+  Background background(WorkMemory account) {
+    return new Background(
+        pool("background", half()), pool("bulky-request", 1), pool("bulky-feed", 1), account);
   }
 
   /** A scheduled executor would swallow what the task throws. */

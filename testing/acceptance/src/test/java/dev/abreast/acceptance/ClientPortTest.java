@@ -208,6 +208,15 @@ class ClientPortTest {
   }
 
   @Test
+  void aHostsManyCookiesAreTakenUpToALimitThatIsNamed() throws Exception {
+    try (Wire page = new Wire(VOTER, "Cookie", "c=" + "x".repeat(30_000))) {
+      page.expect("hello");
+    }
+    assertThat(http(VOTER, "/v1/status", null, "Cookie", "c=" + "x".repeat(40_000)).statusCode())
+        .isEqualTo(431);
+  }
+
+  @Test
   void statusAndMetricsDescribeTheNode() throws Exception {
     long revision = commit("{\"do\":[]}");
     JsonNode status = json(http(REPLICA, "/v1/status", null).body());

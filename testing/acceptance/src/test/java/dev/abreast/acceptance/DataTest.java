@@ -203,7 +203,7 @@ class DataTest extends InShell {
               "4 [{'delete':['A',1]}]");
       consumer.send(quoted("{'op':'unsubscribe','id':1}")).expect("unsubscribed");
       JsonNode early = consumer.send(quoted("{'op':'changes','id':2,'after':99}")).expect("error");
-      assertThat(early.path("code").asString()).isEqualTo("behind");
+      assertThat(early.path("code").asString()).isEqualTo("bad_request");
     }
   }
 

@@ -136,6 +136,19 @@ class SecurityTest extends InShell {
     assertThat(shell.abreast("status", url, "--ca-cert", "cert.pem").exitCode()).isEqualTo(2);
   }
 
+  @Test
+  void aKeyThatIsNotTheCertificatesStopsTheNodeAtOnce() throws Exception {
+    String make =
+        "for n in a b; do openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=$n -keyout $n.key -out $n.pem; done";
+    shell.start("bash", "-ec", make).result();
+    String address = "127.0.0.1:" + port;
+    Shell.Program node =
+        shell.abreast(
+            "node", "--data", "d", "--listen", address, "--voters", address, "--tls-cert", "a.pem", "--tls-key", "b.key");
+    assertThat(node.exitCode()).isNotZero();
+    assertThat(node.err()).contains("b.key is not that of the first certificate");
+  }
+
   private String token(String role) throws Exception {
     return shell.abreast("token", "--secret-file", "secret", "--role", role).result().strip();
   }

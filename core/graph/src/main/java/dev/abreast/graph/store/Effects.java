@@ -4,13 +4,13 @@ import dev.abreast.graph.version.Touches;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Update;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Compares what a revision touched with the revision before, and states the difference as changes.
  */
 public final class Effects implements Touches.SubjectVisitor {
+  /** A place in one of the maps, as they grow. */
+  private static final int SUBJECT_BYTES = 64;
+
   private final StoreSnapshot before;
   private final StoreSnapshot after;
 
@@ -26,30 +29,35 @@ public final class Effects implements Touches.SubjectVisitor {
   private final Int2LongMap vertices = new Int2LongLinkedOpenHashMap(4);
   private final Long2LongMap edges = new Long2LongLinkedOpenHashMap(4);
 
-  private final List<Change> changes = new ArrayList<>();
+  private final MemoryCharge charge;
+  private final Consumer<Change> changes;
 
-  private Effects(StoreSnapshot before, StoreSnapshot after) {
+  private Effects(StoreSnapshot before, StoreSnapshot after, MemoryCharge charge, Consumer<Change> changes) {
+    this.charge = charge;
+    this.changes = changes;
     this.before = before;
     this.after = after;
   }
 
-  public static List<Change> of(Store store, long revision) {
-    Effects effects = new Effects(store.history.pin(revision - 1), store.history.pin(revision));
+  public static void visit(Store store, long revision, MemoryCharge charge, Consumer<Change> changes) {
+    var effects =
+        new Effects(store.history.pin(revision - 1), store.history.pin(revision), charge, changes);
     store.touches.visitSubjects(revision - 1, revision, effects);
     effects.vertices.forEach(effects::compareVertex);
     effects.edges.forEach(effects::compareEdge);
     // A handle from the revision before means something else once that has left history.
     store.horizon.checkRevision(revision - 1);
-    return effects.changes;
   }
 
   @Override
   public void vertex(int vertex, int label, long mask, long revision) {
+    charge.add(vertices.containsKey(vertex) ? 0 : SUBJECT_BYTES);
     vertices.put(vertex, vertices.get(vertex) | mask);
   }
 
   @Override
   public void edge(long edge, long mask, long revision) {
+    charge.add(edges.containsKey(edge) ? 0 : SUBJECT_BYTES);
     edges.put(edge, edges.get(edge) | mask);
   }
 
@@ -59,10 +67,10 @@ public final class Effects implements Touches.SubjectVisitor {
       Update update =
           difference(before.vertexProperties(vertex, mask), after.vertexProperties(vertex, mask));
       if (!existed || !update.set().isEmpty()) {
-        changes.add(new Change.Put(after.vertexId(vertex), update));
+        changes.accept(new Change.Put(after.vertexId(vertex), update));
       }
     } else if (existed) {
-      changes.add(new Change.Delete(before.vertexId(vertex)));
+      changes.accept(new Change.Delete(before.vertexId(vertex)));
     }
   }
 
@@ -72,11 +80,11 @@ public final class Effects implements Touches.SubjectVisitor {
       Update update =
           difference(before.edgeProperties(edge, mask), after.edgeProperties(edge, mask));
       if (!existed || !update.set().isEmpty()) {
-        changes.add(new Change.Link(after.edgeId(edge), update));
+        changes.accept(new Change.Link(after.edgeId(edge), update));
       }
     } else if (existed && after.hasVertex(after.from(edge)) && after.hasVertex(after.to(edge))) {
       EdgeId id = before.edgeId(edge);
-      changes.add(new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
+      changes.accept(new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
     }
   }
 

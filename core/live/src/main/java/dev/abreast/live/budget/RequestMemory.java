@@ -16,6 +16,9 @@ public final class RequestMemory {
 
   private static final long OBJECT_BYTES = 32;
 
+  /** In the map that was decoded, and in the copy that a view is known by. */
+  private static final long ENTRY_BYTES = 96;
+
   private final long limitBytes;
   private final AtomicLong totalBytes = new AtomicLong();
 
@@ -36,7 +39,7 @@ public final class RequestMemory {
     if (value instanceof String text) {
       inside = 2L * text.length();
     } else if (value instanceof Map<?, ?> map) {
-      inside = weighValue(map.keySet()) + weighValue(map.values());
+      inside = ENTRY_BYTES * map.size() + weighValue(map.keySet()) + weighValue(map.values());
     } else if (value instanceof Collection<?> elements) {
       for (Object element : elements) {
         inside += weighValue(element);

@@ -101,10 +101,10 @@ public final class ReadGate {
       return () -> console.sendLast(response);
     }
     try {
-      byte[] json = ResponseJson.encode(response);
+      byte[] json = context.work.charged(charge -> ResponseJson.encode(response, charge));
       return () -> console.send(json, json.length);
-    } catch (AbreastException tooLarge) {
-      return sender(new Response.Refused(response.id(), tooLarge.failure()));
+    } catch (AbreastException noRoom) {
+      return sender(new Response.Refused(response.id(), noRoom.failure()));
     }
   }
 }

@@ -4,28 +4,29 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.live.budget.WorkMemory;
+import java.util.function.Consumer;
 import dev.abreast.replication.Replication;
 import dev.abreast.server.access.Gate;
-import java.util.concurrent.Executor;
 
-/**
- * What every connection of a node works with.
- *
- * @param background runs work that would hold up a socket thread's other connections
- */
+/** What every connection of a node works with. */
 public record Backend(
     String nodeName,
     Replication replication,
     LiveEngine engine,
     Gate gate,
     Traffic traffic,
-    Executor background) {
+    Background background) {
 
   /** A request of this size or more is decoded in the background. */
   static final int LARGE_REQUEST_BYTES = 64 << 10;
 
   /** An answer or push of this size or more needs a share of the node's {@link Allowance}. */
   static final int LARGE_ANSWER_BYTES = 64 << 10;
+
+  /** Itself, the log's entry and the block. */
+  private static final int COMMIT_COPIES = 3;
 
   private static final long RETRY_MILLIS = 500;
 
@@ -43,6 +44,28 @@ public record Backend(
     if (!replication.verified()) {
       throw new AbreastException(notReady());
     }
+  }
+
+  /**
+   * Sends an encoded commit to the leader. Its memory is charged until {@code answer} gets its
+   * outcome, on any thread.
+   */
+  public void commit(byte[] commit, Consumer<Outcome> answer) {
+    long arrivedNanos = System.nanoTime();
+    WorkMemory.Charge charge = engine.context.work.newCharge();
+    Consumer<Outcome> end =
+        outcome -> {
+          charge.release();
+          traffic.commitEnded(arrivedNanos, outcome);
+          answer.accept(outcome);
+        };
+    try {
+      charge.add((long) COMMIT_COPIES * commit.length);
+    } catch (AbreastException noRoom) {
+      end.accept(noRoom.failure());
+      return;
+    }
+    replication.commit(commit, end);
   }
 
   Failure notReady() {

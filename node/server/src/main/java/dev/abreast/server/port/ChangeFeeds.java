@@ -5,19 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.Outlet;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
+import dev.abreast.model.MemoryCharge;
+import dev.abreast.protocol.FeedWriter;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +32,6 @@ final class ChangeFeeds {
   /** A message ends at the first revision that takes it past about this length. */
   private static final int FULL_MESSAGE_BYTES = 256 << 10;
 
-  private static final int ITEM_BYTES = 64;
-  private static final int VALUE_BYTES = 16;
-
   /** A feed that has nothing to send looks again this often, which costs commits nothing. */
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
@@ -46,6 +43,9 @@ final class ChangeFeeds {
     long sent;
     boolean isAccepted;
 
+    /** Other threads read it, so that they skip the work of a feed that has ended. */
+    volatile boolean isOpen = true;
+
     Feed(Request.Changes request) {
       id = request.id();
       sent = request.after();
@@ -54,6 +54,8 @@ final class ChangeFeeds {
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Message(byte[] json, long lastRevision) {}
+
+  private static final Message NOTHING = new Message(new byte[0], 0);
 
   private final Map<Long, Feed> feeds = new HashMap<>();
   private final Outlet outlet;
@@ -68,7 +70,7 @@ final class ChangeFeeds {
 
   /** Takes a request that starts a feed or has a feed's id, and returns false for any other. */
   boolean handle(Request request) {
-    if (!feeds.isEmpty() && feeds.remove(request.id()) != null) {
+    if (!feeds.isEmpty() && remove(request.id())) {
       Failure inUse = new Failure(ErrorCode.BAD_REQUEST, "this id is in use by a change feed");
       send(
           request instanceof Request.Unsubscribe
@@ -86,15 +88,37 @@ final class ChangeFeeds {
     Feed feed = new Feed(changes);
     feeds.put(feed.id, feed);
     advance(feed);
+    if (feed.isOpen && feed.sent > backend.replication().graph().revision()) {
+      checkAgainstLeader(feed);
+    }
     return true;
   }
 
+  /**
+   * A revision that the cluster has yet to make is from another history, such as the one before a
+   * restore. Waiting for it would skip commits in silence.
+   */
+  private void checkAgainstLeader(Feed feed) {
+    long after = feed.sent;
+    LongConsumer check =
+        newest -> {
+          if (feed.isOpen && newest < after) {
+            String problem =
+                "after: the cluster is at revision %d, so %d is from another history, such as the one before a restore"
+                    .formatted(newest, after);
+            end(feed, new Failure(ErrorCode.BAD_REQUEST, problem));
+          }
+        };
+    var _ = backend.replication().confirm(Freshness.DEFAULT_WAIT_MILLIS).thenAcceptAsync(check::accept, thread);
+  }
+
   void close() {
+    feeds.values().forEach(feed -> feed.isOpen = false);
     feeds.clear();
   }
 
   private void advance(Feed feed) {
-    if (!isOpen(feed)) {
+    if (!feed.isOpen) {
       return;
     }
     Graph graph = backend.replication().graph();
@@ -104,10 +128,13 @@ final class ChangeFeeds {
       end(feed, new Failure(ErrorCode.BEHIND, "this node has not reached revision " + feed.sent));
     } else if (graph.revision() > feed.sent && outlet.isWritable()) {
       long after = feed.sent;
-      var _ =
-          CompletableFuture.supplyAsync(() -> read(graph, feed.id, after), backend.background())
-              .whenComplete(
-                  (message, problem) -> thread.execute(() -> deliver(feed, message, problem)));
+      long last = graph.revision();
+      backend
+          .background()
+          .readFeed(
+              charge -> feed.isOpen ? read(graph, feed.id, after, last, charge) : NOTHING,
+              thread,
+              (message, problem) -> deliver(feed, message, problem));
     } else {
       if (graph.revision() == feed.sent) {
         accept(feed);
@@ -116,53 +143,43 @@ final class ChangeFeeds {
     }
   }
 
-  private static Message read(Graph graph, long id, long after) {
-    List<Response.Revision> revisions = new ArrayList<>();
-    long last = graph.revision();
-    long bytes = 0;
-    for (long revision = after + 1; revision <= last && bytes < FULL_MESSAGE_BYTES; revision++) {
-      List<Change> changes = graph.effectsOf(revision);
-      revisions.add(new Response.Revision(revision, graph.pin(revision).timeMillis(), changes));
-      bytes += ITEM_BYTES + changes.stream().mapToLong(ChangeFeeds::weigh).sum();
-    }
-    return encode(id, revisions);
-  }
-
-  /** Only the last revision can be large, so the others fit without it. */
-  private static Message encode(long id, List<Response.Revision> revisions) {
-    long last = revisions.getLast().revision();
+  /** The revisions after one, up to {@code last} or until the message is full. */
+  private static Message read(Graph graph, long id, long after, long last, MemoryCharge charge) {
+    var reached = new AtomicLong(after);
+    Consumer<FeedWriter> revisions =
+        out -> {
+          while (reached.get() < last && out.length() < FULL_MESSAGE_BYTES) {
+            long revision = reached.incrementAndGet();
+            out.revision(
+                revision,
+                graph.pin(revision).timeMillis(),
+                changes -> graph.effectsOf(revision, charge, changes));
+          }
+        };
     try {
-      return new Message(ResponseJson.encode(new Response.Changed(id, revisions)), last);
-    } catch (AbreastException tooLarge) {
-      if (revisions.size() == 1) {
+      return new Message(FeedWriter.message(id, charge, revisions), reached.get());
+    } catch (AbreastException e) {
+      if (e.failure().code() != ErrorCode.TOO_LARGE) {
+        throw e;
+      } else if (reached.get() == after + 1) {
         throw new AbreastException(
-            ErrorCode.TOO_LARGE, "the changes of revision " + last + " don't fit one message");
+            ErrorCode.TOO_LARGE,
+            "the changes of revision %d don't fit: %s".formatted(after + 1, e.getMessage()));
       }
-      return encode(id, revisions.subList(0, revisions.size() - 1));
+      // Only the last revision can be large, and the others are little to charge.
+      return read(graph, id, after, reached.get() - 1, MemoryCharge.NONE);
     }
-  }
-
-  /** Roughly the length of a change, or of a value in one. */
-  private static long weigh(@Nullable Object part) {
-    return switch (part) {
-      case Change.Put put -> ITEM_BYTES + weigh(put.update().set().values());
-      case Change.Link link -> ITEM_BYTES + weigh(link.update().set().values());
-      case Change _ -> ITEM_BYTES;
-      case Collection<?> values -> values.stream().mapToLong(ChangeFeeds::weigh).sum();
-      case String text -> VALUE_BYTES + text.length();
-      case null, default -> VALUE_BYTES;
-    };
   }
 
   private void deliver(Feed feed, Message message, @Nullable Throwable problem) {
-    if (!isOpen(feed)) {
+    if (!feed.isOpen) {
       return;
     }
     if (problem != null) {
-      end(
-          feed,
+      Failure failure =
           AbreastException.find(problem)
-              .orElseGet(() -> new Failure(ErrorCode.UNAVAILABLE, problem.toString())));
+              .orElseGet(() -> new Failure(ErrorCode.UNAVAILABLE, problem.toString()));
+      end(feed, failure);
       return;
     }
     accept(feed);
@@ -179,12 +196,16 @@ final class ChangeFeeds {
   }
 
   private void end(Feed feed, Failure failure) {
-    feeds.remove(feed.id);
+    remove(feed.id);
     send(new Response.Refused(feed.id, failure));
   }
 
-  private boolean isOpen(Feed feed) {
-    return feed.equals(feeds.get(feed.id));
+  private boolean remove(long id) {
+    Feed feed = feeds.remove(id);
+    if (feed != null) {
+      feed.isOpen = false;
+    }
+    return feed != null;
   }
 
   private void send(Response response) {

@@ -9,10 +9,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -44,6 +46,16 @@ public final class ClientPort implements AutoCloseable {
   private final Backend backend;
   private final EventLoopGroup group;
   private final Map<EventLoop, SocketThread> threads = new LinkedHashMap<>();
+
+  /** Throws if the native library that all of a node's ports need can't be loaded. */
+  public static void requireEpoll() throws IOException {
+    if (!Epoll.isAvailable()) {
+      throw new IOException(
+          ("cannot load the network library. A node needs Linux on x86-64, and a temporary folder that allows programs to run. "
+                  + "If %s is mounted noexec, add -Djava.io.tmpdir=FOLDER to ABREAST_JAVA_OPTS (%s)")
+              .formatted(System.getProperty("java.io.tmpdir"), Epoll.unavailabilityCause()));
+    }
+  }
 
   /** Starts the threads. */
   public ClientPort(Backend backend, int threadCount) {
@@ -98,7 +110,7 @@ public final class ClientPort implements AutoCloseable {
         .addLast(
             intake,
             new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
-            new HttpServerCodec(),
+            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(HttpConnection.HEADER_BYTES)),
             new BodyAggregator(backend.gate()),
             new HttpConnection(backend, routes, thread, intake));
   }

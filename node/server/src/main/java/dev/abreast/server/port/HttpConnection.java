@@ -3,6 +3,7 @@ package dev.abreast.server.port;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpContentException;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's HTTP requests in turn, until one of them opens a WebSocket. */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
+  /** Browsers send every cookie of the host, which may serve much else. */
+  static final int HEADER_BYTES = 32 << 10;
+
   private final Backend backend;
   private final List<Route> routes;
   private final SocketThread thread;
@@ -125,6 +130,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (unreadable instanceof TooLongHttpContentException) {
       require(backend.gate().admit(request.headers()), Role.READ);
       throw new AbreastException(BodyAggregator.TOO_LARGE);
+    } else if (unreadable instanceof TooLongHttpHeaderException) {
+      return refuse(431, "the headers, with any cookies, are past " + HEADER_BYTES + " bytes");
     } else if (unreadable != null) {
       return refuse(400, "this is not a well-formed HTTP request");
     }
@@ -152,10 +159,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       require(grant, role);
     }
     byte[] body = ByteBufUtil.getBytes(request.content());
-    return body.length < Backend.LARGE_REQUEST_BYTES
-        ? route.endpoint().answer(body)
-        : CompletableFuture.completedFuture(body)
-            .thenComposeAsync(route.endpoint()::answer, backend.background());
+    if (body.length < Backend.LARGE_REQUEST_BYTES) {
+      return route.endpoint().answer(new Route.Body(body, MemoryCharge.NONE));
+    }
+    var started = new CompletableFuture<CompletableFuture<Reply>>();
+    backend
+        .background()
+        .decode(
+            charge -> route.endpoint().answer(new Route.Body(body, charge)),
+            Runnable::run,
+            (reply, problem) -> {
+              var _ = problem == null ? started.complete(reply) : started.completeExceptionally(problem);
+            });
+    return started.thenCompose(reply -> reply);
   }
 
   private CompletableFuture<Reply> refuseUnknown(String path) {

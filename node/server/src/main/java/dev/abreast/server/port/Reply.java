@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.Failure;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -49,10 +50,10 @@ public final class Reply {
     return new Reply(200, JSON, body);
   }
 
-  public static Reply of(Response response) {
+  public static Reply of(Response response, MemoryCharge charge) {
     return response instanceof Response.Refused refused
         ? error(Protocol.httpStatus(refused.failure().code()), refused)
-        : json(ResponseJson.encodeBody(response));
+        : json(ResponseJson.encodeBody(response, charge));
   }
 
   static Reply of(Failure failure) {

@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,13 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
      * An {@link dev.abreast.model.AbreastException}, thrown or in the future, is sent as an error.
      * The future is cancelled if the client goes away.
      */
-    CompletableFuture<Reply> answer(byte[] body);
+    CompletableFuture<Reply> answer(Body body);
   }
+
+  /**
+   * What a request carries. An endpoint that uses the charge must do nothing else before it has
+   * decoded the bytes, since the charge may stop it and have it called again.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record Body(byte[] bytes, MemoryCharge charge) {}
 }

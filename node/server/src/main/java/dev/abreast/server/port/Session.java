@@ -6,6 +6,7 @@ import dev.abreast.live.Outlet;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
@@ -74,8 +75,8 @@ final class Session {
   }
 
   /** Any thread may call this. */
-  Decoded decode(byte[] json, int length) {
-    Request request = RequestJson.decode(json, 0, length, cluster);
+  Decoded decode(byte[] json, int length, MemoryCharge charge) {
+    Request request = RequestJson.decode(json, 0, length, cluster, charge);
     try {
       return new Decoded(
           request, request instanceof Request.Commit c ? CommitCodec.encode(c.commit()) : null);
@@ -128,18 +129,14 @@ final class Session {
 
   private void commit(long id, byte[] commit) {
     int bytes = commit.length;
-    long arrivedNanos = System.nanoTime();
     openCommits++;
     openCommitBytes += bytes;
-    backend
-        .replication()
-        .commit(commit, outcome -> thread.execute(() -> answer(id, outcome, bytes, arrivedNanos)));
+    backend.commit(commit, outcome -> thread.execute(() -> answer(id, outcome, bytes)));
   }
 
-  private void answer(long id, Outcome outcome, int bytes, long arrivedNanos) {
+  private void answer(long id, Outcome outcome, int bytes) {
     openCommits--;
     openCommitBytes -= bytes;
-    backend.traffic().commitEnded(arrivedNanos, outcome);
     send(ResponseJson.encode(Response.of(id, outcome)));
     if (leaving) {
       leave();

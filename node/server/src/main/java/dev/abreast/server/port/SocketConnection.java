@@ -6,6 +6,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import io.netty.buffer.ByteBuf;
@@ -36,7 +37,6 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
@@ -303,24 +303,26 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     int length = message.readableBytes();
     if (length < Backend.LARGE_REQUEST_BYTES) {
       message.readBytes(thread.scratch(), 0, length);
-      session.handle(session.decode(thread.scratch(), length));
+      session.handle(session.decode(thread.scratch(), length, MemoryCharge.NONE));
       return;
     }
     byte[] bytes = ByteBufUtil.getBytes(message);
     busy = true;
-    var _ =
-        CompletableFuture.supplyAsync(() -> session.decode(bytes, length), backend.background())
-            .whenComplete((decoded, problem) ->
-                thread.execute(() -> {
-                  busy = false;
-                  intake.release();
-                  if (problem != null) {
-                    SocketThread.drop(channel, problem);
-                  } else if (!closing) {
-                    session.handle(decoded);
-                    resume();
-                  }
-                }));
+    backend
+        .background()
+        .decode(
+            charge -> session.decode(bytes, length, charge),
+            thread,
+            (decoded, problem) -> {
+              busy = false;
+              intake.release();
+              if (problem != null) {
+                SocketThread.drop(channel, problem);
+              } else if (!closing) {
+                session.handle(decoded);
+                resume();
+              }
+            });
   }
 
   private void onTimer(boolean silent) {

@@ -85,7 +85,7 @@ public final class Traffic {
   }
 
   /** Records the outcome of a commit that arrived at this {@link System#nanoTime}. */
-  public void commitEnded(long arrivedNanos, Outcome outcome) {
+  void commitEnded(long arrivedNanos, Outcome outcome) {
     commitSeconds.observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
     if (outcome instanceof Failure failure) {
       refusedCommits.labelValues(failure.code().wireName()).inc();
