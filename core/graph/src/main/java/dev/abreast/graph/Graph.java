@@ -8,14 +8,14 @@ import dev.abreast.graph.store.Effects;
 import dev.abreast.graph.store.Store;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
-import dev.abreast.model.MemoryCharge;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * The graph with its recent history. Any thread may call any method. Those that write take turns on

@@ -1,6 +1,8 @@
 package dev.abreast.model;
 
-/** Told of the memory that one piece of work takes, as it takes it. One thread uses it at a time. */
+/**
+ * Told of the memory that one piece of work takes, as it takes it. One thread uses it at a time.
+ */
 public interface MemoryCharge {
   /** For work that is small, or that no client causes. */
   MemoryCharge NONE = bytes -> {};

@@ -55,7 +55,8 @@ final class JsonOutput {
 
   /** How much one of this class's generators has written. */
   static long length(JsonGenerator out) {
-    return ((BoundedBytes) out.streamWriteOutputTarget()).length + (long) out.streamWriteOutputBuffered();
+    return ((BoundedBytes) out.streamWriteOutputTarget()).length
+        + (long) out.streamWriteOutputBuffered();
   }
 
   static void id(JsonGenerator out, long id) {

@@ -3,7 +3,6 @@ package dev.abreast.protocol;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -46,7 +45,8 @@ public final class RequestJson {
    * @throws AbreastException if it is refused
    */
   public static Commit decodeCommit(byte[] json, int offset, int length, @Nullable String cluster) {
-    return ((Request.Commit) read("commit", json, offset, length, cluster, MemoryCharge.NONE)).commit();
+    return ((Request.Commit) read("commit", json, offset, length, cluster, MemoryCharge.NONE))
+        .commit();
   }
 
   /** The same, for a body that may be large. */
@@ -71,7 +71,12 @@ public final class RequestJson {
   }
 
   private static Request read(
-      @Nullable String bodyOp, byte[] json, int offset, int length, @Nullable String cluster, MemoryCharge charge) {
+      @Nullable String bodyOp,
+      byte[] json,
+      int offset,
+      int length,
+      @Nullable String cluster,
+      MemoryCharge charge) {
     if (length > Limits.REQUEST_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
@@ -79,7 +84,8 @@ public final class RequestJson {
     }
     charge.add((long) TEXT_COPIES * length);
     var reader = new RequestReader(bodyOp);
-    Request request = JsonInput.read(JsonInput.REQUESTS, json, offset, length, charge, reader::read);
+    Request request =
+        JsonInput.read(JsonInput.REQUESTS, json, offset, length, charge, reader::read);
     String named = reader.cluster();
     if (named == null || named.equals(cluster)) {
       return request;

@@ -30,6 +30,7 @@ public sealed interface Response {
    * @param nodes URLs of other nodes that have room, best first
    * @param features additions to the protocol that the node has
    * @param timeMillis the node's clock, or {@link Protocol#NONE}
+   * @param epoch rises when the cluster grows from one voter or shrinks to one; 0 if not known
    */
   record Hello(
       int protocol,
@@ -38,15 +39,24 @@ public sealed interface Response {
       long revision,
       List<String> nodes,
       List<String> features,
-      long timeMillis)
+      long timeMillis,
+      long epoch)
       implements Response {
     public Hello(int protocol, String cluster, String node, long revision, List<String> nodes) {
-      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE);
+      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE, 0);
     }
   }
 
-  /** Breaks a silence, to show that the connection works. */
-  record Alive() implements Response {}
+  /**
+   * Breaks a silence, to show that the connection works.
+   *
+   * @param epoch a later one than the client has been told of, or 0
+   */
+  record Alive(long epoch) implements Response {
+    public Alive() {
+      this(0);
+    }
+  }
 
   /** A commit is durable. */
   record Committed(long id, long revision, long timeMillis) implements Response {}

@@ -50,11 +50,13 @@ public final class ResponseJson {
     if (response instanceof Response.Push push) {
       return encodePush(push);
     }
-    return JsonOutput.object(charge, out -> {
-      out.writeStringProperty("op", op(response));
-      JsonOutput.id(out, response.id());
-      fields(out, response);
-    });
+    return JsonOutput.object(
+        charge,
+        out -> {
+          out.writeStringProperty("op", op(response));
+          JsonOutput.id(out, response.id());
+          fields(out, response);
+        });
   }
 
   /** An HTTP body: the response without its op and id. Pushes have no such form. */
@@ -122,6 +124,7 @@ public final class ResponseJson {
         out.writeNumberProperty("revision", hello.revision());
         JsonOutput.optional(out, "time", hello.timeMillis());
         hints(out, hello.nodes());
+        epoch(out, hello.epoch());
         if (!hello.features().isEmpty()) {
           JsonOutput.field(out, "features", hello.features());
         }
@@ -143,10 +146,8 @@ public final class ResponseJson {
               });
       case Response.Explained explained -> JsonOutput.field(out, "plans", explained.plans());
       case Response.Refused refused -> refusal(out, refused);
-      case Response.Alive _,
-          Response.Subscribed _,
-          Response.Unsubscribed _,
-          Response.Unknown _ -> {}
+      case Response.Alive alive -> epoch(out, alive.epoch());
+      case Response.Subscribed _, Response.Unsubscribed _, Response.Unknown _ -> {}
       case Response.Push _ -> throw new IllegalArgumentException("a push has no HTTP form");
     }
   }
@@ -166,6 +167,12 @@ public final class ResponseJson {
     JsonOutput.optional(out, "retry_after_ms", failure.retryAfterMillis());
     out.writeStringProperty("message", failure.message());
     hints(out, refused.nodes());
+  }
+
+  private static void epoch(JsonGenerator out, long epoch) {
+    if (epoch != 0) {
+      JsonOutput.field(out, "epoch", epoch);
+    }
   }
 
   private static void hints(JsonGenerator out, List<String> nodes) {

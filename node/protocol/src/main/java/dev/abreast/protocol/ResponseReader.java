@@ -39,6 +39,7 @@ final class ResponseReader {
   private @Nullable String node;
   private List<String> nodes = List.of();
   private List<String> features = List.of();
+  private long epoch;
   private long revision = Protocol.NONE;
   private long base = Protocol.NONE;
   private long first = Protocol.NONE;
@@ -82,6 +83,7 @@ final class ResponseReader {
       case "protocol" -> protocol = MemberJson.position(in);
       case "cluster" -> cluster = in.string();
       case "node" -> node = in.string();
+      case "epoch" -> epoch = in.integer();
       case "features" -> features = in.list(JsonInput::string);
       case "nodes" -> nodes = in.list(JsonInput::string);
       case "revision" -> revision = in.natural();
@@ -120,8 +122,9 @@ final class ResponseReader {
               revision(),
               nodes,
               features,
-              timeMillis);
-      case "alive" -> new Response.Alive();
+              timeMillis,
+              epoch);
+      case "alive" -> new Response.Alive(epoch);
       case "committed" -> new Response.Committed(id, revision(), timeMillis);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());
       case "subscribed" -> new Response.Subscribed(id);

@@ -6,9 +6,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the id and op of a refused message, since an error with no id concerns the whole connection.
- * They may stand after the fault, which no parser gets past. So this looks only at quotes and
- * brackets to tell the outermost fields apart, and parses each short one alone.
+ * Finds the id and op of a refused message, since an error with no id concerns the whole
+ * connection. They may stand after the fault, which no parser gets past. So this looks only at
+ * quotes and brackets to tell the outermost fields apart, and parses each short one alone.
  */
 final class Salvage {
   private static final int MOST_FIELD_BYTES = 256;

@@ -37,8 +37,8 @@ public final class ValueJson {
   }
 
   /**
-   * Throws {@code unsupported} for a map that a client would read as a number. That is checked while
-   * writing, which has a limit, since rows may repeat one large value without end.
+   * Throws {@code unsupported} for a map that a client would read as a number. That is checked
+   * while writing, which has a limit, since rows may repeat one large value without end.
    */
   static void writeResult(JsonGenerator out, @Nullable Object value) {
     write(out, value, true);

@@ -23,7 +23,9 @@ class ResponseJsonTest {
   static final List<String> VALID =
       """
       {"op":"hello","protocol":1,"cluster":"c","node":"n","revision":5,"nodes":["http://b:1"]}
+      {"op":"hello","protocol":1,"cluster":"c","node":"n","revision":5,"time":9,"epoch":2,"features":["parts"]}
       {"op":"alive"}
+      {"op":"alive","epoch":3}
       {"op":"committed","id":1,"revision":1042,"time":1799000000123}
       {"op":"result","id":2,"revision":1,"time":2,"members":{"a":{"columns":["x"],"rows":[[9007199254740992],[{"$int":"-9007199254740993"}],[40.0],[{"$double":"-Infinity"}],[null]]}}}
       {"op":"subscribed","id":3}

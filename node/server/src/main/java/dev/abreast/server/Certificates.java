@@ -17,7 +17,8 @@ final class Certificates {
     SslContext context;
     try {
       context =
-          SslContextBuilder.forServer(files.certificateChain().toFile(), files.privateKey().toFile())
+          SslContextBuilder.forServer(
+                  files.certificateChain().toFile(), files.privateKey().toFile())
               .build();
     } catch (IllegalArgumentException unreadable) {
       throw new IOException(

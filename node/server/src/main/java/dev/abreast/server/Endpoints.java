@@ -90,11 +90,14 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> query(Route.Body body) {
-    Request.Query query = RequestJson.decodeQuery(body.bytes(), replication.clusterId(), body.charge());
+    Request.Query query =
+        RequestJson.decodeQuery(body.bytes(), replication.clusterId(), body.charge());
     backend.requireVerified();
     CompletableFuture<Response> response = new CompletableFuture<>();
     // A result that is too large to encode fails the reply.
-    CompletableFuture<Reply> reply = response.thenApply(result -> backend.engine().context.work.charged(charge -> Reply.of(result, charge)));
+    CompletableFuture<Reply> reply =
+        response.thenApply(
+            result -> backend.engine().context.work.charged(charge -> Reply.of(result, charge)));
     Runnable cancel = backend.engine().read(query, response::complete);
     var _ =
         reply.whenComplete((_, _) -> {

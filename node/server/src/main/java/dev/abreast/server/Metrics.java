@@ -86,7 +86,10 @@ final class Metrics {
             replication.lagMillis() / 1000.0),
         gauge("connections", "Open client connections", backend.traffic().connections()),
         gauge("consoles", "Open WebSockets", backend.traffic().consoles()),
-        gauge("request_bytes", "Large messages that are being read, decoded or encoded", backend.traffic().requestBytes() + backend.engine().context.work.bytes()),
+        gauge(
+            "request_bytes",
+            "Large messages that are being read, decoded or encoded",
+            backend.traffic().requestBytes() + backend.engine().context.work.bytes()),
         gauge(
             "unsent_bytes",
             "Large answers and pushes that clients have not taken",

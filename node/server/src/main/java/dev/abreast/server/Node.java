@@ -78,7 +78,13 @@ public final class Node implements AutoCloseable {
             secret == null ? null : new Tokens(secret, InstantSource.system()),
             config.allowedOrigins());
     Backend backend =
-        new Backend(config.name(), replication, engine, gate, traffic, threads.background(engine.context.work));
+        new Backend(
+            config.name(),
+            replication,
+            engine,
+            gate,
+            traffic,
+            threads.background(engine.context.work));
     port = new ClientPort(backend, threads.socketThreads());
     port.listen(
         config.listen(),

@@ -1,10 +1,10 @@
 package dev.abreast.server;
 
 import dev.abreast.live.Host;
-import java.util.ArrayList;
-import java.util.List;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.server.port.Background;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -144,7 +144,17 @@ class SecurityTest extends InShell {
     String address = "127.0.0.1:" + port;
     Shell.Program node =
         shell.abreast(
-            "node", "--data", "d", "--listen", address, "--voters", address, "--tls-cert", "a.pem", "--tls-key", "b.key");
+            "node",
+            "--data",
+            "d",
+            "--listen",
+            address,
+            "--voters",
+            address,
+            "--tls-cert",
+            "a.pem",
+            "--tls-key",
+            "b.key");
     assertThat(node.exitCode()).isNotZero();
     assertThat(node.err()).contains("b.key is not that of the first certificate");
   }

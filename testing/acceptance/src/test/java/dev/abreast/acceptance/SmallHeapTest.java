@@ -85,7 +85,8 @@ class SmallHeapTest extends InShell {
         client.send(("{" + request(random) + ",'id':" + id + "}").replace('\'', '"'));
         JsonNode answer = client.next(m -> m.path("id").asLong(0) == asked || m.has("status"));
         assertThat(answer.path("op").asString()).as(node.out() + node.err()).isNotEqualTo("closed");
-        assertThat(answer.path("code").asString("")).isIn("", "overloaded", "too_large", "too_expensive", "bad_request");
+        assertThat(answer.path("code").asString(""))
+            .isIn("", "overloaded", "too_large", "too_expensive", "bad_request");
       }
     }
     return null;

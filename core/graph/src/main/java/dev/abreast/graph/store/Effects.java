@@ -10,9 +10,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.function.Consumer;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +32,16 @@ public final class Effects implements Touches.SubjectVisitor {
   private final MemoryCharge charge;
   private final Consumer<Change> changes;
 
-  private Effects(StoreSnapshot before, StoreSnapshot after, MemoryCharge charge, Consumer<Change> changes) {
+  private Effects(
+      StoreSnapshot before, StoreSnapshot after, MemoryCharge charge, Consumer<Change> changes) {
     this.charge = charge;
     this.changes = changes;
     this.before = before;
     this.after = after;
   }
 
-  public static void visit(Store store, long revision, MemoryCharge charge, Consumer<Change> changes) {
+  public static void visit(
+      Store store, long revision, MemoryCharge charge, Consumer<Change> changes) {
     var effects =
         new Effects(store.history.pin(revision - 1), store.history.pin(revision), charge, changes);
     store.touches.visitSubjects(revision - 1, revision, effects);

@@ -54,7 +54,10 @@ public final class WorkMemory {
     return Math.max(limitBytes / 4, limitBytes - heldBytes.getAsLong());
   }
 
-  /** What one message holds. It throws {@code overloaded}, or {@code too_large} if it can't ever fit. */
+  /**
+   * What one message holds. It throws {@code overloaded}, or {@code too_large} if it can't ever
+   * fit.
+   */
   public final class Charge implements MemoryCharge {
     private long bytes;
     private long chargedBytes;

@@ -1,14 +1,14 @@
 package dev.abreast.server.port;
 
 import dev.abreast.live.LiveEngine;
+import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
-import dev.abreast.live.budget.WorkMemory;
-import java.util.function.Consumer;
 import dev.abreast.replication.Replication;
 import dev.abreast.server.access.Gate;
+import java.util.function.Consumer;
 
 /** What every connection of a node works with. */
 public record Backend(

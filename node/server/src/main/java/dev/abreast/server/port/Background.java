@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * node's account. Safe for any thread.
  *
  * <p>Nobody knows beforehand what a request decodes to, or how long a revision's changes are. So a
- * job starts in the pool, and one that outgrows a small part of the account starts again on a thread for bulky
- * jobs. Those take turns, and so neither fill the account together nor hold up the small ones.
+ * job starts in the pool, and one that outgrows a small part of the account starts again on a
+ * thread for bulky jobs. Those take turns, and so neither fill the account together nor hold up the
+ * small ones.
  */
 public final class Background implements Executor {
   private final Executor pool;
@@ -24,7 +25,8 @@ public final class Background implements Executor {
   private final long bulkyBytes;
 
   /** {@code bulkyRequests} and {@code bulkyFeeds} have one thread each. */
-  public Background(Executor pool, Executor bulkyRequests, Executor bulkyFeeds, WorkMemory account) {
+  public Background(
+      Executor pool, Executor bulkyRequests, Executor bulkyFeeds, WorkMemory account) {
     this.pool = pool;
     this.bulkyRequests = bulkyRequests;
     this.bulkyFeeds = bulkyFeeds;
@@ -38,8 +40,8 @@ public final class Background implements Executor {
   }
 
   /**
-   * Runs a job that may be stopped by its charge and run again, and then hands its result or what it
-   * threw to {@code then}, on {@code thread}. Its memory is charged until that returns.
+   * Runs a job that may be stopped by its charge and run again, and then hands its result or what
+   * it threw to {@code then}, on {@code thread}. Its memory is charged until that returns.
    */
   <T> void decode(
       Function<MemoryCharge, T> job, Executor thread, BiConsumer<T, @Nullable Throwable> then) {

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.Outlet;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.MemoryCharge;
-import dev.abreast.protocol.FeedWriter;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
+import dev.abreast.model.MemoryCharge;
+import dev.abreast.protocol.FeedWriter;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -109,7 +109,11 @@ final class ChangeFeeds {
             end(feed, new Failure(ErrorCode.BAD_REQUEST, problem));
           }
         };
-    var _ = backend.replication().confirm(Freshness.DEFAULT_WAIT_MILLIS).thenAcceptAsync(check::accept, thread);
+    var _ =
+        backend
+            .replication()
+            .confirm(Freshness.DEFAULT_WAIT_MILLIS)
+            .thenAcceptAsync(check::accept, thread);
   }
 
   void close() {

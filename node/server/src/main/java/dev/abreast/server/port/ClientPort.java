@@ -110,7 +110,8 @@ public final class ClientPort implements AutoCloseable {
         .addLast(
             intake,
             new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
-            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(HttpConnection.HEADER_BYTES)),
+            new HttpServerCodec(
+                new HttpDecoderConfig().setMaxHeaderSize(HttpConnection.HEADER_BYTES)),
             new BodyAggregator(backend.gate()),
             new HttpConnection(backend, routes, thread, intake));
   }

@@ -169,7 +169,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             charge -> route.endpoint().answer(new Route.Body(body, charge)),
             Runnable::run,
             (reply, problem) -> {
-              var _ = problem == null ? started.complete(reply) : started.completeExceptionally(problem);
+              var _ =
+                  problem == null
+                      ? started.complete(reply)
+                      : started.completeExceptionally(problem);
             });
     return started.thenCompose(reply -> reply);
   }

@@ -59,6 +59,7 @@ final class Session {
   private final ChangeFeeds feeds;
   private final long openedNanos = System.nanoTime();
   private @Nullable Grant grant;
+  private long toldEpoch;
   private int openCommits;
   private long openCommitBytes;
   private boolean leaving;
@@ -162,6 +163,7 @@ final class Session {
     }
     socket.trust();
     long revision = backend.replication().status().revision();
+    toldEpoch = backend.replication().epoch();
     List<String> others = backend.replication().hints();
     send(
         ResponseJson.encode(
@@ -172,7 +174,8 @@ final class Session {
                 revision,
                 others,
                 Protocol.FEATURES,
-                System.currentTimeMillis())));
+                System.currentTimeMillis(),
+                toldEpoch)));
     Traffic traffic = backend.traffic();
     if (traffic.isDraining()) {
       traffic.connectionRefused();
@@ -198,7 +201,10 @@ final class Session {
       }
     } else if (!endIfExpired(Protocol.NO_ID)) {
       console.checkLag();
-      if (silent) {
+      if (backend.replication().epoch() > toldEpoch) {
+        toldEpoch = backend.replication().epoch();
+        send(ResponseJson.encode(new Response.Alive(toldEpoch)));
+      } else if (silent) {
         console.keepAlive();
       }
     }
