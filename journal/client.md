@@ -11,9 +11,12 @@ lags, but never that it has caught up, and a resume with nothing newer gets no p
 - **After a lag.** A timer of 1.5 s would turn a group live in the half second before silence is noticed. So the lag ends
   only when a message arrives 1.5 s or more after the last notice.
 - **A slow listener.** The first version relied on the node, and that was wrong: socket buffers hold minutes of small
-  pushes, and the node's notice waits behind them. Three fixes were weighed, and only the last was built. Comparing a
-  push's `time` with the local clock fails when the leader's clock stands still. A ping each second adds 40,000 messages a
-  second at full scale. Timing how long reading has been held back costs one counter.
+  pushes, and the node's notice waits behind them. Comparing a push's `time` with the local clock fails when the leader's
+  clock stands still, or either clock jumps. A ping each second adds 40,000 messages a second at full scale. So at first only
+  Java had a rule, which timed how long reading had been held back. JavaScript can't see that, and showed rows 12 s old as
+  live; behind a proxy both showed rows 28 s old. The two rejected ideas cure each other's fault: the clocks raise a suspicion
+  for nothing, and one probe settles it. With a listener of 10 ms and 300 commits/s, the oldest live state is now 1.5 s old, and
+  1.6 s behind a proxy that buffers 4 MiB, with no help from the node. A clock that jumps costs one stale round trip.
 
 ## Moving
 
@@ -23,6 +26,22 @@ further node now gets 0.3 s. `overloaded` never moves a writer, since moving sen
 
 A new client tries one hinted node, for 0.5 s, while it keeps its first connection. So spreading costs nothing behind a
 load balancer but that half second, and needs no setting.
+
+## A query that kills its node
+
+One watch ran a node out of memory, and the client carried it to the next: two voters died in 4 s. The node's budgets are the
+cure, and the client is the second line. It can't tell a guilty query from one that was in flight when a machine failed, and a
+phone's link fails far more often than either. So it never ends the group, which was the first plan. It only waits before
+another node gets it, and only if the lost node was still alive half a second into the work. Reaching the same node again
+clears it. The price: a console whose node dies during a slow first snapshot waits 10 s. The two figures are judgements, not
+measurements, and a query that kills within half a second is not caught.
+
+## Order of commits
+
+Each retry had its own back-off, so a field saved as it was typed kept an older value in 6 rounds of 6. Sending one commit at
+a time would cap a writer at one commit a round trip, and one that was given up could still land late. So commits stay
+pipelined, each names the open one before it, and the log refuses one that is early. An early commit is sent again only once
+the one before it has been: sending it at once would spin through the log for as long as that one is lost.
 
 ## Decoding
 

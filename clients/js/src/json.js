@@ -41,8 +41,10 @@ function write(value, path) {
   if (value === null || ["string", "boolean"].includes(typeof value)) return JSON.stringify(value);
   if (typeof value === "bigint") return `{"$int":"${value}"}`;
   if (typeof value === "number") {
-    const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-    return Number.isFinite(value) && !isRounded ? String(value) : `{"$double":"${value}"}`;
+    const isWhole = Number.isSafeInteger(value);
+    if (isWhole && isData(path)) return Object.is(value, -0) ? "-0.0" : `${value}.0`;
+    const isPlain = isWhole || (Number.isFinite(value) && !Number.isInteger(value));
+    return isPlain ? String(value) : `{"$double":"${value}"}`;
   }
   if (path.length > MOST_DEPTH) refuse(path.slice(0, 4), "is nested too deeply, or holds itself");
   if (Array.isArray(value)) return `[${Array.from(value, (part, i) => writeAt(part, path, i))}]`;
@@ -69,6 +71,15 @@ function write(value, path) {
     return `${JSON.stringify(name)}:${writeAt(object[name], path, name)}`;
   });
   return `{${fields}}`;
+}
+
+/**
+ * Whether queries compute with what is here: a property or a parameter. There a number is a double
+ * even if it is whole, or `12 / 24` would be 0 while `12.5 / 24` is not.
+ * @param {(string | number)[]} path
+ */
+function isData([field, , part]) {
+  return field === "do" ? part === "set" || part === "add" : part === "params";
 }
 
 /**

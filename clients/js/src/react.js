@@ -1,32 +1,221 @@
+"use client";
+/** @import { ReactNode } from "react" */
 /** @import { Client } from "./client.js" */
-/** @import { AbreastError } from "./error.js" */
-/** @import { GroupState, Members } from "./types.js" */
-import { useEffect, useState } from "react";
-import { encode } from "./json.js";
+/** @import { Snapshot, Want } from "./shared-group.js" */
+/** @import { Committed, ConnectionState, GroupState, Member, MemberResult, Members, Value } from "./types.js" */
+import {
+  createContext,
+  createElement,
+  useCallback,
+  useContext,
+  useEffect,
+  useMemo,
+  useRef,
+  useState,
+  useSyncExternalStore,
+} from "react";
+import { AbreastError, refuseOthers } from "./error.js";
+import { copy } from "./json.js";
+import { records } from "./records.js";
+import { SharedGroup } from "./shared-group.js";
 
 /**
- * Watches a group for as long as the component is mounted.
- *
- * `members` is compared by value. When it changes, `state` is undefined until the new group's first
- * push, so a component never shows rows for parameters that it no longer has.
+ * @typedef {object} WatchOptions
+ * @property {boolean} [paused] frees the node of the queries, and keeps their last rows as stale
+ */
+
+/**
  * @template {string} Name
+ * @typedef {{ state?: GroupState<Name> | undefined, error?: AbreastError | undefined }} GroupResult
+ */
+
+const Shared = createContext(/** @type {SharedGroup | undefined} */ (undefined));
+
+/**
+ * Gathers the queries of all components beneath it into one group, so they show one revision.
+ * @param {{ client: Client, children?: ReactNode }} props
+ */
+export function GroupProvider({ client, children }) {
+  const value = useMemo(() => new SharedGroup(client), [client]);
+  return createElement(Shared.Provider, { value }, children);
+}
+
+/**
+ * The state of a client's connection: by default, that of the provider's client.
+ * @param {Client} [client]
+ * @returns {ConnectionState}
+ */
+export function useConnection(client) {
+  const watched = useShared(client).client;
+  const subscribe = useMemo(() => watched.onConnection.bind(watched), [watched]);
+  const current = () => watched.connection;
+  return useSyncExternalStore(subscribe, current, current);
+}
+
+/**
+ * Watches several queries, as part of the provider's group, while the component is mounted.
+ * `members` is compared by value. After it changes, the old rows stay, stale, until the new come.
+ * @template {string} Name
+ * @overload
+ * @param {Members<Name>} members
+ * @param {WatchOptions} [options]
+ * @returns {GroupResult<Name>}
+ */
+/**
+ * The same, as a group of its own unless a provider above has this client.
+ * @template {string} Name
+ * @overload
  * @param {Client} client
  * @param {Members<Name>} members
- * @returns {{ state?: GroupState<Name>, error?: AbreastError }}
+ * @param {WatchOptions} [options]
+ * @returns {GroupResult<Name>}
  */
-export function useGroup(client, members) {
-  const wanted = encode(members);
-  const [seen, setSeen] = useState(
-    /** @type {{ client?: Client, wanted?: string, state?: GroupState, error?: AbreastError }} */ ({}),
+/** @param {[Client, Members, WatchOptions?] | [Members, WatchOptions?]} given */
+export function useGroup(...given) {
+  const [client, members, options] = /** @type {[Client | undefined, Members, WatchOptions?]} */ (
+    typeof given[0]?.watch === "function" ? given : [undefined, ...given]
   );
+  return useMembers(useShared(client), members, options);
+}
+
+/**
+ * Watches one query as part of the provider's group, and gives its rows as objects.
+ * @template {object} [Row=Record<string, Value>]
+ * @param {string} query
+ * @param {Member["params"]} [params]
+ * @param {WatchOptions} [options]
+ */
+export function useQuery(query, params, options) {
+  const shared = useShared(undefined);
+  const { state, error } = useMembers(shared, { rows: { query, params } }, options);
+  const result = state?.members.rows;
+  const revision = state?.revision ?? -1;
+  /** @typedef {(rows: readonly Readonly<Row>[]) => readonly Readonly<Row>[]} Edit */
+  const [edits, setEdits] = useState(/** @type {{ edit: Edit, until: number }[]} */ ([]));
+
+  /**
+   * Shows `edit(rows)` until the rows hold the commit, or it fails. The rows may get the commit a
+   * moment before its answer comes, so `edit` must be safe to apply to those too.
+   */
+  const optimistic = useCallback(
+    (/** @type {Promise<Committed>} */ commit, /** @type {Edit} */ edit) => {
+      const entry = { edit, until: Infinity };
+      setEdits((all) => [...all, entry]);
+      commit.then(
+        ({ revision: until }) => {
+          setEdits((all) => all.map((one) => (one === entry ? { edit, until } : one)));
+          shared.sync(until);
+        },
+        () => setEdits((all) => all.filter((one) => one !== entry)),
+      );
+      return commit;
+    },
+    [shared],
+  );
+  if (edits.some(({ until }) => until <= revision)) {
+    setEdits((all) => all.filter(({ until }) => until > revision));
+  }
+
+  const rows = useMemo(() => {
+    if (!result || result.error) return undefined;
+    const stored = /** @type {readonly Readonly<Row>[]} */ (records(result));
+    return edits.reduce((edited, { edit }) => edit(edited), stored);
+  }, [result, edits]);
+  const failure = useMemo(() => result?.error && new AbreastError(result.error), [result]);
+  const live = state?.live ?? false;
+  return { rows, revision: state?.revision, live, error: error ?? failure, optimistic };
+}
+
+/** @param {Client | undefined} client */
+function useShared(client) {
+  const provided = useContext(Shared);
+  const isProvided = !client || client === provided?.client;
+  const own = useMemo(
+    () => (isProvided ? undefined : new SharedGroup(client)),
+    [client, isProvided],
+  );
+  const shared = own ?? provided;
+  if (shared) return shared;
+  throw new TypeError("put this component beneath a GroupProvider");
+}
+
+/**
+ * @template {string} Name
+ * @param {SharedGroup} shared
+ * @param {Members<Name>} members
+ * @param {WatchOptions} [options]
+ * @returns {GroupResult<Name>}
+ */
+function useMembers(shared, members, { paused = false, ...others } = {}) {
+  refuseOthers("a hook", others);
+  const { want, fault } = useWant(members);
+  const snapshot = useSyncExternalStore(shared.subscribe, shared.getSnapshot, shared.getSnapshot);
+  /** What it wanted before, newest first. The group goes on updating those until the new come. */
+  const earlier = useRef(/** @type {Want[]} */ ([]));
+  /** What it last showed. A pause takes its members out of the group, so then this is all there is. */
+  const last = useRef(
+    /** @type {{ from: SharedGroup, state?: GroupState, isKept: boolean }} */ ({}),
+  );
+
   useEffect(() => {
-    const group = client.watch(
-      JSON.parse(wanted),
-      (state) => setSeen({ client, wanted, state }),
-      (error) => setSeen({ client, wanted, state: group.state, error }),
-    );
-    return group.close;
-  }, [client, wanted]);
-  const isCurrent = seen.client === client && seen.wanted === wanted;
-  return isCurrent ? { state: seen.state, error: seen.error } : {};
+    if (!want || paused) return undefined;
+    const stillHeld = earlier.current.filter((one) => one !== want && shared.has(one));
+    earlier.current = [want, ...stillHeld.slice(0, 8)];
+    return shared.hold(want);
+  }, [shared, want, paused]);
+
+  const result = useMemo(() => {
+    if (!want) return { error: fault };
+    const refusal = [...want.values()].map((key) => snapshot.refusals.get(key)).find(Boolean);
+    if (refusal) return { error: refusal };
+    const { error } = snapshot;
+    const state = paused ? undefined : stateOf(want, snapshot);
+    if (state) return { state, error, isFresh: true };
+    const { from, isKept, state: kept } = last.current;
+    const candidates = paused ? [] : earlier.current.map((one) => stateOf(one, snapshot));
+    if (from === shared && (paused || isKept)) candidates.push(kept);
+    const old = candidates.find((one) => one && [...want.keys()].every((n) => n in one.members));
+    const staleReason = paused ? "the group is paused" : "the rows asked for have not come yet";
+    return { state: old && Object.freeze({ ...old, live: false, staleReason }), error };
+  }, [shared, snapshot, want, fault, paused]);
+
+  useEffect(() => {
+    const isKept = paused || (last.current.isKept && !result.isFresh);
+    last.current = { from: shared, state: result.state, isKept };
+  }, [shared, result, paused]);
+  return { state: /** @type {GroupState<Name> | undefined} */ (result.state), error: result.error };
+}
+
+/**
+ * The members as keys, which stay the same object while their values do, or what is wrong with them.
+ * @param {Members} members
+ * @returns {{ want?: Want, fault?: AbreastError }}
+ */
+function useWant(members) {
+  let text;
+  try {
+    text = JSON.stringify({ members: Object.entries(copy({ members }).members) });
+  } catch (error) {
+    if (!(error instanceof AbreastError)) throw error;
+    text = JSON.stringify({ fault: { code: error.code, message: error.message } });
+  }
+  return useMemo(() => {
+    /** @type {{ members: [string, Member][], fault?: AbreastError }} */
+    const { members: entries, fault } = JSON.parse(text);
+    if (fault) return { fault: new AbreastError(fault) };
+    return { want: new Map(entries.map(([name, member]) => [name, JSON.stringify(member)])) };
+  }, [text]);
+}
+
+/**
+ * A component's part of the shared state, under its own names, if all of it is there.
+ * @param {Want} want
+ * @param {Snapshot} snapshot
+ * @returns {GroupState | undefined}
+ */
+function stateOf(want, { state, results }) {
+  if (!state || ![...want.values()].every((key) => results.has(key))) return undefined;
+  const entries = [...want].map(([name, key]) => [name, results.get(key)]);
+  const members = /** @type {Record<string, MemberResult>} */ (Object.fromEntries(entries));
+  return Object.freeze({ ...state, members: Object.freeze(members) });
 }

@@ -6,7 +6,9 @@ const made = new WeakMap();
 
 /**
  * A member's rows as objects keyed by column. An unchanged row gives the same object every time.
+ * @template {object} [T=Record<string, Value>] the type of a row, which is not checked
  * @param {MemberResult} member
+ * @returns {Readonly<T>[]}
  * @throws {AbreastError} if the member's query fails on the data at this revision
  */
 export function records({ columns, rows, error }) {
@@ -16,6 +18,6 @@ export function records({ columns, rows, error }) {
       made.get(row) ??
       Object.freeze(Object.fromEntries(columns.map((column, i) => [column, row[i] ?? null])));
     made.set(row, record);
-    return record;
+    return /** @type {T} */ (record);
   });
 }

@@ -1,9 +1,12 @@
 import type { AbreastError } from "./error.js";
 
-/** An integer beyond 2^53 is a `bigint`, in both directions. */
+/**
+ * As a property or a parameter, a `number` is a double and a `bigint` an integer. In results, only
+ * an integer beyond 2^53 is a `bigint`.
+ */
 export type Scalar = boolean | number | bigint | string;
 
-/** A number that is a double even if it is whole, such as `{ $double: "40" }`. */
+/** A double as the protocol wraps it, such as `{ $double: "40" }`. */
 export type Double = { $double: string };
 
 export type Property = Scalar | Double | readonly (Scalar | Double)[];

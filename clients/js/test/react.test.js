@@ -1,39 +1,210 @@
-import { createElement } from "react";
+import { Activity, createElement as h, StrictMode } from "react";
 import { act, create } from "react-test-renderer";
-import { expect, test } from "vitest";
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { connect } from "../src/index.js";
-import { useGroup } from "../src/react.js";
+import { GroupProvider, useConnection, useGroup, useQuery } from "../src/react.js";
 import { FakeSocket } from "./fake-socket.js";
 
 globalThis.IS_REACT_ACT_ENVIRONMENT = true;
 
-function Panel({ client, me }) {
-  const { state, error } = useGroup(client, { m: { query: "Q", params: { me } } });
-  return error?.code ?? (state ? `${me}: ${state.members.m.rows}` : "loading");
+let socket;
+let client;
+let page;
+let revision;
+/** The group that the node has: its id, its members and the count of its modifies. */
+let group;
+
+beforeEach(() => {
+  vi.useFakeTimers();
+  vi.spyOn(console, "error").mockReturnValue();
+  socket = new FakeSocket("ws://a:1/v1/ws");
+  client = connect("a:1", { openSocket: () => socket });
+  revision = 1;
+  socket.open();
+  socket.receive({ op: "hello", protocol: 1, cluster: "c", revision });
+});
+
+afterEach(async () => {
+  await act(async () => page.unmount());
+  page = undefined;
+  client.close();
+  vi.useRealTimers();
+});
+
+const receive = (message) => act(async () => socket.receive(message));
+
+/** A member's one row repeats its parameter. */
+function push(op, set, more) {
+  const results = Object.entries(set).map(([name, { params }]) => [
+    name,
+    { columns: ["x"], rows: [[params.x]] },
+  ]);
+  const members = Object.fromEntries(results);
+  return receive({
+    op,
+    id: group.id,
+    base: revision,
+    revision: ++revision,
+    time: 1,
+    members,
+    ...more,
+  });
 }
 
-test("the hook follows its members by value, and never shows another group's rows", async () => {
-  const socket = new FakeSocket("ws://a:1/v1/ws");
-  const client = connect("a:1", { openSocket: () => socket });
-  socket.open();
-  socket.receive({ op: "hello", protocol: 1, cluster: "c", revision: 1 });
-  const show = (me) => createElement(Panel, { client, me });
-  const ops = () => socket.sent.splice(0).map(({ op }) => op);
+/** Answers as a node that refuses the query "BAD" would, and returns the ops that it got. */
+async function serve(most = Infinity) {
+  const ops = [];
+  while (socket.sent.length > 0 && ops.length < most) {
+    const { op, id, members, set = members, drop } = socket.sent.shift();
+    ops.push(op);
+    if (Object.values(set ?? {}).some(({ query }) => query === "BAD")) {
+      await receive({ op: "error", id, request: op, code: "bad_query", message: "" });
+    } else if (op === "subscribe") {
+      group = { id, members, version: 0 };
+      await receive({ op: "subscribed", id });
+      await push("snapshot", set);
+    } else if (op === "modify") {
+      for (const name of drop) delete group.members[name];
+      Object.assign(group.members, set);
+      await push("delta", set, { version: ++group.version });
+    }
+  }
+  return ops;
+}
 
-  const page = await act(() => create(show(1)));
-  const { id } = socket.sent[0];
-  expect([page.toJSON(), ops()]).toEqual(["loading", ["subscribe"]]);
+const show = (element) =>
+  act(async () => {
+    if (page) page.update(element);
+    else page = create(element);
+  });
+const shown = () => [page.toJSON()].flat();
+const provided = (...panels) => h(StrictMode, null, h(GroupProvider, { client }, ...panels));
 
-  const members = { m: { columns: ["x"], rows: [[7]] } };
-  await act(() => socket.receive({ op: "snapshot", id, revision: 1, time: 1, members }));
-  await act(() => page.update(show(1)));
-  expect([page.toJSON(), ops()]).toEqual(["1: 7", []]);
+function Alone({ x, query = "Q" }) {
+  const { state, error } = useGroup(client, { m: { query, params: { x } } });
+  return (
+    error?.code ?? (state ? `${state.members.m.rows}${state.live ? "" : " stale"}` : "loading")
+  );
+}
 
-  await act(() => page.update(show(2)));
-  const next = socket.sent[1].id;
-  expect([page.toJSON(), ops()]).toEqual(["loading", ["unsubscribe", "subscribe"]]);
+const Status = () => useConnection().status;
 
-  await act(async () => socket.receive({ op: "error", id: next, code: "bad_query", message: "" }));
-  expect(page.toJSON()).toBe("bad_query");
-  client.close();
+let optimistic;
+
+function Panel({ x, query = "Q", paused }) {
+  const result = useQuery(query, { x }, { paused });
+  const { rows, revision, live, error } = result;
+  ({ optimistic } = result);
+  if (error || !rows) return error?.code ?? "loading";
+  return `${rows.map((row) => row.x)}@${revision}${live ? "" : " stale"}`;
+}
+
+const panel = (x, more) => h(Panel, { key: x, x, ...more });
+
+test("without a provider, the hook follows its members by value", async () => {
+  await show(h(Alone, { x: 1 }));
+  expect([shown(), await serve(), shown()]).toEqual([["loading"], ["subscribe"], ["1"]]);
+  await show(h(Alone, { x: 1 }));
+  expect(await serve()).toEqual([]);
+  await show(h(Alone, { x: 2 }));
+  expect([shown(), await serve(), shown()]).toEqual([["1 stale"], ["modify"], ["2"]]);
+  await show(h(Alone, { x: 2, query: "BAD" }));
+  await serve();
+  expect(shown()).toEqual(["bad_query"]);
+});
+
+test("a group that was closed while hidden is not shown as live", async () => {
+  const hidden = (mode) => h(Activity, { mode }, h(Alone, { x: 1 }));
+  await show(hidden("visible"));
+  await serve();
+  await show(hidden("hidden"));
+  expect(await serve()).toEqual(["unsubscribe"]);
+  await show(hidden("visible"));
+  expect([shown(), await serve(), shown()]).toEqual([["loading"], ["subscribe"], ["1"]]);
+});
+
+test("components share one group, and equal queries one member", async () => {
+  await show(provided(panel(1), panel(2), panel(1, { key: "twin" }), h(Alone, { x: 2 })));
+  expect([await serve(), shown()]).toEqual([["subscribe"], ["1@2", "2@2", "1@2", "2"]]);
+  expect(Object.keys(group.members)).toHaveLength(2);
+  await show(provided(panel(1), panel(3)));
+  expect([shown(), await serve(), shown()]).toEqual([
+    ["1@2", "loading"],
+    ["modify"],
+    ["1@3", "3@3"],
+  ]);
+  expect(Object.keys(group.members)).toHaveLength(2);
+  await show(provided());
+  expect(await serve()).toEqual(["unsubscribe"]);
+});
+
+test("a refused query fails only its component, at the start and later", async () => {
+  const bad = (x) => panel(x, { query: "BAD" });
+  await show(provided(panel(1), bad(2), panel(3)));
+  await serve();
+  expect(shown()).toEqual([`1@${revision}`, "bad_query", `3@${revision}`]);
+  await show(provided(panel(1), panel(4), bad(5), panel(6)));
+  await serve();
+  expect(shown()).toEqual([`1@${revision}`, `4@${revision}`, "bad_query", `6@${revision}`]);
+});
+
+test("a group that a node ends is opened again", async () => {
+  await show(provided(panel(1)));
+  await serve();
+  await receive({ op: "error", id: group.id, code: "too_expensive", message: "" });
+  expect(shown()).toEqual(["1@2 stale"]);
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  expect([await serve(), shown()]).toEqual([["subscribe"], ["1@3"]]);
+});
+
+test("while parameters change, the old rows stay, stale, at the group's revision", async () => {
+  const search = (x) => provided(panel(0), panel(x, { key: "search" }));
+  await show(search("a"));
+  await serve();
+  await show(search("ab"));
+  await show(search("abc"));
+  await push("delta", {});
+  expect(shown()).toEqual(["0@3", "a@3 stale"]);
+  await serve(1);
+  expect(shown()).toEqual(["0@4", "ab@4 stale"]);
+  await serve();
+  expect(shown()).toEqual(["0@5", "abc@5"]);
+});
+
+test("a paused query leaves the group, and keeps its rows until they are back", async () => {
+  const pausing = (paused) => provided(panel(0), panel(1, { paused }));
+  await show(pausing(false));
+  await serve();
+  await show(pausing(true));
+  expect([await serve(), shown()]).toEqual([["modify"], ["0@3", "1@2 stale"]]);
+  expect(Object.keys(group.members)).toHaveLength(1);
+  await show(pausing(false));
+  await push("delta", {});
+  expect([shown()[1], await serve(), shown()]).toEqual(["1@2 stale", ["modify"], ["0@5", "1@5"]]);
+});
+
+test("a bad parameter and a closed client are errors, and the connection is named", async () => {
+  await show(provided(h(Status), panel(1), panel(new Date(), { key: "date" })));
+  await serve();
+  expect(shown()).toEqual(["connected", "1@2", "bad_request"]);
+  await act(async () => client.close());
+  expect(shown()).toEqual(["closed", "unavailable", "bad_request"]);
+  await show(h(Alone, { x: 1 }));
+  expect(shown()).toEqual(["unavailable"]);
+});
+
+test("an optimistic edit drops out at its commit's revision, or when the commit fails", async () => {
+  await show(provided(panel(1)));
+  await serve();
+  const edit = (rows) => [...rows, { x: "mine" }];
+  await act(async () => void optimistic(Promise.resolve({ revision: 4 }), edit));
+  await push("delta", {});
+  expect([shown(), await serve()]).toEqual([["1,mine@3"], ["sync"]]);
+  await push("delta", {});
+  expect(shown()).toEqual(["1@4"]);
+  let refuse;
+  await act(async () => void optimistic(new Promise((_, reject) => (refuse = reject)), edit));
+  expect(shown()).toEqual(["1,mine@4"]);
+  await act(async () => refuse(new Error("guard_failed")));
+  expect(shown()).toEqual(["1@4"]);
 });

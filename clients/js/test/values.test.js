@@ -8,6 +8,17 @@ test("numbers that JSON would lose make the round trip", () => {
   expect(decode(encode({ values }))).toEqual({ values });
 });
 
+test("a whole number is a double in a property or a parameter, and an integer elsewhere", () => {
+  const change = { put: ["Truck", 17], set: { tons: 12, at: [1, 1.5], n: 3n }, add: { km: -2 } };
+  expect(encode({ seq: 1, do: [change] })).toBe(
+    '{"seq":1,"do":[{"put":["Truck",17],"set":{"tons":12.0,"at":[1.0,1.5],"n":{"$int":"3"}},"add":{"km":-2.0}}]}',
+  );
+  const members = { m: { params: { cap: 24, box: { w: 2 } } } };
+  for (const request of [{ members }, { set: members }]) {
+    expect(encode({ min: 5, ...request })).toMatch(/^{"min":5,.*{"cap":24.0,"box":{"w":2.0}}/);
+  }
+});
+
 test("a map that only looks like a wrapped number stays a map", () => {
   const maps = [{ $int: "many" }, { $double: "x" }, { $int: "1", other: 2 }];
   expect(decode(JSON.stringify({ maps }))).toEqual({ maps });

@@ -31,13 +31,32 @@ public record GroupState(
    * @throws AbreastException if the member's query fails on the data at this revision
    */
   public List<List<@Nullable Object>> rows(String member) {
-    return switch (members.get(member)) {
-      case Rows rows -> rows.rows();
-      case Failure failure -> throw new AbreastException(failure);
-      case null ->
-          throw new IllegalArgumentException(
-              "there is no member \"" + member + "\" among " + members.keySet());
-    };
+    return result(member).rows();
+  }
+
+  /**
+   * The rows of one member, as records. Each component takes the column of its name, or else the
+   * only one, such as {@code t.id}, that ends in it.
+   *
+   * @throws AbreastException if the member's query fails on the data at this revision
+   * @throws IllegalArgumentException if a component has no column, or a value doesn't fit it
+   */
+  public <T extends Record> List<T> records(String member, Class<T> type) {
+    Rows result = result(member);
+    var mapper = new RecordMapper<>(type, result.columns());
+    return result.rows().stream().map(mapper::map).toList();
+  }
+
+  private Rows result(String member) {
+    MemberResult result = members.get(member);
+    if (result instanceof Rows rows) {
+      return rows;
+    }
+    if (result instanceof Failure failure) {
+      throw new AbreastException(failure);
+    }
+    throw new IllegalArgumentException(
+        "there is no member \"" + member + "\" among " + members.keySet());
   }
 
   GroupState withStaleReason(@Nullable String reason) {

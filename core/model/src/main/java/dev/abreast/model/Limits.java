@@ -11,7 +11,7 @@ public final class Limits {
   /** Counts the edges that match the pattern of each guard that also asks for values. */
   public static final int EDGES_COMPARED_IN_COMMIT = 30_000_000;
 
-  public static final int MEMBERS_IN_GROUP = 64;
+  public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 
   /** The UTF-8 length of a label, an edge type, a property name or a writer. */

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 record Document(List<Example> examples) {
   private static final Pattern FENCED =
       Pattern.compile("^```(\\w+) ?([^\\n]*)\\n(.*?)^```$", Pattern.DOTALL | Pattern.MULTILINE);
+  private static final Pattern PORT = Pattern.compile("(?<=:|--port )(740[036]|8000)\\b");
 
   /**
    * {@code mark} is what follows the language: {@code file=NAME}, {@code background} or nothing.
@@ -17,10 +18,13 @@ record Document(List<Example> examples) {
   record Example(String language, String mark, String text) {}
 
   static Document read(String page, int nodePort, int pagePort) throws IOException {
+    // In one pass, since a free port may itself be one that the manual names.
     String text =
-        Files.readString(Shell.ROOT.resolve(page))
-            .replace(":7400", ":" + nodePort)
-            .replace(":8000", ":" + pagePort);
+        PORT.matcher(Files.readString(Shell.ROOT.resolve(page)))
+            .replaceAll(found -> {
+              int named = Integer.parseInt(found.group());
+              return Integer.toString(named == 8000 ? pagePort : nodePort + named - 7400);
+            });
     return new Document(
         FENCED
             .matcher(text)

@@ -83,20 +83,30 @@ class InstalledTest extends InShell {
     follow(Document.read("docs/tutorial.md", port, pagePort));
     shell
         .start(
-            Path.of(System.getProperty("java.home"), "bin/jwebserver"),
-            "-p",
-            pagePort,
-            "-d",
-            shell.folder)
-        .awaitOutput("URL");
-    shell
-        .start(
             "node",
             JS.resolve("browser/shows.js"),
             "http://localhost:" + pagePort,
             "101: Harbour",
             "102: Old Town")
         .result();
+  }
+
+  @Test
+  void separateComponentsNeverShowDifferentRevisions() throws Exception {
+    requireJavaScriptTools();
+    run("abreast cluster --dir data --voters 1 -- --allow-origin http://127.0.0.1:" + pagePort)
+        .awaitOutput("ready");
+    Path built = shell.folder.resolve("page");
+    shell
+        .start("node", JS.resolve("browser/panels.js"), "127.0.0.1:" + port, pagePort, built)
+        .result();
+  }
+
+  @Test
+  void aResultDoesNotDependOnWhetherAJavaScriptNumberIsWhole() throws Exception {
+    requireJavaScriptTools();
+    run("abreast cluster --dir data --voters 1").awaitOutput("ready");
+    shell.start("node", JS.resolve("test/numbers-on-a-node.js"), "127.0.0.1:" + port).result();
   }
 
   /** Runs each shell example. A text example is what the one before it must have printed. */

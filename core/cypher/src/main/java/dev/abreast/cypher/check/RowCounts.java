@@ -8,6 +8,7 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.ValueType;
@@ -64,7 +65,8 @@ final class RowCounts {
 
   Long of(String clause, Expr count, Position position) {
     try {
-      return checked(clause, compute(count), position);
+      // A whole float counts, since JavaScript sends every number as a float.
+      return checked(clause, Equality.groupKey(compute(count)), position);
     } catch (QueryError e) {
       throw position.bad(clause + ": " + e.getMessage());
     }

@@ -152,9 +152,16 @@ public enum ScalarFunction {
       values[i] = argument;
     }
     for (int i = 0; i < values.length; i++) {
-      if (!parameters.get(i).contains(ValueType.of(values[i]))) {
-        throw QueryError.needs(label, parameters.get(i).toString(), values[i]);
+      Types wanted = parameters.get(i);
+      if (wanted.contains(ValueType.of(values[i]))) {
+        continue;
       }
+      // A whole float serves as a count or a position, since JavaScript sends no other numbers.
+      boolean needsInteger = wanted.contains(ValueType.INTEGER) && this != TO_BOOLEAN;
+      if (!needsInteger || !(Equality.groupKey(values[i]) instanceof Long n)) {
+        throw QueryError.needs(label, wanted.toString(), values[i]);
+      }
+      values[i] = n;
     }
     return compute(new Arguments(this, values, graph));
   }

@@ -1,0 +1,258 @@
+/** @import { Client, Group } from "./client.js" */
+/** @import { Timer } from "./messages.js" */
+/** @import { GroupState, Member, MemberResult } from "./types.js" */
+import { AbreastError, isTransient } from "./error.js";
+import { CLOSED } from "./session.js";
+
+const RETRY_MS = 1000;
+
+/**
+ * One component's members: for each of its names, the member as JSON, which is its key.
+ * @typedef {ReadonlyMap<string, string>} Want
+ */
+
+/**
+ * Everything that components render from. Results and refusals are by key.
+ * @typedef {object} Snapshot
+ * @property {GroupState} [state]
+ * @property {ReadonlyMap<string, MemberResult>} results
+ * @property {ReadonlyMap<string, AbreastError>} refusals
+ * @property {AbreastError} [error] why the client can watch nothing
+ */
+
+/** @type {Snapshot} */
+const EMPTY = { results: new Map(), refusals: new Map() };
+
+/**
+ * Gathers the members that many components want into one group, and changes it as they come and go.
+ *
+ * Changes go one at a time, each with all that has changed since the last. A node refuses a change
+ * whole, so a refused one is halved until the member at fault stands alone.
+ */
+export class SharedGroup {
+  #snapshot = EMPTY;
+  /** @type {Set<() => void>} */
+  #listeners = new Set();
+  /** @type {Set<Want>} */
+  #wants = new Set();
+  /** @type {Group | undefined} */
+  #group;
+  /**
+   * The names of the members that the group has or is about to have, by key.
+   * @type {Map<string, string>}
+   */
+  #names = new Map();
+  #mostAdded = Infinity;
+  #isChanging = false;
+  #isScheduled = false;
+  /** @type {Timer} */
+  #retry;
+  /** @type {(() => void) | undefined} */
+  #stopListening;
+
+  /** @param {Client} client */
+  constructor(client) {
+    this.client = client;
+  }
+
+  getSnapshot = () => this.#snapshot;
+
+  /** @param {() => void} listener */
+  subscribe = (listener) => {
+    this.#listeners.add(listener);
+    return () => void this.#listeners.delete(listener);
+  };
+
+  /**
+   * Keeps these members in the group until the returned function is called.
+   * @param {Want} want
+   */
+  hold(want) {
+    this.#wants.add(want);
+    this.#schedule();
+    return () => {
+      this.#wants.delete(want);
+      this.#schedule();
+    };
+  }
+
+  /**
+   * Whether the group has these members, or is about to.
+   * @param {Want} want
+   */
+  has(want) {
+    return [...want.values()].every((key) => this.#names.has(key));
+  }
+
+  /**
+   * Asks for a state at this revision or later, even if no member has changed.
+   * @param {number} revision
+   */
+  sync(revision) {
+    this.#group?.sync(revision).catch(() => {});
+  }
+
+  /** All the mounts and unmounts of one render make one change. */
+  #schedule() {
+    if (this.#isScheduled) return;
+    this.#isScheduled = true;
+    queueMicrotask(() => {
+      this.#isScheduled = false;
+      if (this.#wants.size === 0) this.#stop();
+      else if (!this.#isChanging) this.#change();
+    });
+  }
+
+  #stop() {
+    this.#forgetGroup();
+    this.#stopListening?.();
+    this.#stopListening = undefined;
+    this.#publish(EMPTY);
+  }
+
+  #forgetGroup() {
+    clearTimeout(this.#retry);
+    this.#group?.close();
+    this.#group = undefined;
+    this.#names.clear();
+    this.#isChanging = false;
+  }
+
+  #change() {
+    this.#stopListening ??= this.client.onConnection(({ status }) => {
+      if (status === "closed") this.#update({ error: new AbreastError(CLOSED) });
+      if (status !== "connected" || !this.#snapshot.error) return;
+      this.#update({ error: undefined });
+      this.#schedule();
+    });
+    if (this.#snapshot.error) return;
+    const wanted = this.#wanted();
+    const drop = [...this.#names].filter(([key]) => !wanted.has(key));
+    const added = [...wanted].filter(([key]) => !this.#names.has(key)).slice(0, this.#mostAdded);
+    if (added.length === 0) this.#mostAdded = Infinity;
+    const isEmptyWanted = [...this.#wants].some(({ size }) => size === 0);
+    if (added.length + drop.length === 0 && (this.#group || !isEmptyWanted)) return;
+
+    const taken = new Set(this.#names.values());
+    /** @type {[string, Member][]} */
+    const set = added.map(([key, given]) => {
+      let name = given;
+      for (let n = taken.size; taken.has(name); n++) name = `${given}#${n}`;
+      taken.add(name);
+      this.#names.set(key, name);
+      return [name, JSON.parse(key)];
+    });
+    this.#isChanging = true;
+    const keys = added.map(([key]) => key);
+    if (this.#group) void this.#modify(this.#group, Object.fromEntries(set), keys, new Map(drop));
+    else this.#open(Object.fromEntries(set), keys);
+  }
+
+  /** The name first given to each key that is wanted. A refusal lasts while its key is wanted. */
+  #wanted() {
+    const { refusals } = this.#snapshot;
+    /** @type {Map<string, string>} */
+    const wanted = new Map();
+    /** @type {Map<string, AbreastError>} */
+    const kept = new Map();
+    for (const want of this.#wants) {
+      const refused = [...want.values()].filter((key) => refusals.has(key));
+      for (const key of refused) kept.set(key, /** @type {AbreastError} */ (refusals.get(key)));
+      if (refused.length > 0) continue;
+      for (const [name, key] of want) wanted.set(key, wanted.get(key) ?? name);
+    }
+    if (kept.size < refusals.size) this.#update({ refusals: kept });
+    return wanted;
+  }
+
+  /**
+   * @param {Record<string, Member>} members
+   * @param {string[]} keys
+   */
+  #open(members, keys) {
+    let hasState = false;
+    /** @param {GroupState} state */
+    const onState = (state) => {
+      const held = [...this.#names].filter(([, name]) => Object.hasOwn(state.members, name));
+      const results = held.map(([key, name]) => /** @type {const} */ ([key, state.members[name]]));
+      this.#update({ state, results: /** @type {Snapshot["results"]} */ (new Map(results)) });
+      if (!hasState) this.#changed();
+      hasState = true;
+    };
+    /** @type {Group | undefined} */
+    let group;
+    /** @param {AbreastError} error */
+    const onError = (error) => {
+      if (group !== this.#group) return;
+      this.#forgetGroup();
+      if (["closed", "refused"].includes(this.client.connection.status)) this.#update({ error });
+      // An error that ends a working group doesn't say whose it is. Opening it again finds out.
+      else if (hasState) this.#changeLater();
+      else this.#refused(keys, error);
+    };
+    try {
+      group = this.#group = this.client.watch(members, onState, onError);
+    } catch (error) {
+      onError(/** @type {AbreastError} */ (error));
+    }
+  }
+
+  /**
+   * @param {Group} group
+   * @param {Record<string, Member>} set
+   * @param {string[]} keys those of `set`
+   * @param {Map<string, string>} drop names, by key
+   */
+  async #modify(group, set, keys, drop) {
+    const error = await group.modify({ set, drop: [...drop.values()] }).then(
+      () => undefined,
+      (/** @type {AbreastError} */ refusal) => refusal,
+    );
+    if (group !== this.#group || group.error) return;
+    for (const key of error ? keys : drop.keys()) this.#names.delete(key);
+    if (!error) this.#changed();
+    else if (isTransient(error) || keys.length === 0) this.#changeLater();
+    else this.#refused(keys, error);
+  }
+
+  #changed() {
+    this.#mostAdded *= 2;
+    this.#isChanging = false;
+    this.#schedule();
+  }
+
+  /**
+   * @param {string[]} keys those that a change would have added
+   * @param {AbreastError} error
+   */
+  #refused(keys, error) {
+    const [only, ...others] = keys;
+    if (only === undefined) {
+      this.#update({ error });
+    } else if (others.length === 0) {
+      this.#update({ refusals: new Map(this.#snapshot.refusals).set(only, error) });
+    }
+    this.#mostAdded = Math.max(1, Math.floor(keys.length / 2));
+    this.#isChanging = false;
+    this.#schedule();
+  }
+
+  #changeLater() {
+    this.#isChanging = true;
+    this.#retry = setTimeout(() => {
+      this.#isChanging = false;
+      this.#schedule();
+    }, RETRY_MS);
+  }
+
+  /** @param {Partial<Snapshot>} change */
+  #update(change) {
+    this.#publish({ ...this.#snapshot, ...change });
+  }
+
+  /** @param {Snapshot} snapshot */
+  #publish(snapshot) {
+    this.#snapshot = snapshot;
+    for (const listener of [...this.#listeners]) listener();
+  }
+}
