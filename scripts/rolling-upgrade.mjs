@@ -1,0 +1,236 @@
+#!/usr/bin/env node
+// Upgrades three voters and two replicas from an older release to this one, a node at a time and
+// under load, and checks that nothing is lost. On the way, each release copies a checkpoint from
+// the other, and each leads the other. It uses 15 ports from PORT, and takes about two minutes.
+//   scripts/rolling-upgrade.mjs OLD_LAUNCHER [PORT [NEW_LAUNCHER]]
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { connect } from "../clients/js/src/node.js";
+
+const OWN_LAUNCHER = fileURLToPath(new URL("../abreast", import.meta.url));
+const [oldLauncher, port = "17400", newLauncher = OWN_LAUNCHER] = process.argv.slice(2);
+const LANES = 16;
+const PATIENCE_MS = 90_000;
+
+/** @typedef {{ ready: boolean, role: string, revision: number, feature_level?: number }} Status */
+
+/**
+ * @param {string} what
+ * @param {() => Promise<unknown> | unknown} condition
+ */
+async function until(what, condition) {
+  const end = Date.now() + PATIENCE_MS;
+  while (!(await condition())) {
+    assert(Date.now() < end, `waited in vain for ${what}`);
+    await sleep(100);
+  }
+}
+
+/** @param {number} index */
+const addressOf = (index) => `127.0.0.1:${Number(port) + 3 * index}`;
+
+class Node {
+  launcher = oldLauncher;
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  #process;
+
+  /** @param {string} folder @param {number} index */
+  constructor(folder, index) {
+    this.address = addressOf(index);
+    this.url = `http://${this.address}`;
+    this.data = join(folder, `node${index}`);
+  }
+
+  /** @returns {Promise<Status | undefined>} */
+  async status() {
+    const answer = fetch(`${this.url}/v1/status`, { signal: AbortSignal.timeout(3000) });
+    return answer.then((response) => response.json()).catch(() => undefined);
+  }
+
+  log() {
+    return readFileSync(`${this.data}.log`, "utf8");
+  }
+
+  async start() {
+    const voters = [0, 1, 2].map(addressOf).join();
+    const options = ["--data", this.data, "--listen", this.address, "--voters", voters];
+    const log = openSync(`${this.data}.log`, "a");
+    const env = { ABREAST_JAVA_OPTS: "-Xmx768m", ...process.env };
+    this.#process = spawn(this.launcher, ["node", ...options], { stdio: [0, log, log], env });
+    await until(`${this.address} to be ready`, async () => (await this.status())?.ready);
+  }
+
+  /** @param {NodeJS.Signals} signal */
+  async stop(signal) {
+    if (this.#process?.kill(signal)) await once(this.#process, "exit");
+  }
+
+  /** Restarts the node under load, on its own folder or an empty one. */
+  async restart({ launcher = this.launcher, empty = false } = {}) {
+    const release = launcher === oldLauncher ? "old" : "new";
+    console.log(`${this.address} restarts on the ${release} release${empty ? ", empty" : ""}`);
+    await this.stop("SIGTERM");
+    if (empty) rmSync(this.data, { recursive: true });
+    this.launcher = launcher;
+    await this.start();
+    await sleep(1500);
+  }
+}
+
+/** Writers that keep one vertex for each commit, and a console that checks what they keep equal. */
+class Load {
+  /** @type {Map<number, number>} The revision of each acknowledged commit, by its number. */
+  acknowledged = new Map();
+  /** @type {string[]} */
+  violations = [];
+  #sent = 0;
+  #running = true;
+  #watched = 0;
+
+  /** @param {string[]} urls */
+  constructor(urls) {
+    this.clients = urls.map((_, i) => connect([...urls.slice(i), ...urls.slice(0, i)]));
+    const members = {
+      counted: { query: "MATCH (c:Commit) RETURN count(c)" },
+      added: { query: "MATCH (t:Total) RETURN sum(t.n)" },
+    };
+    for (const client of this.clients) {
+      let last = 0;
+      client.watch(members, ({ revision, members: { counted, added } }) => {
+        if (revision < last || counted.rows[0][0] !== added.rows[0][0]) {
+          this.violations.push(`after ${last}, ${revision} has ${counted.rows} and ${added.rows}`);
+        }
+        last = revision;
+        this.#watched = Math.max(this.#watched, revision);
+      });
+    }
+    this.lanes = Array.from({ length: LANES }, (_, lane) => this.#write(lane));
+  }
+
+  /** @param {number} lane */
+  async #write(lane) {
+    const client = this.clients[lane % this.clients.length];
+    while (this.#running) {
+      const number = ++this.#sent;
+      const [commit, total] = [["Commit", number], ["Total", lane]];
+      // The text fills the log, so that checkpoints are written often.
+      const text = String(number).padEnd(4000, "é");
+      const changes = [
+        { put: commit },
+        { put: total, add: { n: 1 } },
+        { link: [commit, "IN", total, `key${number % 3}`], set: { number } },
+        { put: ["Note", number % 500], set: { text } },
+        { link: [["Note", number % 500], "ABOUT", commit] },
+        { delete: ["Note", (number + 250) % 500] },
+      ];
+      await client.commit({ if: [{ absent: commit }], do: changes }).then(
+        ({ revision }) => this.acknowledged.set(number, revision),
+        (error) => this.violations.push(`commit ${number}: ${error.code}: ${error.message}`),
+      );
+      await sleep(2);
+    }
+  }
+
+  async stop() {
+    this.#running = false;
+    await Promise.all(this.lanes);
+    const { size } = this.acknowledged;
+    await until("the consoles", () => this.#watched >= size).finally(() => {
+      for (const client of this.clients) client.close();
+    });
+  }
+}
+
+/** @param {Node[]} nodes */
+async function levelsOf(nodes) {
+  return Promise.all(nodes.map(async (node) => (await node.status())?.feature_level));
+}
+
+/** @param {Node[]} voters @param {string} launcher */
+async function handLeadTo(voters, launcher) {
+  await until("a leader of the right release", async () => {
+    const statuses = await Promise.all(voters.map((voter) => voter.status()));
+    const leader = voters[statuses.findIndex((status) => status?.role === "leader")];
+    if (leader && leader.launcher !== launcher) await leader.restart();
+    return leader?.launcher === launcher;
+  });
+}
+
+/** @param {Node[]} nodes */
+async function upgrade(nodes) {
+  const voters = nodes.slice(0, 3);
+  const [first, second, third, replica, straggler] = nodes;
+  await until("a checkpoint on each voter", () =>
+    voters.every((voter) => voter.log().match(/Wrote an? /g)?.length >= 2),
+  );
+  await replica.restart({ launcher: newLauncher });
+  await first.restart({ launcher: newLauncher });
+  await handLeadTo(voters, oldLauncher);
+  await first.restart({ empty: true });
+  await second.restart({ launcher: newLauncher });
+  await handLeadTo(voters, newLauncher);
+  await third.restart({ empty: true });
+  await straggler.restart({ empty: true });
+  const [before] = await levelsOf([first]);
+  await third.restart({ launcher: newLauncher });
+  await until("the level to rise", async () =>
+    (await levelsOf([...voters, replica])).every((level) => level > before),
+  );
+  await until("the old replica to say why it stops", () => /has format/.test(straggler.log()));
+  await straggler.restart({ launcher: newLauncher });
+}
+
+/** @param {Node[]} nodes @param {Load} load */
+async function check(nodes, { acknowledged, violations }) {
+  assert.deepEqual(violations, []);
+  assert.equal(new Set(acknowledged.values()).size, acknowledged.size, "a revision was repeated");
+  const exports = new Set();
+  for (const node of nodes) {
+    const file = `${node.data}.jsonl`;
+    const { status } = spawnSync(newLauncher, ["export", file, "--url", node.url]);
+    assert.equal(status, 0, `could not export from ${node.address}`);
+    exports.add(readFileSync(file, "utf8").split("\n").sort().join("\n"));
+    const client = connect(node.url, { followHints: false });
+    const { members } = await client.query({
+      ids: { query: "MATCH (c:Commit) RETURN count(c), max(c.id)" },
+      added: { query: "MATCH (t:Total) RETURN sum(t.n)" },
+    });
+    client.close();
+    assert.deepEqual([...members.ids.rows[0], ...members.added.rows[0]], Array(3).fill(acknowledged.size));
+  }
+  assert.equal(exports.size, 1, "the nodes hold different graphs");
+}
+
+assert(oldLauncher, "usage: scripts/rolling-upgrade.mjs OLD_LAUNCHER [PORT [NEW_LAUNCHER]]");
+// A launcher in a checkout builds it first.
+for (const launcher of [oldLauncher, newLauncher]) {
+  assert.equal(spawnSync(launcher, ["--version"], { stdio: "inherit" }).status, 0);
+}
+const folder = mkdtempSync(join(tmpdir(), "abreast-upgrade-"));
+const nodes = [0, 1, 2, 3, 4].map((index) => new Node(folder, index));
+// Even after an uncaught error, no node outlives this process.
+process.on("exit", () => Promise.all(nodes.map((node) => node.stop("SIGKILL"))));
+try {
+  await Promise.all(nodes.map((node) => node.start()));
+  const load = new Load(nodes.map((node) => node.url));
+  await upgrade(nodes);
+  await load.stop();
+  await check(nodes, load);
+  console.log("Every node is killed, and starts from its files of both levels");
+  await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
+  await Promise.all(nodes.map((node) => node.start()));
+  await check(nodes, load);
+  console.log(`All ${load.acknowledged.size} commits applied once, and are on every node.`);
+} catch (failure) {
+  console.error(failure, `\nThe nodes' folders and logs are in ${folder}`);
+  process.exitCode = 1;
+}
+await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
+if (!process.exitCode) rmSync(folder, { recursive: true });
+process.exit();
