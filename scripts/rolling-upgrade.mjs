@@ -118,7 +118,10 @@ class Load {
     const client = this.clients[lane % this.clients.length];
     while (this.#running) {
       const number = ++this.#sent;
-      const [commit, total] = [["Commit", number], ["Total", lane]];
+      const [commit, total] = [
+        ["Commit", number],
+        ["Total", lane],
+      ];
       // The text fills the log, so that checkpoints are written often.
       const text = String(number).padEnd(4000, "é");
       const changes = [
@@ -195,14 +198,27 @@ async function check(nodes, { acknowledged, violations }) {
     const file = `${node.data}.jsonl`;
     const { status } = spawnSync(newLauncher, ["export", file, "--url", node.url]);
     assert.equal(status, 0, `could not export from ${node.address}`);
-    exports.add(readFileSync(file, "utf8").split("\n").sort().join("\n"));
+    // Each node exports in an order of its own.
+    const changes = readFileSync(file, "utf8")
+      .trim()
+      .split("\n")
+      .flatMap((line) => JSON.parse(line).do);
+    exports.add(
+      changes
+        .map((change) => JSON.stringify(change))
+        .sort()
+        .join(),
+    );
     const client = connect(node.url, { followHints: false });
     const { members } = await client.query({
       ids: { query: "MATCH (c:Commit) RETURN count(c), max(c.id)" },
       added: { query: "MATCH (t:Total) RETURN sum(t.n)" },
     });
     client.close();
-    assert.deepEqual([...members.ids.rows[0], ...members.added.rows[0]], Array(3).fill(acknowledged.size));
+    assert.deepEqual(
+      [...members.ids.rows[0], ...members.added.rows[0]],
+      Array(3).fill(acknowledged.size),
+    );
   }
   assert.equal(exports.size, 1, "the nodes hold different graphs");
 }

@@ -141,6 +141,15 @@ public final class CommitCodec {
         : outcome;
   }
 
+  /** The writer that an encoded commit names, or null. */
+  public static @Nullable String writerOf(byte[] commit) {
+    Bytes in = new Bytes(0).wrap(commit).seek(start(commit) + 1);
+    if ((in.readByte() & HAS_DEADLINE) != 0) {
+      in.readLong();
+    }
+    return hasRetryKey(commit) ? in.readString() : null;
+  }
+
   /** The number of the lowest feature level at which an encoded commit can be applied. */
   public static int levelNeeded(byte[] commit) {
     return start(commit) == 0 ? 1 : (int) -new Bytes(0).wrap(commit).longAt(2);

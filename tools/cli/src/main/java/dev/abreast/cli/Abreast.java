@@ -39,6 +39,7 @@ import picocli.CommandLine.TypeConversionException;
       ViewsCommand.class,
       VotersCommand.class,
       RecoverCommand.class,
+      SetAsideCommand.class,
       TokenCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,

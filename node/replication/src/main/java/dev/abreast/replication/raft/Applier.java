@@ -196,12 +196,25 @@ final class Applier extends StateMachineAdapter {
       ticket.proposal.onCommitted();
     }
     if (!OwnEntry.is(entry)) {
-      machine.apply(entry, ticket == null ? null : ticket.proposal);
+      applyToMachine(position.index(), entry, ticket == null ? null : ticket.proposal);
     }
     applied = position;
     // Otherwise reads and the log's memory would wait for the end of a long run of entries.
     entries.commit();
     schedule.onApplied(LogRecord.HEADER_BYTES + entry.limit(), System.nanoTime() - startNanos);
+  }
+
+  private void applyToMachine(long index, ByteBuffer entry, @Nullable Proposal proposal)
+      throws IOException {
+    try {
+      machine.apply(entry, proposal, () -> disk.appliedMark().raise(index));
+    } catch (RuntimeException | Error e) {
+      LOG.error(
+          "Cannot apply log entry {}. If it halts every voter, see `abreast set-aside --help`.",
+          index);
+      disk.appliedMark().seal();
+      throw e;
+    }
   }
 
   private void join(@Nullable String clusterId) throws IOException {

@@ -49,7 +49,7 @@ public final class Founding {
       for (long i = disk.checkpointPosition().index() + 1; i <= disk.position().index(); i++) {
         LogEntry entry = Objects.requireNonNull(disk.log().read(i));
         if (!LogRecord.isConfiguration(entry) && !OwnEntry.is(entry.getData())) {
-          machine.apply(entry.getData().slice(), null);
+          machine.apply(entry.getData().slice(), null, () -> {});
         }
       }
       return disk.damage();

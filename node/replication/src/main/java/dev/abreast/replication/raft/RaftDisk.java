@@ -26,6 +26,7 @@ final class RaftDisk implements Closeable {
   private final DataFolder folder;
   private final SegmentLog log;
   private final VoteFile vote;
+  private final AppliedMark appliedMark;
   private final @Nullable String damage;
   private long firstDamagedCheckpoint = Long.MAX_VALUE;
   private volatile @Nullable SnapshotMeta checkpoint;
@@ -40,6 +41,7 @@ final class RaftDisk implements Closeable {
     LogScan scan = LogScan.of(files, checkpointPosition());
     log = new SegmentLog(files, scan, onFatal);
     vote = openVote(folder);
+    appliedMark = new AppliedMark(files);
     if (checkpointDamage != null && scan.damage() == null && !scan.kept().isEmpty()) {
       LOG.warn("{}. The files before it and the log hold all that it did.", checkpointDamage);
       checkpointDamage = null;
@@ -95,6 +97,10 @@ final class RaftDisk implements Closeable {
     return log;
   }
 
+  AppliedMark appliedMark() {
+    return appliedMark;
+  }
+
   VoteFile vote() {
     return vote;
   }
@@ -148,5 +154,6 @@ final class RaftDisk implements Closeable {
   public void close() throws IOException {
     log.close();
     vote.close();
+    appliedMark.close();
   }
 }

@@ -211,6 +211,7 @@ public final class RaftNode implements AutoCloseable {
   private void takePart(RaftDisk disk, Admission asking, RestartRules.Admit terms)
       throws IOException, InterruptedException {
     disk.repair();
+    disk.appliedMark().start(Math.max(terms.floor().index(), disk.position().index()));
     disk.vote().vote(Math.max(terms.term(), disk.vote().term()), config.self().toString());
     if (!Position.FOUNDING.isBelow(terms.floor())) {
       // A cluster that has not begun has nothing that this voter could have lost.

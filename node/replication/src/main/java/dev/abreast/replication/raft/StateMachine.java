@@ -18,8 +18,9 @@ public interface StateMachine {
    * Applies a committed entry.
    *
    * @param proposal the one given with the entry, if this voter proposed it and has led since
+   * @param beforeShowing to be run once the entry has applied, before anyone can see what it did
    */
-  void apply(ByteBuffer entry, @Nullable Proposal proposal);
+  void apply(ByteBuffer entry, @Nullable Proposal proposal, Runnable beforeShowing);
 
   Capture capture();
 

@@ -1,6 +1,7 @@
 package dev.abreast.replication.voter;
 
 import dev.abreast.graph.Applied;
+import dev.abreast.graph.Block;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
@@ -35,6 +36,11 @@ final class GraphMachine implements StateMachine {
     this.options = options;
     this.listener = listener;
     stored = new StoredGraph(new Graph(options, FeatureLevel.ONE));
+  }
+
+  /** For a command that works on a stopped voter's folder. */
+  static GraphMachine offline() {
+    return new GraphMachine(GraphOptions.DEFAULT, new Unheard(), () -> {});
   }
 
   @Override
@@ -76,17 +82,17 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
-  public void apply(ByteBuffer bytes, @Nullable Proposal proposal) {
+  public void apply(ByteBuffer bytes, @Nullable Proposal proposal, Runnable beforeShowing) {
     if (proposal instanceof Batcher.Batch own) {
-      own.answer(apply(own.entry()).outcomes());
+      own.answer(apply(own.entry(), beforeShowing).outcomes());
     } else {
-      apply(Entry.decode(bytes));
+      apply(Entry.decode(bytes), beforeShowing);
     }
   }
 
-  private Applied apply(Entry entry) {
+  private Applied apply(Entry entry, Runnable beforeShowing) {
     FeatureLevel level = graph().level();
-    Applied applied = graph().apply(entry.stamp(), entry.commits(), () -> {});
+    Applied applied = graph().apply(entry.stamp(), entry.commits(), beforeShowing);
     if (graph().level() != level) {
       LOG.info("The cluster is at feature level {}.", graph().level().number());
     }
@@ -114,5 +120,19 @@ final class GraphMachine implements StateMachine {
 
   void close() {
     graph().close();
+  }
+
+  private static final class Unheard implements Voter.Listener {
+    @Override
+    public void onGraph(Graph graph) {}
+
+    @Override
+    public void onBlock(Block block) {}
+
+    @Override
+    public void onChange() {}
+
+    @Override
+    public void onFatal(Throwable cause) {}
   }
 }

@@ -1,8 +1,6 @@
 package dev.abreast.replication.voter;
 
-import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
@@ -23,7 +21,7 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
    * @throws IOException if the folder has no data, or its checkpoint is damaged
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
-    GraphMachine machine = new GraphMachine(GraphOptions.DEFAULT, new Unheard(), () -> {});
+    GraphMachine machine = GraphMachine.offline();
     try {
       String damage = Founding.replay(folder, machine);
       return found(folder, machine.graph(), damage);
@@ -51,19 +49,5 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
     try (var state = graph.checkpoint(true)) {
       return new NewCluster(Founding.found(folder, state::writeTo), graph.revision(), damage);
     }
-  }
-
-  private static final class Unheard implements Voter.Listener {
-    @Override
-    public void onGraph(Graph graph) {}
-
-    @Override
-    public void onBlock(Block block) {}
-
-    @Override
-    public void onChange() {}
-
-    @Override
-    public void onFatal(Throwable cause) {}
   }
 }

@@ -325,7 +325,7 @@ abstract class PlayedVotersTestBase {
     public void publish() {}
 
     @Override
-    public void apply(ByteBuffer entry, Proposal proposal) {
+    public void apply(ByteBuffer entry, Proposal proposal, Runnable beforeShowing) {
       mayGoOn.join();
       applied.incrementAndGet();
     }

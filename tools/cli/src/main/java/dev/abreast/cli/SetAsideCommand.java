@@ -1,0 +1,76 @@
+package dev.abreast.cli;
+
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.StoppedLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "set-aside",
+    description = {
+      "Takes a log entry that halts every voter out of a stopped voter's log, with all that follow it.",
+      "Run it on every voter. One that may have applied the entry refuses, and the entry then stays, so no acknowledged commit is lost."
+    },
+    footer = {
+      "  abreast set-aside --data /var/lib/abreast",
+      "  abreast set-aside --data /var/lib/abreast --entry 5120"
+    })
+final class SetAsideCommand implements Callable<Integer> {
+  private static final int WRITERS_SHOWN = 20;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The stopped voter's data folder.")
+  private Path data;
+
+  @Option(
+      names = "--entry",
+      paramLabel = "N",
+      description =
+          "The entry to set aside. Without this, it only shows the first one not applied.")
+  private @Nullable Long entry;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isDirectory(data)) {
+      throw new NoSuchFileException(data.toString());
+    }
+    try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
+        StoppedLog log = new StoppedLog(folder)) {
+      System.out.println(entry == null ? describe(log.firstUnapplied()) : setAside(log, entry));
+      return Exit.OK;
+    }
+  }
+
+  private static String describe(StoppedLog.@Nullable Summary first) {
+    if (first == null) {
+      return "This voter has applied, or may have applied, all the commits in its log.";
+    }
+    String writers = String.join(", ", first.writers().stream().limit(WRITERS_SHOWN).toList());
+    return "The first entry that this voter has not applied is %d.%ncommits: %d; writers: %s%s"
+        .formatted(
+            first.index(),
+            first.commits(),
+            writers.isEmpty() ? "(unnamed)" : Table.plain(writers),
+            first.writers().size() > WRITERS_SHOWN ? " and more" : "");
+  }
+
+  private static String setAside(StoppedLog log, long index) throws IOException {
+    Path copy = log.setAside(index);
+    String done =
+        copy == null
+            ? "This voter's log does not reach entry %d, so there is nothing to do here."
+                .formatted(index)
+            : "This voter's log now ends before entry %d, which is saved as %s."
+                .formatted(index, copy);
+    return done + "\nDo the same on every other voter, and then start them all.";
+  }
+}
