@@ -45,7 +45,12 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-view</artifactId>
+      <artifactId>abreast-live</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

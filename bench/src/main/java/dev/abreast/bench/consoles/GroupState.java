@@ -9,18 +9,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a console holds, and the rules that each push must obey. */
-final class GroupState {
+public final class GroupState {
   private final Set<String> names;
   private final Map<String, HeldMember> members = new HashMap<>();
   private long revision = Protocol.NONE;
   private long timeMillis = Long.MIN_VALUE;
   private @Nullable String fingerprint;
 
-  GroupState(Set<String> names) {
+  public GroupState(Set<String> names) {
     this.names = names;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return revision == Protocol.NONE;
   }
 
@@ -32,7 +32,7 @@ final class GroupState {
     return fingerprint;
   }
 
-  Map<String, HeldMember> copy() {
+  public Map<String, HeldMember> copy() {
     return Map.copyOf(members);
   }
 
@@ -41,7 +41,7 @@ final class GroupState {
    *
    * @throws ProtocolViolation if the push can't follow the previous one
    */
-  void apply(Response.Push push) {
+  public void apply(Response.Push push) {
     if (push.revision() <= revision) {
       throw violation(push, "is not later");
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * rows themselves would be tens of millions of objects, and their collection a third of the
  * generator's work.
  */
-final class HeldMember {
+public final class HeldMember {
   private static final long ODD = 0x9E3779B97F4A7C15L;
 
   private final List<String> columns;
@@ -63,8 +63,12 @@ final class HeldMember {
     };
   }
 
+  public int rowCount() {
+    return rows.length;
+  }
+
   /** How this differs from the result of a read, or null if it doesn't. */
-  @Nullable String differenceFrom(MemberResult read) {
+  public @Nullable String differenceFrom(MemberResult read) {
     HeldMember other = of(read);
     int row = Arrays.mismatch(rows, other.rows);
     if (row < 0 && error == other.error && columns.equals(other.columns)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Step;
 import dev.abreast.bench.workload.freight.Freight;
+import dev.abreast.bench.workload.generated.Generated;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.protocol.RequestJson;
@@ -14,7 +15,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,7 +27,8 @@ class WorkloadsTest {
   private static final int COMMITS = 20_000;
 
   static Stream<Function<Scale, Workload>> workloads() {
-    return Stream.of(Freight::new, Social::new, Retail::new, Transfers::new);
+    return Stream.of(
+        Freight::new, Social::new, Retail::new, Transfers::new, Payments::new, Generated::new);
   }
 
   @ParameterizedTest
@@ -66,6 +70,21 @@ class WorkloadsTest {
       assertThat(steps(folder.commits())).isEqualTo(again.commits().limit(10_000).toList());
       assertThat(groups(folder.groups())).isEqualTo(again.groups().toList());
     }
+  }
+
+  @Test
+  void everySeedAndPaymentsKeepTo120BytesAnEdge() {
+    int edges = 20_000;
+    assertThat(
+            LongStream.rangeClosed(0, 100)
+                .mapToObj(seed -> new Scale(edges, edges / 500, 100, seed))
+                .map(scale -> scale.seed() == 0 ? new Payments(scale) : new Generated(scale))
+                .map(workload ->
+                    workload
+                        .graph()
+                        .mapToLong(line -> RequestJson.encodeCommit(line).length)
+                        .sum()))
+        .allSatisfy(bytes -> assertThat(bytes).isLessThan(115L * edges)); // Ids grow with the size.
   }
 
   private static List<Step> steps(Lines lines) throws IOException {

@@ -1,5 +1,6 @@
 package dev.abreast.cli;
 
+import dev.abreast.bench.workload.Payments;
 import dev.abreast.bench.workload.Retail;
 import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Social;
@@ -8,6 +9,7 @@ import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.WorkloadWriter;
 import dev.abreast.bench.workload.freight.Freight;
 import dev.abreast.bench.workload.freight.Reach;
+import dev.abreast.bench.workload.generated.Generated;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -32,14 +34,17 @@ final class WorkloadCommand implements Callable<Integer> {
     FREIGHT,
     SOCIAL,
     RETAIL,
-    TRANSFERS
+    TRANSFERS,
+    PAYMENTS,
+    GENERATED
   }
 
   @Parameters(
       paramLabel = "KIND",
       description =
-          "freight (a control room), social (power-law hubs), retail (aggregates) or transfers"
-              + " (two vertices a commit).")
+          "freight (a control room), social (power-law hubs), retail (aggregates), transfers"
+              + " (two vertices a commit), payments (keyed parallel edges) or generated (a schema,"
+              + " queries and writes drawn from --seed).")
   private Kind kind = Kind.FREIGHT;
 
   @Option(names = "--edges", paramLabel = "N", description = "The graph's size (default: 200000).")
@@ -81,6 +86,8 @@ final class WorkloadCommand implements Callable<Integer> {
           case SOCIAL -> new Social(scale);
           case RETAIL -> new Retail(scale);
           case TRANSFERS -> new Transfers(scale);
+          case PAYMENTS -> new Payments(scale);
+          case GENERATED -> new Generated(scale);
         };
     long bytes = new WorkloadWriter(out, gzip).write(workload, commits);
     System.out.printf(
@@ -88,6 +95,8 @@ final class WorkloadCommand implements Callable<Integer> {
         edges, consoles, commits, perSecond, out, Math.ceilDiv(bytes, 1_000_000));
     if (workload instanceof Freight freight) {
       describe(freight, Math.min(commits, (long) REACH_SAMPLE_SECONDS * perSecond));
+    } else if (workload instanceof Generated generated) {
+      generated.describe().forEach(System.out::println);
     }
     return 0;
   }

@@ -1,0 +1,26 @@
+package dev.abreast.bench.workload.generated;
+
+import java.util.List;
+
+/** What one write changes about an item. */
+enum Facet {
+  SCORE,
+  STATUS,
+  AMOUNT,
+  DUE,
+  NAME,
+  PLACE,
+  FIELD,
+  OWNER,
+  TAGS,
+  NEEDS,
+  SEEN,
+  ACTS,
+  /** Whom one of the item's team follows. */
+  FOLLOWS,
+  /** All of them: the item is deleted, and made again. */
+  LIFE;
+
+  /** Those that a file may be sorted by. */
+  static final List<Facet> SORTABLE = List.of(SCORE, STATUS, AMOUNT, DUE, NAME);
+}
