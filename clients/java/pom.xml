@@ -9,6 +9,9 @@
   </parent>
   <artifactId>abreast-client</artifactId>
   <description>The Java client.</description>
+  <properties>
+    <maven.compiler.release>${client.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.abreast</groupId>

@@ -9,4 +9,7 @@
   </parent>
   <artifactId>abreast-model</artifactId>
   <description>Values, commits, results and error codes: the words that every other module shares.</description>
+  <properties>
+    <maven.compiler.release>${client.release}</maven.compiler.release>
+  </properties>
 </project>

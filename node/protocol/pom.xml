@@ -9,6 +9,9 @@
   </parent>
   <artifactId>abreast-protocol</artifactId>
   <description>The JSON messages between clients and nodes.</description>
+  <properties>
+    <maven.compiler.release>${client.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.abreast</groupId>

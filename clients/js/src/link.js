@@ -53,6 +53,8 @@ export class Link {
   /** @type {Timer} */
   #redial;
   #hasBeenGreeted = false;
+  /** The highest that a node has named. It rises as a cluster grows from one voter. */
+  #epoch = 0;
   #failures = 0;
   #silences = 0;
   #rejections = 0;
@@ -219,6 +221,7 @@ export class Link {
     if (message.op === "error" && (message.id === undefined || message.code === "unauthorized")) {
       this.#refuse(message);
     } else if (connection.hello) {
+      if (message.op === "alive") this.#epoch = Math.max(this.#epoch, message.epoch ?? 0);
       this.#listener.onMessage(message);
     } else if (message.op === "hello") {
       this.#greet(connection, message);
@@ -263,6 +266,13 @@ export class Link {
       this.#refuse({ code: "wrong_cluster", message });
       return;
     }
+    if (hello.epoch && hello.epoch < this.#epoch) {
+      const message = `the node is in epoch ${hello.epoch} of a cluster that has reached ${this.#epoch}; it may have an old disk`;
+      // It may only be behind, so nothing is given up.
+      this.leave({ code: "behind", message });
+      return;
+    }
+    this.#epoch = hello.epoch || this.#epoch;
     this.#rejections = 0;
     connection.hello = hello;
     connection.watchSilence(SILENCE_MS);

@@ -18,6 +18,7 @@ export interface Hello {
   node: string;
   revision: number;
   time?: number;
+  epoch?: number;
   features?: string[];
   nodes?: string[];
 }
@@ -46,7 +47,8 @@ export type Message =
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "lagging"; id: number; ms: number }
   | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
-  | { op: "subscribed" | "unsubscribed" | "alive"; id?: number };
+  | { op: "alive"; id?: never; epoch?: number }
+  | { op: "subscribed" | "unsubscribed"; id: number };
 
 /** A connection that the client did not choose to end. */
 export interface Loss {

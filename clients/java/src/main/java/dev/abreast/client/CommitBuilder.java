@@ -131,17 +131,20 @@ public final class CommitBuilder {
   }
 
   private static Object scalar(@Nullable Object value) {
-    return switch (value) {
-      case Long number -> number;
-      case Integer number -> number.longValue();
-      case Double number -> number;
-      case Float number -> number.doubleValue();
-      case String text -> text;
-      case Boolean flag -> flag;
-      case null, default ->
-          throw new IllegalArgumentException(
-              "a property is a boolean, a number, a string or a list of those, not " + value);
-    };
+    if (value instanceof Integer number) {
+      return number.longValue();
+    }
+    if (value instanceof Float number) {
+      return number.doubleValue();
+    }
+    if (value instanceof Long
+        || value instanceof Double
+        || value instanceof String
+        || value instanceof Boolean) {
+      return value;
+    }
+    throw new IllegalArgumentException(
+        "a property is a boolean, a number, a string or a list of those, not " + value);
   }
 
   /** What a put or a link does to properties: first replace, then set and remove, then add. */

@@ -19,9 +19,7 @@ public final class JdkEnvironment implements Environment, AutoCloseable {
   private final RandomGenerator random = new SecureRandom();
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("abreast-client").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+          1, JdkEnvironment::newThread, new ThreadPoolExecutor.DiscardPolicy());
 
   public JdkEnvironment() {
     this(HttpClient.newBuilder());
@@ -43,6 +41,12 @@ public final class JdkEnvironment implements Environment, AutoCloseable {
   public Timer schedule(long delayMillis, Runnable task) {
     var scheduled = thread.schedule(logged(task), delayMillis, TimeUnit.MILLISECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  private static Thread newThread(Runnable work) {
+    var thread = new Thread(work, "abreast-client");
+    thread.setDaemon(true);
+    return thread;
   }
 
   /** The executor would keep an exception in a future that nobody reads. */
@@ -76,10 +80,12 @@ public final class JdkEnvironment implements Environment, AutoCloseable {
     return random;
   }
 
-  /** Runs the tasks that are already queued, and then stops. */
+  /**
+   * Runs the tasks that are already queued, and then stops. The JDK frees its own threads once they
+   * are unused.
+   */
   @Override
   public void close() {
-    execute(http::shutdownNow);
     thread.shutdown();
   }
 }

@@ -64,7 +64,13 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
 
   @Override
   public void close() {
-    var _ = opened.thenAccept(WebSocket::abort);
+    Futures.whenDone(
+        opened,
+        (socket, error) -> {
+          if (socket != null) {
+            socket.abort();
+          }
+        });
   }
 
   @Override
@@ -121,8 +127,9 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
   }
 
   private void reportFailure(CompletableFuture<WebSocket> step) {
-    var _ =
-        step.whenComplete((_, error) -> {
+    Futures.whenDone(
+        step,
+        (socket, error) -> {
           if (error != null) {
             closed(describe(error));
           }
@@ -135,12 +142,15 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
 
   private static String describe(Throwable error) {
     Throwable cause = error.getCause();
-    return switch (error) {
-      case CompletionException _ when cause != null -> describe(cause);
-      case ConnectException _ -> "cannot be reached";
-      case WebSocketHandshakeException refused ->
-          "refused the WebSocket with HTTP status " + refused.getResponse().statusCode();
-      default -> "failed: " + error;
-    };
+    if (error instanceof CompletionException && cause != null) {
+      return describe(cause);
+    }
+    if (error instanceof ConnectException) {
+      return "cannot be reached";
+    }
+    if (error instanceof WebSocketHandshakeException refused) {
+      return "refused the WebSocket with HTTP status " + refused.getResponse().statusCode();
+    }
+    return "failed: " + error;
   }
 }

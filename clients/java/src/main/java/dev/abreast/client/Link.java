@@ -61,6 +61,10 @@ final class Link {
 
   private @Nullable String cluster;
   private boolean hasBeenGreeted;
+
+  /** The highest that a node has named. It rises as a cluster grows from one voter. */
+  private long epoch;
+
   private int failures;
   private int silences;
   private int rejections;
@@ -221,6 +225,9 @@ final class Link {
       }
     }
     if (connection.hello != null) {
+      if (response instanceof Response.Alive alive) {
+        epoch = Math.max(epoch, alive.epoch());
+      }
       listener.onResponse(response);
     } else if (response instanceof Response.Hello hello) {
       greet(connection, hello);
@@ -267,6 +274,16 @@ final class Link {
                   .formatted(hello.cluster(), cluster)));
       return;
     }
+    if (hello.epoch() != 0 && hello.epoch() < epoch) {
+      // It may only be behind, so nothing is given up.
+      move(
+          new Failure(
+              ErrorCode.BEHIND,
+              "the node is in epoch %d of a cluster that has reached %d; it may have an old disk"
+                  .formatted(hello.epoch(), epoch)));
+      return;
+    }
+    epoch = Math.max(epoch, hello.epoch());
     cluster = hello.cluster();
     rejections = 0;
     connection.hello = hello;

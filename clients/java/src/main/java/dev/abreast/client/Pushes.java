@@ -32,28 +32,26 @@ final class Pushes {
     }
     Map<String, MemberResult> old = before == null ? Map.of() : before.members();
     var members = new LinkedHashMap<String, MemberResult>();
-    switch (push) {
-      case Response.Snapshot snapshot ->
-          snapshot.members().forEach((name, now) -> members.put(name, reuse(old.get(name), now)));
-      case Response.Delta delta -> {
-        if (before == null || delta.base() != before.revision()) {
-          String held = before == null ? "nothing" : "revision " + before.revision();
-          throw new ProtocolViolation("a delta on base " + delta.base() + " came after " + held);
-        }
-        if (delta.members().isEmpty() && replaced.isEmpty() && names.equals(old.keySet())) {
-          return old;
-        }
-        members.putAll(old);
-        members.keySet().removeIf(name -> !names.contains(name) || replaced.contains(name));
-        delta
-            .members()
-            .forEach((name, update) ->
-                members.put(
-                    name,
-                    update instanceof MemberUpdate.Whole(MemberResult now)
-                        ? reuse(old.get(name), now)
-                        : update.applyTo(members.get(name))));
+    if (push instanceof Response.Snapshot snapshot) {
+      snapshot.members().forEach((name, now) -> members.put(name, reuse(old.get(name), now)));
+    } else if (push instanceof Response.Delta delta) {
+      if (before == null || delta.base() != before.revision()) {
+        String held = before == null ? "nothing" : "revision " + before.revision();
+        throw new ProtocolViolation("a delta on base " + delta.base() + " came after " + held);
       }
+      if (delta.members().isEmpty() && replaced.isEmpty() && names.equals(old.keySet())) {
+        return old;
+      }
+      members.putAll(old);
+      members.keySet().removeIf(name -> !names.contains(name) || replaced.contains(name));
+      delta
+          .members()
+          .forEach((name, update) ->
+              members.put(
+                  name,
+                  update instanceof MemberUpdate.Whole whole
+                      ? reuse(old.get(name), whole.result())
+                      : update.applyTo(members.get(name))));
     }
     if (!members.keySet().equals(names)) {
       throw new ProtocolViolation("a push gave the members " + members.keySet() + ", not " + names);
@@ -66,12 +64,12 @@ final class Pushes {
     if (before != null && before.equals(now)) {
       return before;
     }
-    if (!(before instanceof Rows old && now instanceof Rows(var columns, var rows))) {
+    if (!(before instanceof Rows old && now instanceof Rows next)) {
       return now;
     }
-    var held =
-        HashMap.<List<@Nullable Object>, List<@Nullable Object>>newHashMap(old.rows().size());
+    var held = new HashMap<List<@Nullable Object>, List<@Nullable Object>>();
     old.rows().forEach(row -> held.put(row, row));
-    return new Rows(columns, rows.stream().map(row -> held.getOrDefault(row, row)).toList());
+    return new Rows(
+        next.columns(), next.rows().stream().map(row -> held.getOrDefault(row, row)).toList());
   }
 }

@@ -123,17 +123,16 @@ final class CommitReader {
             add == null ? Map.of() : add,
             replace != null && replace,
             ifExists != null && ifExists);
-    return switch (change) {
-      case Change.Put put -> {
-        if (update.set().containsKey("id") || update.add().containsKey("id")) {
-          throw in.bad("changes the property \"id\", which is the vertex's id and cannot be set");
-        }
-        yield new Change.Put(put.vertex(), update);
+    if (change instanceof Change.Put put) {
+      if (update.set().containsKey("id") || update.add().containsKey("id")) {
+        throw in.bad("changes the property \"id\", which is the vertex's id and cannot be set");
       }
-      case Change.Link link -> new Change.Link(link.edge(), update);
-      case Change.Delete _, Change.Unlink _ ->
-          throw in.bad("has set, add, replace or if_exists, which go only with put and link");
-    };
+      return new Change.Put(put.vertex(), update);
+    }
+    if (change instanceof Change.Link link) {
+      return new Change.Link(link.edge(), update);
+    }
+    throw in.bad("has set, add, replace or if_exists, which go only with put and link");
   }
 
   private static Change action(JsonInput in, String name) {
@@ -142,12 +141,12 @@ final class CommitReader {
       case "delete" -> new Change.Delete(vertex(in));
       case "unlink" -> new Change.Unlink(pattern(in));
       case "link" -> {
-        if (!(pattern(in) instanceof EdgePattern(var from, var type, var to, var key))
-            || from == null
-            || to == null) {
+        EdgePattern edge = pattern(in);
+        if (edge.from() == null || edge.to() == null) {
           throw in.bad("needs both ends; null stands for any only in unlink and in guards");
         }
-        yield new Change.Link(new EdgeId(from, type, to, key == null ? "" : key), Update.NONE);
+        String key = edge.key() == null ? "" : edge.key();
+        yield new Change.Link(new EdgeId(edge.from(), edge.type(), edge.to(), key), Update.NONE);
       }
       default ->
           throw in.unknownField("put, delete, link, unlink, set, add, replace and if_exists");

@@ -46,47 +46,45 @@ final class CommitWriter {
 
   private static void guard(JsonGenerator out, Guard guard) {
     out.writeStartObject();
-    switch (guard) {
-      case Guard.Absent(Target target) -> target(out, "absent", target);
-      case Guard.Exists(Target target, var with) -> {
-        target(out, "exists", target);
-        properties(out, "with", with);
-      }
+    if (guard instanceof Guard.Absent absent) {
+      target(out, "absent", absent.target());
+    } else if (guard instanceof Guard.Exists exists) {
+      target(out, "exists", exists.target());
+      properties(out, "with", exists.with());
     }
     out.writeEndObject();
   }
 
   static void change(JsonGenerator out, Change change) {
     out.writeStartObject();
-    switch (change) {
-      case Change.Delete(VertexId vertex) -> target(out, "delete", vertex);
-      case Change.Unlink(EdgePattern edges) -> target(out, "unlink", edges);
-      case Change.Put(VertexId vertex, Update update) -> {
-        target(out, "put", vertex);
-        update(out, update);
-      }
-      case Change.Link(EdgeId edge, Update update) -> {
-        String key = edge.key().isEmpty() ? null : edge.key();
-        target(out, "link", new EdgePattern(edge.from(), edge.type(), edge.to(), key));
-        update(out, update);
-      }
+    if (change instanceof Change.Delete delete) {
+      target(out, "delete", delete.vertex());
+    } else if (change instanceof Change.Unlink unlink) {
+      target(out, "unlink", unlink.edges());
+    } else if (change instanceof Change.Put put) {
+      target(out, "put", put.vertex());
+      update(out, put.update());
+    } else if (change instanceof Change.Link link) {
+      EdgeId edge = link.edge();
+      String key = edge.key().isEmpty() ? null : edge.key();
+      target(out, "link", new EdgePattern(edge.from(), edge.type(), edge.to(), key));
+      update(out, link.update());
     }
     out.writeEndObject();
   }
 
   private static void target(JsonGenerator out, String name, Target target) {
-    switch (target) {
-      case VertexId vertex -> JsonOutput.field(out, name, vertex);
-      case EdgePattern edges -> {
-        out.writeArrayPropertyStart(name);
-        ValueJson.write(out, edges.from());
-        out.writeString(edges.type());
-        ValueJson.write(out, edges.to());
-        if (edges.key() != null) {
-          out.writeString(edges.key());
-        }
-        out.writeEndArray();
+    if (target instanceof VertexId vertex) {
+      JsonOutput.field(out, name, vertex);
+    } else if (target instanceof EdgePattern edges) {
+      out.writeArrayPropertyStart(name);
+      ValueJson.write(out, edges.from());
+      out.writeString(edges.type());
+      ValueJson.write(out, edges.to());
+      if (edges.key() != null) {
+        out.writeString(edges.key());
       }
+      out.writeEndArray();
     }
   }
 

@@ -20,24 +20,22 @@ public final class MemberJson {
 
   /** A whole member, or {@code {"remove":...,"add":...,"count":...}}. */
   public static byte[] encode(MemberUpdate update) {
-    return switch (update) {
-      case MemberUpdate.Whole(MemberResult result) -> encode(result);
-      case MemberUpdate.Edit edit -> JsonOutput.object(out -> fields(out, edit));
-    };
+    if (update instanceof MemberUpdate.Whole whole) {
+      return encode(whole.result());
+    }
+    var edit = (MemberUpdate.Edit) update;
+    return JsonOutput.object(out -> fields(out, edit));
   }
 
   static void write(JsonGenerator out, MemberResult result) {
     out.writeStartObject();
-    switch (result) {
-      case Rows rows -> {
-        JsonOutput.field(out, "columns", rows.columns());
-        ValueJson.writeResult(out.writeName("rows"), rows.rows());
-      }
-      case Failure failure -> {
-        out.writeObjectPropertyStart("error");
-        out.writeStringProperty("code", failure.code().wireName());
-        out.writeStringProperty("message", failure.message()).writeEndObject();
-      }
+    if (result instanceof Rows rows) {
+      JsonOutput.field(out, "columns", rows.columns());
+      ValueJson.writeResult(out.writeName("rows"), rows.rows());
+    } else if (result instanceof Failure failure) {
+      out.writeObjectPropertyStart("error");
+      out.writeStringProperty("code", failure.code().wireName());
+      out.writeStringProperty("message", failure.message()).writeEndObject();
     }
     out.writeEndObject();
   }
@@ -94,7 +92,7 @@ public final class MemberJson {
   }
 
   static int position(JsonInput in) {
-    return Math.clamp(in.natural(), 0, Integer.MAX_VALUE);
+    return (int) Math.min(in.natural(), Integer.MAX_VALUE);
   }
 
   private static MemberUpdate.Insert insert(JsonInput in) {

@@ -39,12 +39,13 @@ public sealed interface MemberUpdate {
   record Edit(List<Integer> remove, List<Insert> add, int count) implements MemberUpdate {
     @Override
     public Rows applyTo(@Nullable MemberResult before) {
-      if (!(before instanceof Rows(var columns, var old))) {
+      if (!(before instanceof Rows held)) {
         throw new ProtocolViolation("a delta edits a member that has no rows");
       }
+      var old = held.rows();
       var rows = new ArrayList<List<@Nullable Object>>(old.size() + add.size());
       splice(old.size(), (from, to) -> rows.addAll(old.subList(from, to)), rows::add);
-      return new Rows(columns, Collections.unmodifiableList(rows));
+      return new Rows(held.columns(), Collections.unmodifiableList(rows));
     }
 
     /**

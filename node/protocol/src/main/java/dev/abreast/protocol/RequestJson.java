@@ -8,6 +8,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemoryCharge;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -21,6 +22,18 @@ import tools.jackson.core.JsonGenerator;
 public final class RequestJson {
   /** The text itself, the parser's characters at two bytes each, and the strings made of them. */
   private static final int TEXT_COPIES = 5;
+
+  private static final Map<Class<? extends Request>, String> OPS =
+      Map.ofEntries(
+          Map.entry(Request.Auth.class, "auth"),
+          Map.entry(Request.Commit.class, "commit"),
+          Map.entry(Request.Query.class, "query"),
+          Map.entry(Request.Subscribe.class, "subscribe"),
+          Map.entry(Request.Sync.class, "sync"),
+          Map.entry(Request.Modify.class, "modify"),
+          Map.entry(Request.Unsubscribe.class, "unsubscribe"),
+          Map.entry(Request.Changes.class, "changes"),
+          Map.entry(Request.Explain.class, "explain"));
 
   private RequestJson() {}
 
@@ -119,51 +132,44 @@ public final class RequestJson {
   }
 
   private static String op(Request request) {
-    return switch (request) {
-      case Request.Auth _ -> "auth";
-      case Request.Commit _ -> "commit";
-      case Request.Query _ -> "query";
-      case Request.Subscribe _ -> "subscribe";
-      case Request.Sync _ -> "sync";
-      case Request.Modify _ -> "modify";
-      case Request.Unsubscribe _ -> "unsubscribe";
-      case Request.Changes _ -> "changes";
-      case Request.Explain _ -> "explain";
-      case Request.Invalid invalid -> throw new AbreastException(invalid.failure());
-    };
+    if (request instanceof Request.Invalid invalid) {
+      throw new AbreastException(invalid.failure());
+    }
+    return Objects.requireNonNull(OPS.get(request.getClass()));
   }
 
   private static void fields(JsonGenerator out, Request request) {
-    switch (request) {
-      case Request.Auth auth -> out.writeStringProperty("token", auth.token());
-      case Request.Commit commit -> CommitWriter.fields(out, commit.commit());
-      case Request.Query query -> {
-        switch (query.freshness()) {
-          case Freshness.Latest _ -> {}
-          case Freshness.AtLeast(long revision) -> JsonOutput.field(out, "min", revision);
-          case Freshness.Exactly(long revision) -> JsonOutput.field(out, "at", revision);
-        }
-        patience(out, query.waitMillis());
-        members(out, "members", query.members());
+    if (request instanceof Request.Auth auth) {
+      out.writeStringProperty("token", auth.token());
+    } else if (request instanceof Request.Commit commit) {
+      CommitWriter.fields(out, commit.commit());
+    } else if (request instanceof Request.Query query) {
+      if (query.freshness() instanceof Freshness.AtLeast least) {
+        JsonOutput.field(out, "min", least.revision());
+      } else if (query.freshness() instanceof Freshness.Exactly exact) {
+        JsonOutput.field(out, "at", exact.revision());
       }
-      case Request.Subscribe subscribe -> {
-        JsonOutput.optional(out, "min", subscribe.min());
-        JsonOutput.optional(out, "after", subscribe.after());
-        if (subscribe.fingerprint() != null) {
-          out.writeStringProperty("fingerprint", subscribe.fingerprint());
-        }
-        patience(out, subscribe.waitMillis());
-        members(out, "members", subscribe.members());
+      patience(out, query.waitMillis());
+      members(out, "members", query.members());
+    } else if (request instanceof Request.Subscribe subscribe) {
+      JsonOutput.optional(out, "min", subscribe.min());
+      JsonOutput.optional(out, "after", subscribe.after());
+      if (subscribe.fingerprint() != null) {
+        out.writeStringProperty("fingerprint", subscribe.fingerprint());
       }
-      case Request.Sync sync -> JsonOutput.field(out, "min", sync.min());
-      case Request.Modify modify -> {
-        members(out, "set", modify.set());
-        JsonOutput.field(out, "drop", modify.drop());
-      }
-      case Request.Unsubscribe _ -> {}
-      case Request.Changes changes -> JsonOutput.field(out, "after", changes.after());
-      case Request.Explain explain -> members(out, "members", explain.members());
-      case Request.Invalid invalid -> throw new AbreastException(invalid.failure());
+      patience(out, subscribe.waitMillis());
+      members(out, "members", subscribe.members());
+    } else if (request instanceof Request.Sync sync) {
+      JsonOutput.field(out, "min", sync.min());
+    } else if (request instanceof Request.Modify modify) {
+      members(out, "set", modify.set());
+      JsonOutput.field(out, "drop", modify.drop());
+    } else if (request instanceof Request.Changes changes) {
+      JsonOutput.field(out, "after", changes.after());
+    } else if (request instanceof Request.Explain explain) {
+      members(out, "members", explain.members());
+    } else if (request instanceof Request.Invalid invalid) {
+      throw new AbreastException(invalid.failure());
     }
   }
 

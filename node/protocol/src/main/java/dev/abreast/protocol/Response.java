@@ -17,11 +17,9 @@ public sealed interface Response {
 
   /** The answer to the commit with this id. */
   static Response of(long id, Outcome outcome) {
-    return switch (outcome) {
-      case dev.abreast.model.Committed(long revision, long timeMillis) ->
-          new Committed(id, revision, timeMillis);
-      case Failure failure -> new Refused(id, failure);
-    };
+    return outcome instanceof dev.abreast.model.Committed done
+        ? new Committed(id, done.revision(), done.timeMillis())
+        : new Refused(id, (Failure) outcome);
   }
 
   /**

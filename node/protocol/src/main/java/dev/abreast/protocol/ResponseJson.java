@@ -5,11 +5,28 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The JSON of responses, as UTF-8. */
 public final class ResponseJson {
+  private static final Map<Class<? extends Response>, String> OPS =
+      Map.ofEntries(
+          Map.entry(Response.Hello.class, "hello"),
+          Map.entry(Response.Alive.class, "alive"),
+          Map.entry(Response.Committed.class, "committed"),
+          Map.entry(Response.Result.class, "result"),
+          Map.entry(Response.Subscribed.class, "subscribed"),
+          Map.entry(Response.Snapshot.class, "snapshot"),
+          Map.entry(Response.Delta.class, "delta"),
+          Map.entry(Response.Lagging.class, "lagging"),
+          Map.entry(Response.Unsubscribed.class, "unsubscribed"),
+          Map.entry(Response.Changed.class, "changed"),
+          Map.entry(Response.Explained.class, "explained"),
+          Map.entry(Response.Refused.class, "error"));
+
   private ResponseJson() {}
 
   /**
@@ -71,84 +88,64 @@ public final class ResponseJson {
 
   private static byte[] encodePush(Response.Push push) {
     var writer = new PushWriter();
-    switch (push) {
-      case Response.Snapshot s -> {
-        writer.beginSnapshot(
-            s.id(), s.revision(), s.timeMillis(), s.first(), s.version(), s.fingerprint());
-        s.members()
-            .forEach(
-                (name, rows) -> writer.member(ValueJson.encode(name), MemberJson.encode(rows)));
-      }
-      case Response.Delta d -> {
-        writer.beginDelta(
-            d.id(),
-            d.revision(),
-            d.base(),
-            d.timeMillis(),
-            d.first(),
-            d.version(),
-            d.fingerprint());
-        d.members()
-            .forEach(
-                (name, edit) -> writer.member(ValueJson.encode(name), MemberJson.encode(edit)));
-      }
+    if (push instanceof Response.Snapshot s) {
+      writer.beginSnapshot(
+          s.id(), s.revision(), s.timeMillis(), s.first(), s.version(), s.fingerprint());
+      s.members()
+          .forEach((name, rows) -> writer.member(ValueJson.encode(name), MemberJson.encode(rows)));
+    } else if (push instanceof Response.Delta d) {
+      writer.beginDelta(
+          d.id(), d.revision(), d.base(), d.timeMillis(), d.first(), d.version(), d.fingerprint());
+      d.members()
+          .forEach((name, edit) -> writer.member(ValueJson.encode(name), MemberJson.encode(edit)));
     }
     int length = writer.end();
     return Arrays.copyOf(writer.bytes(), length);
   }
 
   private static String op(Response response) {
-    return switch (response) {
-      case Response.Hello _ -> "hello";
-      case Response.Alive _ -> "alive";
-      case Response.Committed _ -> "committed";
-      case Response.Result _ -> "result";
-      case Response.Subscribed _ -> "subscribed";
-      case Response.Snapshot _ -> "snapshot";
-      case Response.Delta _ -> "delta";
-      case Response.Lagging _ -> "lagging";
-      case Response.Unsubscribed _ -> "unsubscribed";
-      case Response.Changed _ -> "changed";
-      case Response.Explained _ -> "explained";
-      case Response.Refused _ -> "error";
-      case Response.Unknown(String op) -> op;
-    };
+    if (response instanceof Response.Unknown unknown) {
+      return unknown.op();
+    }
+    return Objects.requireNonNull(OPS.get(response.getClass()));
   }
 
   private static void fields(JsonGenerator out, Response response) {
-    switch (response) {
-      case Response.Hello hello -> {
-        out.writeNumberProperty("protocol", hello.protocol());
-        out.writeStringProperty("cluster", hello.cluster());
-        out.writeStringProperty("node", hello.node());
-        out.writeNumberProperty("revision", hello.revision());
-        JsonOutput.optional(out, "time", hello.timeMillis());
-        hints(out, hello.nodes());
-        epoch(out, hello.epoch());
-        if (!hello.features().isEmpty()) {
-          JsonOutput.field(out, "features", hello.features());
-        }
+    if (response instanceof Response.Hello hello) {
+      out.writeNumberProperty("protocol", hello.protocol());
+      out.writeStringProperty("cluster", hello.cluster());
+      out.writeStringProperty("node", hello.node());
+      out.writeNumberProperty("revision", hello.revision());
+      JsonOutput.optional(out, "time", hello.timeMillis());
+      hints(out, hello.nodes());
+      epoch(out, hello.epoch());
+      if (!hello.features().isEmpty()) {
+        JsonOutput.field(out, "features", hello.features());
       }
-      case Response.Committed committed -> stamp(out, committed.revision(), committed.timeMillis());
-      case Response.Result result -> {
-        stamp(out, result.revision(), result.timeMillis());
-        out.writeObjectPropertyStart("members");
-        result.members().forEach((name, member) -> MemberJson.write(out.writeName(name), member));
-        out.writeEndObject();
-      }
-      case Response.Lagging lagging -> out.writeNumberProperty("ms", lagging.millis());
-      case Response.Changed changed ->
-          new FeedWriter(out)
-              .revisions(feed -> {
-                for (Response.Revision one : changed.revisions()) {
-                  feed.revision(one.revision(), one.timeMillis(), one.changes()::forEach);
-                }
-              });
-      case Response.Explained explained -> JsonOutput.field(out, "plans", explained.plans());
-      case Response.Refused refused -> refusal(out, refused);
-      case Response.Alive alive -> epoch(out, alive.epoch());
-      case Response.Subscribed _, Response.Unsubscribed _, Response.Unknown _ -> {}
-      case Response.Push _ -> throw new IllegalArgumentException("a push has no HTTP form");
+    } else if (response instanceof Response.Committed committed) {
+      stamp(out, committed.revision(), committed.timeMillis());
+    } else if (response instanceof Response.Result result) {
+      stamp(out, result.revision(), result.timeMillis());
+      out.writeObjectPropertyStart("members");
+      result.members().forEach((name, member) -> MemberJson.write(out.writeName(name), member));
+      out.writeEndObject();
+    } else if (response instanceof Response.Lagging lagging) {
+      out.writeNumberProperty("ms", lagging.millis());
+    } else if (response instanceof Response.Changed changed) {
+      new FeedWriter(out)
+          .revisions(feed -> {
+            for (Response.Revision one : changed.revisions()) {
+              feed.revision(one.revision(), one.timeMillis(), one.changes()::forEach);
+            }
+          });
+    } else if (response instanceof Response.Explained explained) {
+      JsonOutput.field(out, "plans", explained.plans());
+    } else if (response instanceof Response.Refused refused) {
+      refusal(out, refused);
+    } else if (response instanceof Response.Alive alive) {
+      epoch(out, alive.epoch());
+    } else if (response instanceof Response.Push) {
+      throw new IllegalArgumentException("a push has no HTTP form");
     }
   }
 

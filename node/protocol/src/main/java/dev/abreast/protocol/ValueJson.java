@@ -45,58 +45,59 @@ public final class ValueJson {
   }
 
   private static void write(JsonGenerator out, @Nullable Object value, boolean isResult) {
-    switch (value) {
-      case null -> out.writeNull();
-      case String text -> out.writeString(text);
-      case Long number -> writeInteger(out, number);
-      case Double number -> writeDouble(out, number);
-      case Boolean flag -> out.writeBoolean(flag);
-      case Integer number -> out.writeNumber(number.intValue());
-      case Float number -> writeDouble(out, number.doubleValue());
-      case List<?> list -> {
-        out.writeStartArray();
-        list.forEach(element -> write(out, element, isResult));
-        out.writeEndArray();
+    if (value == null) {
+      out.writeNull();
+    } else if (value instanceof String text) {
+      out.writeString(text);
+    } else if (value instanceof Long number) {
+      writeInteger(out, number);
+    } else if (value instanceof Double number) {
+      writeDouble(out, number);
+    } else if (value instanceof Boolean flag) {
+      out.writeBoolean(flag);
+    } else if (value instanceof Integer number) {
+      out.writeNumber(number.intValue());
+    } else if (value instanceof Float number) {
+      writeDouble(out, number.doubleValue());
+    } else if (value instanceof List<?> list) {
+      out.writeStartArray();
+      list.forEach(element -> write(out, element, isResult));
+      out.writeEndArray();
+    } else if (value instanceof Map<?, ?> map) {
+      if (isResult) {
+        WrappedNumber.refuseLookalike(map);
       }
-      case Map<?, ?> map -> {
-        if (isResult) {
-          WrappedNumber.refuseLookalike(map);
-        }
-        out.writeStartObject();
-        map.forEach((name, element) -> write(out.writeName(name.toString()), element, isResult));
-        out.writeEndObject();
+      out.writeStartObject();
+      map.forEach((name, element) -> write(out.writeName(name.toString()), element, isResult));
+      out.writeEndObject();
+    } else if (value instanceof VertexId vertex) {
+      out.writeStartArray().writeString(vertex.label());
+      write(out, vertex.id());
+      out.writeEndArray();
+    } else if (value instanceof Vertex vertex) {
+      out.writeStartObject().writeStringProperty("label", vertex.id().label());
+      JsonOutput.field(out, "id", vertex.id().id());
+      write(out.writeName("properties"), vertex.properties(), isResult);
+      out.writeEndObject();
+    } else if (value instanceof Edge edge) {
+      EdgeId id = edge.id();
+      out.writeStartObject().writeStringProperty("type", id.type());
+      JsonOutput.field(out, "from", id.from());
+      JsonOutput.field(out, "to", id.to());
+      if (!id.key().isEmpty()) {
+        out.writeStringProperty("key", id.key());
       }
-      case VertexId vertex -> {
-        out.writeStartArray().writeString(vertex.label());
-        write(out, vertex.id());
-        out.writeEndArray();
-      }
-      case Vertex vertex -> {
-        out.writeStartObject().writeStringProperty("label", vertex.id().label());
-        JsonOutput.field(out, "id", vertex.id().id());
-        write(out.writeName("properties"), vertex.properties(), isResult);
-        out.writeEndObject();
-      }
-      case Edge(EdgeId id, var properties) -> {
-        out.writeStartObject().writeStringProperty("type", id.type());
-        JsonOutput.field(out, "from", id.from());
-        JsonOutput.field(out, "to", id.to());
-        if (!id.key().isEmpty()) {
-          out.writeStringProperty("key", id.key());
-        }
-        write(out.writeName("properties"), properties, isResult);
-        out.writeEndObject();
-      }
-      case Path path -> {
-        out.writeStartObject();
-        write(out.writeName("vertices"), path.vertices(), isResult);
-        write(out.writeName("edges"), path.edges(), isResult);
-        out.writeEndObject();
-      }
-      default ->
-          throw new IllegalArgumentException(
-              "a value is a boolean, a number, a string, a list or a map, not a "
-                  + value.getClass().getName());
+      write(out.writeName("properties"), edge.properties(), isResult);
+      out.writeEndObject();
+    } else if (value instanceof Path path) {
+      out.writeStartObject();
+      write(out.writeName("vertices"), path.vertices(), isResult);
+      write(out.writeName("edges"), path.edges(), isResult);
+      out.writeEndObject();
+    } else {
+      throw new IllegalArgumentException(
+          "a value is a boolean, a number, a string, a list or a map, not a "
+              + value.getClass().getName());
     }
   }
 

@@ -49,8 +49,8 @@ class InstalledTest extends InShell {
     run("abreast cluster --dir data --voters 1").awaitOutput("ready");
     Document.read("docs/clients.md", port, pagePort).saveFiles(shell.folder);
     Path java = Path.of(System.getProperty("java.home"), "bin/java");
-    assertThat(shell.start(java, "-cp", home + "/client/*", "Busy.java").result())
-        .contains("busy: [[9]]");
+    assertThat(shell.start(java, "--source", 17, "-cp", home + "/client/*", "Busy.java").result())
+        .contains("busy: [Truck[id=9]]");
   }
 
   @Test
