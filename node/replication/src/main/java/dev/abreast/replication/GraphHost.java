@@ -1,5 +1,8 @@
 package dev.abreast.replication;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import static java.util.stream.Collectors.joining;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
@@ -15,6 +18,7 @@ import java.util.function.Consumer;
 
 /** Holds the node's present graph, and tells the server and the feed when it is replaced. */
 final class GraphHost implements Host {
+  private static final Logger LOG = LoggerFactory.getLogger(GraphHost.class);
   private static final long LEAST_RING_BYTES = 192 << 20;
 
   /** A block takes longer to replay than a graph of this many times its size takes to copy. */
@@ -28,6 +32,7 @@ final class GraphHost implements Host {
   private final DataFolder folder;
   private final Worker epochWriter = new Worker("epoch");
   private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
+  private final CompletableFuture<List<Address>> listedAsVoter = new CompletableFuture<>();
   private long requestedEpoch;
   private volatile Graph graph;
 
@@ -109,6 +114,21 @@ final class GraphHost implements Host {
   /** Completes once the graph has turned out not to be the cluster's. */
   CompletableFuture<Divergence> diverged() {
     return diverged;
+  }
+
+  @Override
+  public void onListedAsVoter(List<Address> voters) {
+    if (listedAsVoter.complete(voters)) {
+      LOG.warn(
+          "--voters lacks this node, but the cluster counts on its vote, so it starts again as a"
+              + " voter. Correct --voters to {}",
+          voters.stream().map(Address::toString).collect(joining(",")));
+    }
+  }
+
+  /** Completes with the cluster's voters if this replica turns out to be one of them. */
+  CompletableFuture<List<Address>> listedAsVoter() {
+    return listedAsVoter;
   }
 
   /** Finishes writing to the folder. */

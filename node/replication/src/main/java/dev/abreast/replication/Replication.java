@@ -104,10 +104,11 @@ public interface Replication extends AutoCloseable {
   long epoch();
 
   /**
-   * Completes if the graph turns out not to be the cluster's. The node then serves nobody, and
-   * {@link #close} sets its files aside. It should be started again, with these as its voters.
+   * Completes if the node must be closed and started again, with these as its voters. Either the
+   * graph has turned out not to be the cluster's, and then the node serves nobody, and {@link #close}
+   * sets its files aside. Or it runs as a replica, and the cluster counts it as a voter.
    */
-  CompletableFuture<List<Address>> diverged();
+  CompletableFuture<List<Address>> mustRestart();
 
   /** This node. */
   NodeStatus status();

@@ -152,11 +152,12 @@ final class RunningNode implements Replication {
   }
 
   @Override
-  public CompletableFuture<List<Address>> diverged() {
+  public CompletableFuture<List<Address>> mustRestart() {
     // A machine that was put back has its old list of voters too, and would find nobody with it.
     return host.diverged()
         .thenApply(found ->
-            Stream.concat(config.voters().stream(), found.voters().stream()).distinct().toList());
+            Stream.concat(config.voters().stream(), found.voters().stream()).distinct().toList())
+.applyToEither(host.listedAsVoter(), voters -> voters);
   }
 
   @Override

@@ -160,14 +160,14 @@ class ReplicationTest {
     for (Address other : others) {
       start(other);
     }
-    List<Address> asked = alone.diverged().get();
+    List<Address> asked = alone.mustRestart().get();
     assertThat(alone.verified()).isFalse();
     stop(founder);
     Replication afresh = start(founder, asked);
 
     awaitSameHistory();
     assertThat(afresh.graph().stats().vertices()).isEqualTo(5);
-    assertThat(nodes.values()).noneMatch(node -> node.diverged().isDone());
+    assertThat(nodes.values()).noneMatch(node -> node.mustRestart().isDone());
     try (DataFolder aside = DataFolder.open(data(founder).resolve("set-aside-1"))) {
       assertThat(NewCluster.recover(aside).revision()).isPositive();
     }
@@ -188,6 +188,23 @@ class ReplicationTest {
       await(() -> !left.verified());
       assertThat(left.waitingFor()).contains("belongs to cluster");
     }
+  }
+
+  @Test
+  void aVoterStartedWithAListThatLacksItGetsItsVoteBack() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address hidden = voters.getLast();
+    stop(hidden);
+
+    List<Address> corrected = start(hidden, voters.subList(0, 2)).mustRestart().get();
+    stop(hidden);
+    start(hidden, corrected);
+
+    assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+    awaitReady();
+    stop(voters.getFirst());
+    await(() -> commit(nodes.get(hidden), 1, 10).getFirst() instanceof Committed);
   }
 
   @Test

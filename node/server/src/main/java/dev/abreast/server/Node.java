@@ -98,11 +98,11 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Waits until the node's data turns out not to be the cluster's, which most nodes never see. It
-   * must then be closed, which sets the data aside, and started again with the voters returned.
+   * Waits until the node's data or its list of voters turns out to be wrong, which most nodes never
+   * see. It must then be closed, and started again with the voters returned.
    */
-  public List<Address> awaitDivergence() {
-    return replication.diverged().join();
+  public List<Address> awaitRestart() {
+    return replication.mustRestart().join();
   }
 
   /** Hands over leadership, sends the consoles elsewhere a few at a time, and stops. */

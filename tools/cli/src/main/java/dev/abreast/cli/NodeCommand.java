@@ -141,7 +141,7 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
     Foreground.<AutoCloseable>closeOnExit(this::stop);
     for (Node running = restart(); running != null; running = restart()) {
-      voters = running.awaitDivergence();
+      voters = running.awaitRestart();
     }
     return Exit.OK;
   }

@@ -35,6 +35,9 @@ public interface Host {
    */
   void onDiverged(String why, List<Address> voters);
 
+  /** This node runs as a replica, but the cluster counts it among these voters. */
+  default void onListedAsVoter(List<Address> voters) {}
+
   /**
    * Starts to write a checkpoint of the graph as it is now. Nothing is produced until allowed.
    *

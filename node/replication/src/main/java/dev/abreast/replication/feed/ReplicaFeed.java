@@ -201,6 +201,9 @@ public final class ReplicaFeed extends Feed {
     if (freshness.differingNanos() >= Timing.LOST) {
       onDiverged("its graph differs from the leader's", List.of());
     }
+    if (voters().contains(options.self())) {
+      host.onListedAsVoter(voters());
+    }
     if (copy != null) {
       copy.onTick();
     }

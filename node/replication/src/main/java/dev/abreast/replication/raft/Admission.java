@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A leader commits a barrier that it logged after being asked, and so without this voter. The
  *       barrier is the floor.
  *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says.
+ *   <li>Every holder of the {@link StopToken} on its disk honours it. Its own log is the floor.
  * </ul>
  *
  * <p>The holder of a floor from the rounds may yet lose it, and then nobody could be elected. So
@@ -38,6 +39,8 @@ final class Admission {
   private final RaftConfig config;
   private final Transport transport;
   private final Supplier<Standing> own;
+  private final @Nullable StopToken token;
+  private final Set<Address> honoured = new HashSet<>();
   private final CompletableFuture<Admit> admitted = new CompletableFuture<>();
   private final Set<Address> acquaintances = new LinkedHashSet<>();
   private final Set<Address> askedForBarrier = new HashSet<>();
@@ -46,7 +49,8 @@ final class Admission {
   private volatile @Nullable Position floor;
   private volatile String reason = "asking the other voters what this one may have missed";
 
-  Admission(RaftConfig config, Transport transport, Supplier<Standing> own) {
+  Admission(RaftConfig config, Transport transport, Supplier<Standing> own, @Nullable StopToken token) {
+    this.token = token;
     this.config = config;
     this.transport = transport;
     this.own = own;
@@ -87,6 +91,24 @@ final class Admission {
         });
   }
 
+  private void redeem(StopToken left, Standing standing) {
+    for (Address holder : left.holders()) {
+      transport.call(
+          holder,
+          Transport.Lane.CONTROL,
+          new Wire.Redeem(left.number(), standing.nonce()),
+          ANSWER_TIMEOUT_MILLIS,
+          answer -> {
+            if (answer == Wire.Done.DONE) {
+              honoured.add(holder);
+            }
+            if (honoured.containsAll(left.holders()) && !admitted.isDone()) {
+              admit(new Admit(standing.term(), standing.position(), standing.voters(), standing.clusterId()));
+            }
+          });
+    }
+  }
+
   private void admit(Admit verdict) {
     if (floor == null || verdict.floor().isBelow(floor)) {
       floor = verdict.floor();
@@ -123,6 +145,10 @@ final class Admission {
         // From here on the voter's own log is all that it has to stand up for.
         floor = Position.NONE;
         return;
+      }
+      if (token != null && !beganAdmitted) {
+        // This goes first, because a holder spends the token on the question that follows.
+        redeem(token, standing);
       }
       answers.put(config.self(), standing);
       acquaintances.addAll(config.voters());

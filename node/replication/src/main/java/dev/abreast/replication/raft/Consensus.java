@@ -36,6 +36,8 @@ final class Consensus {
 
   private static final long HAND_OVER_MILLIS = 3L * ElectionTimeout.USUAL_MILLIS;
 
+  private static final long RESIGN_MILLIS = 400;
+
   private final Address self;
   private final RaftDisk disk;
   private final Admission admission;
@@ -53,12 +55,13 @@ final class Consensus {
   private final Applier applier;
   private final FastFailover failover;
   private final Takeover takeover;
+  private final SlowLink slowLink;
+  private final HeldTokens tokens = new HeldTokens();
   private volatile List<Address> voters;
   private volatile @Nullable Address followed;
   private volatile boolean stopped;
   private volatile boolean applyingAsLeader;
 
-  /** The term in which this voter takes proposals, or 0. */
   private volatile long leadingTerm;
 
   private volatile CompletableFuture<Void> handedOver = CompletableFuture.completedFuture(null);
@@ -92,6 +95,7 @@ final class Consensus {
     steering = new Steering(self, node);
     exchange = new Exchange(parts, node, steering, applier::applied);
     changes = new VoterChanges(parts, node, this::handOver);
+    slowLink = new SlowLink(self, transport, steering, this);
     failover = new FastFailover(self, disk, transport, this::voters, exchange::stand);
     takeover = new Takeover(node, disk, transport, exchange::stand);
   }
@@ -108,6 +112,7 @@ final class Consensus {
       throw new IOException("Raft could not start on " + disk.folder().path());
     }
     steering.onStarted();
+    slowLink.start();
   }
 
   /**
@@ -124,6 +129,15 @@ final class Consensus {
 
   @Nullable Address leader() {
     return leadingTerm != 0 ? self : followed;
+  }
+
+  /** The term in which this voter takes proposals, or 0. */
+  long leadingTerm() {
+    return leadingTerm;
+  }
+
+  HeldTokens tokens() {
+    return tokens;
   }
 
   List<Address> voters() {
@@ -181,9 +195,12 @@ final class Consensus {
   void onRequest(Address from, Object request, Consumer<Object> reply) {
     switch (request) {
       case Wire.Ask ask when ask == Wire.Ask.REMOVAL ->
-          workers.execute(
-              () -> answer(changeVoter(from, false).thenApply(_ -> disk.position()), reply));
+          workers.execute(() -> answer(changeVoter(from, false).thenApply(_ -> Wire.Done.DONE), reply));
       case Wire.Ask _ -> answer(barrier(), reply);
+      case Wire.Deposit deposit -> answer(isWhole() && tokens.take(from, deposit, steering.membership()), reply);
+      case Wire.Redeem claim -> answer(tokens.redeem(from, claim, steering.membership()), reply);
+      case Wire.Probe probe -> slowLink.onProbe(probe, reply);
+      case Wire.Padding _ -> reply.accept(Wire.Done.DONE);
       case Wire.LeaderLost loss -> failover.onReport(from, loss);
       case GetFileRequest chunk -> workers.execute(() -> reply.accept(snapshots.serve(chunk)));
       default -> exchange.receive(request, reply);
@@ -224,6 +241,17 @@ final class Consensus {
 
   CompletableFuture<Void> changeVoter(Address voter, boolean votes) {
     return changes.change(voter, votes);
+  }
+
+  /**
+   * Gives up the lead over a bad link, on any thread. Handing over takes three round trips on that
+   * link, so if it is not soon done the leader falls silent, and the others elect one of themselves.
+   */
+  void resign(long term) {
+    workers.execute(() -> {
+      var _ = handOver();
+    });
+    transport.after(RESIGN_MILLIS, () -> exchange.fallSilent(term));
   }
 
   synchronized CompletableFuture<Void> handOver() {
@@ -274,7 +302,7 @@ final class Consensus {
   private void lead(long term) {
     synchronized (this) {
       // This waits for JRaft's lock, under which it may be just about to lead again.
-      if (stopped || !node.isLeader() || disk.vote().term() != term) {
+      if (stopped || !node.isLeader() || disk.vote().term() != term || exchange.isSilentIn(term)) {
         return;
       }
       leadingTerm = term;
@@ -315,7 +343,11 @@ final class Consensus {
     return true;
   }
 
-  private static void answer(CompletableFuture<Position> result, Consumer<Object> reply) {
+  private static void answer(boolean done, Consumer<Object> reply) {
+    reply.accept(done ? Wire.Done.DONE : Wire.refusal("it holds no such token"));
+  }
+
+  private static void answer(CompletableFuture<?> result, Consumer<Object> reply) {
     var _ = result.whenComplete((at, e) -> reply.accept(e == null ? at : Wire.refusal("" + e)));
   }
 

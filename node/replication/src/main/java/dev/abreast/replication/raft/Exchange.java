@@ -1,5 +1,6 @@
 package dev.abreast.replication.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -28,6 +29,9 @@ final class Exchange implements RpcPlugin.Outbox {
 
   private static final long VOTE_TIMEOUT_MILLIS = 10_000;
 
+  /** Long enough for the others to notice a silent leader, and to elect another. */
+  private static final long ABSTAIN_NANOS = SECONDS.toNanos(4);
+
   private final Address self;
   private final NodeImpl node;
   private final RaftDisk disk;
@@ -43,6 +47,9 @@ final class Exchange implements RpcPlugin.Outbox {
 
   /** Whether a leader's offer of its checkpoint is still being fetched or loaded. */
   private final AtomicBoolean installing = new AtomicBoolean();
+
+  private volatile long silentTerm = -1;
+  private volatile long abstainUntilNanos = System.nanoTime();
 
   Exchange(Consensus.Parts parts, NodeImpl node, Steering steering, Supplier<Position> applied) {
     self = parts.config().self();
@@ -70,7 +77,18 @@ final class Exchange implements RpcPlugin.Outbox {
     Membership members = disk.membership();
     return admission.allows(disk.position())
         && !installing.get()
+        && System.nanoTime() - abstainUntilNanos >= 0
         && (members == null || members.voters().contains(self));
+  }
+
+  /** Sends nothing more as the leader of this term, and doesn't stand for a few seconds. */
+  void fallSilent(long term) {
+    abstainUntilNanos = System.nanoTime() + ABSTAIN_NANOS;
+    silentTerm = term;
+  }
+
+  boolean isSilentIn(long term) {
+    return term == silentTerm;
   }
 
   @Override
@@ -80,6 +98,10 @@ final class Exchange implements RpcPlugin.Outbox {
     switch (request) {
       case RequestVoteRequest vote when !mayStand() || !mayBack(Position.of(vote)) -> {
         onAnswer.accept(Wire.refusal("this voter may not stand yet"));
+        return;
+      }
+      case AppendEntriesRequest append when isSilentIn(append.getTerm()) -> {
+        onAnswer.accept(Wire.refusal("this voter has resigned"));
         return;
       }
       case AppendEntriesRequest append when append.hasData() || append.getEntriesCount() > 0 -> {

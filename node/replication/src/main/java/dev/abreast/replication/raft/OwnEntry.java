@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * could still commit. The first leader also logs the cluster's id.
  */
 final class OwnEntry {
+  static final int BARRIER_BYTES = 1;
+
   private OwnEntry() {}
 
   static ByteBuffer barrier() {
-    return ByteBuffer.allocate(1);
+    return ByteBuffer.allocate(BARRIER_BYTES);
   }
 
   static ByteBuffer naming(String clusterId) {

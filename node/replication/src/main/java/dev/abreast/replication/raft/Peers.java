@@ -39,6 +39,11 @@ final class Peers {
     return String.join(", ", texts(addresses));
   }
 
+  /** Reads what {@link #list} wrote. */
+  static List<Address> parseList(String text) {
+    return parse(List.of(text.split(",", -1)));
+  }
+
   static int majorityOf(Collection<Address> voters) {
     return voters.size() / 2 + 1;
   }

@@ -46,6 +46,7 @@ public final class RaftNode implements AutoCloseable {
   private final Thread keeper = Threads.named("keeper").newThread(this::run);
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final AtomicBoolean ended = new AtomicBoolean();
+  private final CompletableFuture<@Nullable StopToken> token = new CompletableFuture<>();
   private volatile @Nullable RaftDisk disk;
   private volatile @Nullable Admission admission;
   private volatile @Nullable Consensus consensus;
@@ -168,10 +169,14 @@ public final class RaftNode implements AutoCloseable {
     return running == null ? new RaftStats(0, 0, 0, 0, 0) : running.stats();
   }
 
-  /** Stops as a crash would, as far as other voters can tell. {@link #handOver} is gentler. */
+  /** Leaves a {@link StopToken} if it can, and stops. A leader should {@link #handOver} first. */
   @Override
   public void close() {
+    RaftDisk opened = disk;
+    Membership members = opened == null ? null : opened.membership();
+    boolean current = waitingFor() == null;
     end();
+    token.complete(current && members != null ? StopToken.deposit(config.self(), members, transport) : null);
     transport.close();
     try {
       keeper.join();
@@ -193,7 +198,7 @@ public final class RaftNode implements AutoCloseable {
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
       }
-      Admission asking = new Admission(config, transport, () -> standing(opened));
+      Admission asking = new Admission(config, transport, () -> standing(opened), StopToken.read(opened));
       admission = asking;
       CompletableFuture<RestartRules.Admit> admitted = asking.start();
       while (!admitted.isDone()) {
@@ -234,6 +239,10 @@ public final class RaftNode implements AutoCloseable {
       } while (!stopped.await(TICK_MILLIS, MILLISECONDS));
     } finally {
       running.close();
+    }
+    StopToken left = token.join();
+    if (left != null) {
+      left.write(disk);
     }
   }
 
@@ -278,6 +287,7 @@ public final class RaftNode implements AutoCloseable {
 
   private void fail(Throwable cause) {
     if (end()) {
+      token.complete(null);
       // This may be a thread of JRaft's, which holds locks and swallows whatever is thrown on it.
       Threads.named("fatal").newThread(() -> machine.onFatal(cause)).start();
     }
@@ -300,6 +310,9 @@ public final class RaftNode implements AutoCloseable {
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
       RaftDisk opened = disk;
       Consensus running = consensus;
+      if (running != null) {
+        running.tokens().onRequest(from, request);
+      }
       if (opened != null && request == Wire.Ask.STANDING) {
         workers.execute(() -> reply.accept(flushedStanding(opened, running)));
       } else if (running != null) {

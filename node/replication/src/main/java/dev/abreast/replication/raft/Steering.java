@@ -73,6 +73,16 @@ final class Steering {
   }
 
   /**
+   * A heartbeat that names no entry, with which a leader times its link. It needs a message that
+   * travels behind the appends and is answered at once, by voters of any version.
+   *
+   * <p>Test: {@code SlowLinkTest.aLeaderThatIsHeardLateHandsOverToAFollowerWithABetterLink}.
+   */
+  AppendEntriesRequest ping(long term) {
+    return commitNotice(Position.NONE).toBuilder().setTerm(term).build();
+  }
+
+  /**
    * Withholds news of commits while the apply thread is busy far behind them. Each would take a
    * place in its queue. With that full, JRaft waits for room while it holds the node's lock, so the
    * voter could neither vote nor follow a new leader until its replay was over.

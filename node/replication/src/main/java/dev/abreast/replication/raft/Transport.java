@@ -54,7 +54,7 @@ final class Transport implements AutoCloseable {
 
   private record Route(Address to, Lane lane) {}
 
-  private record Call(long deadlineNanos, Consumer<Object> onAnswer) {}
+  private record Call(long deadlineNanos, int bytes, Consumer<Object> onAnswer) {}
 
   Transport(RaftConfig config, ClusterClock clock) {
     this.config = config;
@@ -75,17 +75,24 @@ final class Transport implements AutoCloseable {
   /** Sends a request. If no answer comes, {@code onAnswer} gets a {@link Wire#refusal} instead. */
   void call(Address to, Lane lane, Object request, long timeoutMillis, Consumer<Object> onAnswer) {
     long number = calls.incrementAndGet();
-    Call call = new Call(System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis), onAnswer);
-    dialler(to, lane).send(encode(number, request), number, call);
+    byte[][] message = encode(number, request);
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    Call call = new Call(deadlineNanos, message[1].length, onAnswer);
+    dialler(to, lane).send(message, number, call, request instanceof Wire.Deposit);
   }
 
   /** Sends a message that has no answer. */
   void tell(Address to, Lane lane, Object message) {
-    dialler(to, lane).send(encode(0, message), 0, null);
+    dialler(to, lane).send(encode(0, message), 0, null, false);
   }
 
   boolean isOpen(Address to, Lane lane) {
     return dialler(to, lane).isOpen();
+  }
+
+  /** The size of the appends that a voter has been sent and has yet to answer. */
+  long unansweredBytes(Address to) {
+    return dialler(to, Lane.BULK).unansweredBytes();
   }
 
   /** Runs a task on the transport's thread. */
@@ -97,7 +104,7 @@ final class Transport implements AutoCloseable {
     network.schedule(nanos, task);
   }
 
-  /** From now on nothing is sent or served. Unlike closing, any thread may do this at once. */
+  /** From now on nothing is served, and nothing sent but a stop token. Any thread may do this at once. */
   void mute() {
     muted = true;
   }
@@ -132,11 +139,11 @@ final class Transport implements AutoCloseable {
       this.route = route;
     }
 
-    synchronized void send(byte[][] message, long number, @Nullable Call call) {
+    synchronized void send(byte[][] message, long number, @Nullable Call call, boolean evenIfMuted) {
       if (call != null) {
         pending.put(number, call);
       }
-      if (muted) {
+      if (muted && !evenIfMuted) {
         return;
       }
       if (link == null) {
@@ -149,6 +156,10 @@ final class Transport implements AutoCloseable {
 
     synchronized boolean isOpen() {
       return link != null && link.isOpen();
+    }
+
+    synchronized long unansweredBytes() {
+      return pending.values().stream().mapToLong(Call::bytes).sum();
     }
 
     synchronized void hangUp() {

@@ -51,14 +51,21 @@ final class Wire {
           own(
               LeaderLost.class,
               Wire::writeLoss,
-              in -> new LeaderLost(in.readLong(), readPosition(in))));
+              in -> new LeaderLost(in.readLong(), readPosition(in))),
+          // A voter of version 0.2.0 closes the link on any of the rest.
+          own(Done.class, (_, _) -> {}, _ -> Done.DONE),
+          own(Deposit.class, Wire::writeDeposit, in -> new Deposit(in.readLong(), Peers.parseList(in.readUTF()))),
+          own(Redeem.class, Wire::writeClaim, in -> new Redeem(in.readLong(), in.readLong())),
+          own(Probe.class, (probe, out) -> out.writeLong(probe.bytes()), in -> new Probe(in.readLong())),
+          own(Probed.class, (probed, out) -> out.writeLong(probed.nanos()), in -> new Probed(in.readLong())),
+          own(Padding.class, (padding, out) -> out.write(new byte[padding.bytes()]), in -> new Padding(in.available())));
 
   private Wire() {}
 
   /** The first message on a link: who dialled, and whom it meant to reach. */
   record Hello(Address from, Address to) {}
 
-  /** What a voter asks of another. A barrier or a removal is answered with a {@link Position}. */
+  /** What a voter asks of another. A barrier is answered with a {@link Position}. */
   enum Ask {
     STANDING,
     BARRIER,
@@ -69,6 +76,25 @@ final class Wire {
 
   /** The leader of this term has closed its link to the sender, whose log ends here. */
   record LeaderLost(long term, Position position) {}
+
+  /** The answer to a request that has no other. */
+  enum Done {
+    DONE
+  }
+
+  /** A stopping voter leaves its {@link StopToken}. */
+  record Deposit(long token, List<Address> voters) {}
+
+  /** The process with this nonce asks whether its token is still unspent, and spends it. */
+  record Redeem(long token, long nonce) {}
+
+  /** A leader with this much on its way asks how a follower's link would do with it. */
+  record Probe(long bytes) {}
+
+  record Probed(long nanos) {}
+
+  /** Bytes that are sent only to time a link. */
+  record Padding(int bytes) {}
 
   /**
    * A message as it arrived.
@@ -175,6 +201,16 @@ final class Wire {
     writePosition(loss.position(), out);
   }
 
+  private static void writeDeposit(Deposit deposit, DataOutputStream out) throws IOException {
+    out.writeLong(deposit.token());
+    out.writeUTF(Peers.list(deposit.voters()));
+  }
+
+  private static void writeClaim(Redeem claim, DataOutputStream out) throws IOException {
+    out.writeLong(claim.token());
+    out.writeLong(claim.nonce());
+  }
+
   private static void writeStanding(Standing standing, DataOutputStream out) throws IOException {
     out.writeLong(standing.nonce());
     out.writeLong(standing.term());
@@ -192,7 +228,7 @@ final class Wire {
     long nonce = in.readLong();
     long term = in.readLong();
     Position position = readPosition(in);
-    List<Address> voters = Peers.parse(List.of(in.readUTF().split(",", -1)));
+    List<Address> voters = Peers.parseList(in.readUTF());
     // Version 0.2.0 ends the message before the abilities, and ignores whatever follows.
     return new Standing(
         nonce,

@@ -7,7 +7,10 @@
  * promised before ({@code Admission}), and only then starts JRaft ({@code Consensus}). Until its
  * log reaches the floor it backs no candidate below it. A damaged file is handled as an old disk:
  * what can't be read is dropped, and comes back from the leader. {@code testing/spec/} models these
- * rules.
+ * rules. After a clean stop, a {@code StopToken} spares the voter from asking all the others.
+ *
+ * <p>{@code Exchange} carries JRaft's messages and refuses those that break these rules. {@code
+ * Steering} lists every message that we forge or alter.
  */
 @NullMarked
 package dev.abreast.replication.raft;

@@ -63,6 +63,47 @@ class RestartTest extends VotersTestBase {
     assertThat(voters.commit(1, 10)).isEqualTo(revision + 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void votersThatStopCleanlyRejoinInTurnWhileAMinorityIsDown(int count) throws IOException {
+    voters.start(count);
+    long revision = voters.commit(5, 10);
+    voters.awaitAll(revision);
+    List<Node> up = voters.all().subList(count / 2, count);
+    for (Node down : voters.all().subList(0, count / 2)) {
+      down.stop();
+    }
+
+    for (Node node : up) {
+      assertThat(voters.commit(1, 10)).isEqualTo(++revision);
+      voters.awaitAll(revision);
+      node.stop();
+      node.start();
+    }
+
+    assertThat(voters.commit(1, 10)).isEqualTo(revision + 1);
+  }
+
+  @Test
+  void aCopyOfACleanlyStoppedDiskIsOldOnceTheVoterHasRejoined() throws IOException {
+    voters.start(3);
+    voters.awaitAll(voters.commit(5, 10));
+    Node copied = voters.followers().getFirst();
+    Node down = voters.followers().getLast();
+    down.stop();
+    copied.stop();
+    Path copy = copied.saveDisk();
+    copied.start();
+    long acknowledged = voters.commit(5, 10);
+    copied.stop();
+    copied.restoreDisk(copy);
+
+    copied.start().awaitWaitingFor(down.address.toString());
+
+    down.start();
+    voters.awaitAll(acknowledged);
+  }
+
   @Test
   void aMajorityThatComesBackEmptyStaysDownUntilRecovered() throws IOException {
     voters.start(3);

@@ -1,0 +1,63 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import dev.abreast.replication.peer.Address;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The {@link StopToken}s that other voters have left with this one, at most one each, in memory
+ * only. A token is spent before this voter does anything that could get its owner admitted: by
+ * answering its round, by taking part in a barrier, or by honouring the token itself. Any thread may
+ * call it.
+ */
+final class HeldTokens {
+  private final Map<Address, Wire.Deposit> unspent = new HashMap<>();
+
+  /** Only the process that has spent a token may hear again that it did. */
+  private final Map<Address, Wire.Redeem> redeemed = new HashMap<>();
+
+  /** Takes a token if its owner and this voter, which has caught up, agree on the voters. */
+  synchronized boolean take(Address owner, Wire.Deposit deposit, Membership members) {
+    if (!agree(deposit, members) || !members.voters().contains(owner)) {
+      return false;
+    }
+    unspent.put(owner, deposit);
+    return true;
+  }
+
+  /** Once the voters have changed, a majority of them may do without every holder. */
+  synchronized boolean redeem(Address owner, Wire.Redeem claim, Membership members) {
+    Wire.Deposit deposit = unspent.remove(owner);
+    if (deposit != null && deposit.token() == claim.token() && agree(deposit, members)) {
+      redeemed.put(owner, claim);
+    }
+    return claim.equals(redeemed.get(owner));
+  }
+
+  /** Sees every request before it is served. */
+  synchronized void onRequest(Address from, Object request) {
+    if (unspent.isEmpty()) {
+      return;
+    }
+    if (request == Wire.Ask.STANDING) {
+      unspent.remove(from);
+    } else if (request == Wire.Ask.BARRIER || mayHoldABarrier(request)) {
+      unspent.clear();
+    }
+  }
+
+  private static boolean mayHoldABarrier(Object request) {
+    return request instanceof InstallSnapshotRequest
+        || (request instanceof AppendEntriesRequest append
+            && append.getEntriesList().stream()
+                .anyMatch(entry -> entry.getDataLen() == OwnEntry.BARRIER_BYTES));
+  }
+
+  private static boolean agree(Wire.Deposit deposit, Membership members) {
+    return members.outgoing().isEmpty()
+        && Set.copyOf(members.voters()).equals(Set.copyOf(deposit.voters()));
+  }
+}

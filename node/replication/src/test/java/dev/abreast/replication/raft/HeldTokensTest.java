@@ -1,0 +1,73 @@
+package dev.abreast.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.PlayedVotersTestBase.Entry;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HeldTokensTest {
+  private static final Address OWNER = new Address("owner", 1);
+  private static final Address OTHER = new Address("other", 1);
+  private static final List<Address> VOTERS = List.of(OWNER, OTHER, new Address("holder", 1));
+  private static final Membership MEMBERS = new Membership(VOTERS, List.of());
+  private static final Wire.Redeem CLAIM = new Wire.Redeem(7, 1);
+
+  private final HeldTokens tokens = new HeldTokens();
+
+  @BeforeEach
+  void deposit() {
+    assertThat(tokens.take(OWNER, new Wire.Deposit(7, VOTERS), MEMBERS)).isTrue();
+  }
+
+  @Test
+  void aTokenIsHonouredForOneProcessHoweverOftenThatAsks() {
+    tokens.onRequest(OTHER, Wire.Ask.STANDING);
+    tokens.onRequest(OTHER, appendOf(100));
+
+    assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
+    tokens.onRequest(OWNER, Wire.Ask.STANDING);
+    assertThat(tokens.redeem(OWNER, new Wire.Redeem(7, 2), MEMBERS)).isFalse();
+    assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void whateverCouldAdmitItsOwnerSpendsIt(Object request) {
+    tokens.onRequest(request instanceof Wire.Ask ? OWNER : OTHER, request);
+
+    assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isFalse();
+  }
+
+  static Stream<Object> whateverCouldAdmitItsOwnerSpendsIt() {
+    return Stream.of(
+        Wire.Ask.STANDING,
+        Wire.Ask.BARRIER,
+        appendOf(OwnEntry.barrier().remaining()),
+        InstallSnapshotRequest.getDefaultInstance());
+  }
+
+  @Test
+  void anotherNumberIsNotHonoured() {
+    assertThat(tokens.redeem(OWNER, new Wire.Redeem(8, 1), MEMBERS)).isFalse();
+  }
+
+  @Test
+  void aChangeOfVotersVoidsIt() {
+    Membership changing = new Membership(VOTERS, VOTERS.subList(1, 3));
+
+    assertThat(tokens.redeem(OWNER, CLAIM, changing)).isFalse();
+    assertThat(tokens.take(OWNER, new Wire.Deposit(9, VOTERS.subList(0, 2)), MEMBERS)).isFalse();
+  }
+
+  private static AppendEntriesRequest appendOf(int bytes) {
+    return AppendEntriesRequest.newBuilder().addEntries(Entry.of(1, bytes).meta()).buildPartial();
+  }
+}

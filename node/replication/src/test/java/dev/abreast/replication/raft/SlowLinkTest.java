@@ -1,0 +1,69 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SlowLinkTest extends PlayedVotersTestBase {
+  @Test
+  void aLeaderThatIsHeardLateHandsOverToAFollowerWithABetterLink() throws Exception {
+    play(2);
+    startAsLeader();
+    others.forEach(played -> played.obeys = request -> !isPing(request));
+
+    await(() -> others.stream().anyMatch(SlowLinkTest::isToldToStand));
+  }
+
+  /** These followers never take over, and would keep it in the lead by answering its heartbeats. */
+  @Test
+  void aLeaderThatCannotHandOverFallsSilent() throws Exception {
+    Played rival = play(2);
+    startAsLeader();
+    long term = node.stats().term();
+    others.forEach(played -> played.obeys = request -> !isPing(request));
+
+    await(() -> others.stream().anyMatch(SlowLinkTest::isToldToStand));
+
+    rival.await(request -> isVote(request, true));
+    await(() -> node.stats().term() > term);
+  }
+
+  @Test
+  void aFollowerTimesItsShareOfTheLoadToAMajority() throws Exception {
+    Played leader = play(2);
+    Played other = others.getLast();
+    startInANewCluster();
+
+    CompletableFuture<Object> answer = leader.send(leader.transport, new Wire.Probe(2_000));
+    for (int bytes : new int[] {0, 1_000}) {
+      Asked asked = other.await(Wire.Padding.class::isInstance);
+      assertThat(asked.request()).isEqualTo(new Wire.Padding(bytes));
+      assertThat(answer).isNotDone();
+      asked.reply().accept(Wire.Done.DONE);
+    }
+
+    assertThat(answer.join()).isInstanceOf(Wire.Probed.class);
+  }
+
+  /** Serves what has come: pings late, and probes as a voter on a fast link. */
+  private static boolean isToldToStand(Played follower) {
+    Asked asked = follower.requests.poll();
+    Object request = asked == null ? null : asked.request();
+    if (isPing(request)) {
+      CompletableFuture.delayedExecutor(500, MILLISECONDS).execute(asked::agree);
+    } else if (request instanceof Wire.Probe) {
+      asked.reply().accept(new Wire.Probed(1));
+    }
+    return request instanceof TimeoutNowRequest;
+  }
+
+  private static boolean isPing(Object request) {
+    return request instanceof AppendEntriesRequest ping
+        && ping.getPeerId().isEmpty()
+        && ping.getPrevLogIndex() == 0;
+  }
+}
