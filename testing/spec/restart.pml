@@ -46,10 +46,12 @@ typedef Voter {
   unsigned votes : 3;    /* the campaigns that count its vote */
   unsigned acks : 6;     /* the entries for which their leader counts it */
   unsigned heard : 5;    /* the starts whose present round it has answered */
-  unsigned loading : 1;  /* its log is a fetched checkpoint, which Raft doesn't know of yet */
+#ifdef TOKEN
   unsigned owner : 1;    /* it has left the token */
   unsigned named : 1;    /* it was given the token */
-  unsigned holds : 1     /* in memory: it has not spent the token */
+  unsigned holds : 1;    /* in memory: it has not spent the token */
+#endif
+  unsigned loading : 1   /* its log is a fetched checkpoint, which Raft doesn't know of yet */
 };
 
 typedef Start {
@@ -67,7 +69,10 @@ byte restarts;
 byte finals;             /* the entries that end the change */
 byte released;           /* the entries that a voter which joins or leaves may be sent */
 byte plain;              /* the entries that are neither a barrier nor a leader's first */
-byte stoppedLog, stoppedTerm; /* the disk of the token's owner when it stopped */
+#ifdef TOKEN
+byte stoppedLog;         /* the log of the token's owner when it stopped */
+byte stoppedTerm;        /* its term then, plus one; or 0 */
+#endif
 
 hidden Voter spare;
 hidden byte a, b, n, best, used, set, down, electable;
@@ -87,7 +92,13 @@ hidden byte a, b, n, best, used, set, down, electable;
 #define KEY(i) \
   (v[i].log | v[i].term << 6 | v[i].voted << 8 | v[i].leads << 9 | v[i].campaign << 10 | \
    v[i].start << 12 | v[i].silent << 15 | v[i].damaged << 16 | v[i].votes << 17 | \
-   v[i].acks << 20 | v[i].heard << 26 ^ v[i].loading << 30 ^ v[i].owner << 29 ^ v[i].named << 28)
+   v[i].acks << 20 | v[i].heard << 26 | v[i].loading << 31)
+#ifdef TOKEN
+#define PART(i)           (v[i].owner << 2 | v[i].named << 1 | v[i].holds)
+#else
+#define PART(i)           0
+#endif
+#define IS_AFTER(i, j)    (KEY(i) > KEY(j) || KEY(i) == KEY(j) && PART(i) > PART(j))
 #if VOTERS == 5
 #define EACH(f, x)        (f(0, x) + f(1, x) + f(2, x) + f(3, x) + f(4, x))
 #elif VOTERS == 4
@@ -118,6 +129,15 @@ hidden byte a, b, n, best, used, set, down, electable;
 #define QUORUM(voters, log) (MOST(voters, NAMED(log)) && MOST(voters, STAYING(log)))
 #define MINORITY(of)      MAX(1, ((of) - 1) / 2)
 
+/* A bound for five voters: the change commits, then old voters restart, and only then one stands. */
+#ifdef AFTER_CHANGE
+#define IN_TURN_TO_RESTART(i) (committed & finals && i < OLD)
+#define IN_TURN_TO_STAND      (restarts == RESTARTS)
+#else
+#define IN_TURN_TO_RESTART(i) true
+#define IN_TURN_TO_STAND      true
+#endif
+
 #ifdef LEAVER_STANDS
 #define MAY_STAND(i)      (i < NAMED(v[i].log))
 #else
@@ -139,10 +159,10 @@ hidden byte a, b, n, best, used, set, down, electable;
 /* ---- Raft ---- */
 
 inline spendOnOwnEntry(i) {
-#ifdef KEPT_PAST_BARRIER
-  skip
-#else
+#if defined(TOKEN) && !defined(KEPT_PAST_BARRIER)
   v[i].holds = 0
+#else
+  skip
 #endif
 }
 
@@ -163,7 +183,8 @@ inline enter(i, T) {
 
 inline stand(i, T) {
   d_step {
-    !v[i].silent && !v[i].loading && MAY_STAND(i) && BACKS(i, i) && v[i].term < T && T <= TERMS &&
+    IN_TURN_TO_STAND && !v[i].silent && !v[i].loading && MAY_STAND(i) && BACKS(i, i) &&
+    v[i].term < T && T <= TERMS &&
     SUM(campaign != 0) - (v[i].campaign != 0) < CAMPAIGNS ->
     printf("%d stands in term %d\n", i, T);
     enter(i, T);
@@ -269,6 +290,7 @@ inline reboot(i) {
 #endif
   stepDown(i);
   v[i].loading = 0;
+#ifdef TOKEN
   v[i].holds = 0;
   /* A token that its owner never wrote down is worth nothing. */
   if
@@ -276,6 +298,7 @@ inline reboot(i) {
      for (b : 0 .. VOTERS - 1) { v[b].owner = 0; v[b].named = 0; v[b].holds = 0 }
   :: else
   fi;
+#endif
   if :: v[i].start -> endStart(i) :: else fi;
 #ifndef ONE_ROUND
   /*
@@ -294,7 +317,8 @@ inline reboot(i) {
 }
 
 #ifdef RESTARTS
-#define MAY_RESTART(i) (restarts < RESTARTS && SUM(start != 0) - (v[i].start != 0) < STARTING)
+#define MAY_RESTART(i) \
+  (IN_TURN_TO_RESTART(i) && restarts < RESTARTS && SUM(start != 0) - (v[i].start != 0) < STARTING)
 #else
 #define MAY_RESTART(i) (SUM(start != 0) - (v[i].start != 0) < STARTING)
 #endif
@@ -346,8 +370,10 @@ inline barrier(i, e) {
   }
 }
 
-#ifdef FIXED_FLOOR
+#if defined(FIXED_FLOOR)
 #define ASKS(i) (v[i].silent)
+#elif defined(NO_ROUNDS) /* a bound for five voters */
+#define ASKS(i) false
 #else
 #define ASKS(i) (v[i].start)
 #endif
@@ -380,7 +406,7 @@ inline answer(i, j) {
     b = v[i].start;
     printf("%d answers %d\n", j, i);
     v[j].heard = v[j].heard | BIT(b - 1);
-#ifndef KEPT_PAST_ROUND
+#if defined(TOKEN) && !defined(KEPT_PAST_ROUND)
     if :: v[i].owner -> v[j].holds = 0 :: else fi;
 #endif
     /* Only what can change the verdict is kept. */
@@ -537,14 +563,17 @@ inline copy(into, from) {
   into.log = from.log; into.term = from.term; into.voted = from.voted; into.leads = from.leads;
   into.campaign = from.campaign; into.start = from.start; into.silent = from.silent;
   into.damaged = from.damaged; into.votes = from.votes; into.acks = from.acks; into.heard = from.heard;
-  into.loading = from.loading; into.owner = from.owner; into.named = from.named; into.holds = from.holds
+#ifdef TOKEN
+  into.owner = from.owner; into.named = from.named; into.holds = from.holds;
+#endif
+  into.loading = from.loading
 }
 
 inline sortVoters() {
   for (a : 1 .. VOTERS - 1) {
     b = a;
     do
-    :: b > 0 && b != FEWER && KEY(b - 1) > KEY(b) ->
+    :: b > 0 && b != FEWER && IS_AFTER(b - 1, b) ->
        copy(spare, v[b]); copy(v[b], v[b - 1]); copy(v[b - 1], spare); b--
     :: else -> break
     od

@@ -1,8 +1,7 @@
 package dev.abreast.replication;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.stream.Collectors.joining;
+
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
@@ -15,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Holds the node's present graph, and tells the server and the feed when it is replaced. */
 final class GraphHost implements Host {

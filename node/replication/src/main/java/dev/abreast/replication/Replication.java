@@ -105,8 +105,8 @@ public interface Replication extends AutoCloseable {
 
   /**
    * Completes if the node must be closed and started again, with these as its voters. Either the
-   * graph has turned out not to be the cluster's, and then the node serves nobody, and {@link #close}
-   * sets its files aside. Or it runs as a replica, and the cluster counts it as a voter.
+   * graph has turned out not to be the cluster's, and then the node serves nobody, and {@link
+   * #close} sets its files aside. Or it runs as a replica, and the cluster counts it as a voter.
    */
   CompletableFuture<List<Address>> mustRestart();
 

@@ -157,7 +157,7 @@ final class RunningNode implements Replication {
     return host.diverged()
         .thenApply(found ->
             Stream.concat(config.voters().stream(), found.voters().stream()).distinct().toList())
-.applyToEither(host.listedAsVoter(), voters -> voters);
+        .applyToEither(host.listedAsVoter(), voters -> voters);
   }
 
   @Override

@@ -49,7 +49,8 @@ final class Admission {
   private volatile @Nullable Position floor;
   private volatile String reason = "asking the other voters what this one may have missed";
 
-  Admission(RaftConfig config, Transport transport, Supplier<Standing> own, @Nullable StopToken token) {
+  Admission(
+      RaftConfig config, Transport transport, Supplier<Standing> own, @Nullable StopToken token) {
     this.token = token;
     this.config = config;
     this.transport = transport;
@@ -103,7 +104,12 @@ final class Admission {
               honoured.add(holder);
             }
             if (honoured.containsAll(left.holders()) && !admitted.isDone()) {
-              admit(new Admit(standing.term(), standing.position(), standing.voters(), standing.clusterId()));
+              admit(
+                  new Admit(
+                      standing.term(),
+                      standing.position(),
+                      standing.voters(),
+                      standing.clusterId()));
             }
           });
     }

@@ -195,9 +195,11 @@ final class Consensus {
   void onRequest(Address from, Object request, Consumer<Object> reply) {
     switch (request) {
       case Wire.Ask ask when ask == Wire.Ask.REMOVAL ->
-          workers.execute(() -> answer(changeVoter(from, false).thenApply(_ -> Wire.Done.DONE), reply));
+          workers.execute(
+              () -> answer(changeVoter(from, false).thenApply(_ -> Wire.Done.DONE), reply));
       case Wire.Ask _ -> answer(barrier(), reply);
-      case Wire.Deposit deposit -> answer(isWhole() && tokens.take(from, deposit, steering.membership()), reply);
+      case Wire.Deposit deposit ->
+          answer(isWhole() && tokens.take(from, deposit, steering.membership()), reply);
       case Wire.Redeem claim -> answer(tokens.redeem(from, claim, steering.membership()), reply);
       case Wire.Probe probe -> slowLink.onProbe(probe, reply);
       case Wire.Padding _ -> reply.accept(Wire.Done.DONE);
@@ -245,7 +247,8 @@ final class Consensus {
 
   /**
    * Gives up the lead over a bad link, on any thread. Handing over takes three round trips on that
-   * link, so if it is not soon done the leader falls silent, and the others elect one of themselves.
+   * link, so if it is not soon done the leader falls silent, and the others elect one of
+   * themselves.
    */
   void resign(long term) {
     workers.execute(() -> {

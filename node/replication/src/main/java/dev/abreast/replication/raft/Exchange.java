@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;

@@ -10,8 +10,8 @@ import java.util.Set;
 /**
  * The {@link StopToken}s that other voters have left with this one, at most one each, in memory
  * only. A token is spent before this voter does anything that could get its owner admitted: by
- * answering its round, by taking part in a barrier, or by honouring the token itself. Any thread may
- * call it.
+ * answering its round, by taking part in a barrier, or by honouring the token itself. Any thread
+ * may call it.
  */
 final class HeldTokens {
   private final Map<Address, Wire.Deposit> unspent = new HashMap<>();

@@ -176,7 +176,8 @@ public final class RaftNode implements AutoCloseable {
     Membership members = opened == null ? null : opened.membership();
     boolean current = waitingFor() == null;
     end();
-    token.complete(current && members != null ? StopToken.deposit(config.self(), members, transport) : null);
+    token.complete(
+        current && members != null ? StopToken.deposit(config.self(), members, transport) : null);
     transport.close();
     try {
       keeper.join();
@@ -198,7 +199,8 @@ public final class RaftNode implements AutoCloseable {
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
       }
-      Admission asking = new Admission(config, transport, () -> standing(opened), StopToken.read(opened));
+      Admission asking =
+          new Admission(config, transport, () -> standing(opened), StopToken.read(opened));
       admission = asking;
       CompletableFuture<RestartRules.Admit> admitted = asking.start();
       while (!admitted.isDone()) {

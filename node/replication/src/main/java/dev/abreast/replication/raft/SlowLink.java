@@ -68,24 +68,37 @@ final class SlowLink {
     List<Address> reached = new ArrayList<>();
     for (Address voter : others) {
       // The first, which is empty, opens the link.
-      pad(voter, new Wire.Padding(0), () -> {
-        long startNanos = System.nanoTime();
-        pad(voter, padding, () -> {
-          reached.add(voter);
-          if (reached.size() == needed) {
-            reply.accept(new Wire.Probed((System.nanoTime() - startNanos) * share / padding.bytes()));
-          }
-        });
-      });
+      pad(
+          voter,
+          new Wire.Padding(0),
+          () -> {
+            long startNanos = System.nanoTime();
+            pad(
+                voter,
+                padding,
+                () -> {
+                  reached.add(voter);
+                  if (reached.size() == needed) {
+                    reply.accept(
+                        new Wire.Probed(
+                            (System.nanoTime() - startNanos) * share / padding.bytes()));
+                  }
+                });
+          });
     }
   }
 
   private void pad(Address to, Wire.Padding padding, Runnable onArrival) {
-    transport.call(to, Transport.Lane.BULK, padding, PROBE_MILLIS, answer -> {
-      if (answer == Wire.Done.DONE) {
-        onArrival.run();
-      }
-    });
+    transport.call(
+        to,
+        Transport.Lane.BULK,
+        padding,
+        PROBE_MILLIS,
+        answer -> {
+          if (answer == Wire.Done.DONE) {
+            onArrival.run();
+          }
+        });
   }
 
   private void tick() {
@@ -128,13 +141,18 @@ final class SlowLink {
     }
     ping.open = true;
     ping.sentNanos = now;
-    transport.call(voter, Transport.Lane.BULK, steering.ping(term), ANSWER_MILLIS, answer -> {
-      ping.open = false;
-      ping.tookNanos =
-          answer instanceof AppendEntriesResponse
-              ? System.nanoTime() - now
-              : MILLISECONDS.toNanos(PROBE_MILLIS);
-    });
+    transport.call(
+        voter,
+        Transport.Lane.BULK,
+        steering.ping(term),
+        ANSWER_MILLIS,
+        answer -> {
+          ping.open = false;
+          ping.tookNanos =
+              answer instanceof AppendEntriesResponse
+                  ? System.nanoTime() - now
+                  : MILLISECONDS.toNanos(PROBE_MILLIS);
+        });
     return ping.tookNanos;
   }
 
@@ -142,11 +160,16 @@ final class SlowLink {
     long bytes = others.stream().mapToLong(transport::unansweredBytes).sum();
     long asked = term;
     for (Address voter : others) {
-      transport.call(voter, Transport.Lane.CONTROL, new Wire.Probe(bytes), ANSWER_MILLIS, answer -> {
-        if (answer instanceof Wire.Probed probed && term == asked) {
-          policy.onRival(probed.nanos());
-        }
-      });
+      transport.call(
+          voter,
+          Transport.Lane.CONTROL,
+          new Wire.Probe(bytes),
+          ANSWER_MILLIS,
+          answer -> {
+            if (answer instanceof Wire.Probed probed && term == asked) {
+              policy.onRival(probed.nanos());
+            }
+          });
     }
   }
 

@@ -104,7 +104,10 @@ final class Transport implements AutoCloseable {
     network.schedule(nanos, task);
   }
 
-  /** From now on nothing is served, and nothing sent but a stop token. Any thread may do this at once. */
+  /**
+   * From now on nothing is served, and nothing sent but a stop token. Any thread may do this at
+   * once.
+   */
   void mute() {
     muted = true;
   }
@@ -139,7 +142,8 @@ final class Transport implements AutoCloseable {
       this.route = route;
     }
 
-    synchronized void send(byte[][] message, long number, @Nullable Call call, boolean evenIfMuted) {
+    synchronized void send(
+        byte[][] message, long number, @Nullable Call call, boolean evenIfMuted) {
       if (call != null) {
         pending.put(number, call);
       }

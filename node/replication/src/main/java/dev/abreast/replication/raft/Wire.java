@@ -54,11 +54,23 @@ final class Wire {
               in -> new LeaderLost(in.readLong(), readPosition(in))),
           // A voter of version 0.2.0 closes the link on any of the rest.
           own(Done.class, (_, _) -> {}, _ -> Done.DONE),
-          own(Deposit.class, Wire::writeDeposit, in -> new Deposit(in.readLong(), Peers.parseList(in.readUTF()))),
+          own(
+              Deposit.class,
+              Wire::writeDeposit,
+              in -> new Deposit(in.readLong(), Peers.parseList(in.readUTF()))),
           own(Redeem.class, Wire::writeClaim, in -> new Redeem(in.readLong(), in.readLong())),
-          own(Probe.class, (probe, out) -> out.writeLong(probe.bytes()), in -> new Probe(in.readLong())),
-          own(Probed.class, (probed, out) -> out.writeLong(probed.nanos()), in -> new Probed(in.readLong())),
-          own(Padding.class, (padding, out) -> out.write(new byte[padding.bytes()]), in -> new Padding(in.available())));
+          own(
+              Probe.class,
+              (probe, out) -> out.writeLong(probe.bytes()),
+              in -> new Probe(in.readLong())),
+          own(
+              Probed.class,
+              (probed, out) -> out.writeLong(probed.nanos()),
+              in -> new Probed(in.readLong())),
+          own(
+              Padding.class,
+              (padding, out) -> out.write(new byte[padding.bytes()]),
+              in -> new Padding(in.available())));
 
   private Wire() {}
 

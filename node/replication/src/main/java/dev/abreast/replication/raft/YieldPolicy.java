@@ -22,7 +22,9 @@ final class YieldPolicy {
 
   private static final int TIMES_BETTER = 4;
 
-  /** A follower's first try may be slow by chance. On a slow network, probes only add to the load. */
+  /**
+   * A follower's first try may be slow by chance. On a slow network, probes only add to the load.
+   */
   private static final int FIRST_PROBE_GAP_TICKS = 4;
 
   private static final int LONGEST_PROBE_GAP_TICKS = 32;
