@@ -1,6 +1,6 @@
 package dev.abreast.model;
 
-/** The node's own state is wrong. Nothing catches this: the node halts before it answers again. */
+/** The node's own state is wrong. It halts, or starts afresh, before it answers from that state. */
 public final class BrokenInvariant extends Error {
   private static final long serialVersionUID = 1;
 

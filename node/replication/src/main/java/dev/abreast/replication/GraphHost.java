@@ -35,6 +35,7 @@ final class GraphHost implements Host {
   private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
   private final CompletableFuture<List<Address>> listedAsVoter = new CompletableFuture<>();
   private long requestedEpoch;
+  private final Graph standIn;
   private volatile Graph graph;
 
   /** What the feed gave {@link #onDiverged}. */
@@ -45,12 +46,18 @@ final class GraphHost implements Host {
     this.folder = folder;
     this.listener = listener;
     this.feedThread = feedThread;
+    standIn = empty;
     graph = empty;
     listener.onGraph(empty);
   }
 
   Graph graph() {
     return graph;
+  }
+
+  /** Whether the real graph has taken the place of the empty one that it started with. */
+  boolean hasGraph() {
+    return !graph.equals(standIn);
   }
 
   /** Whether what the feed says, such as the lag, is about the present graph. */

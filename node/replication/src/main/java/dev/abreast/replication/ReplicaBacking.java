@@ -4,6 +4,7 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
+import dev.abreast.model.BrokenInvariant;
 import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.feed.FeedOptions;
 import dev.abreast.replication.feed.ReplicaFeed;
@@ -38,6 +39,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   private final AtomicLong unappliedBytes = new AtomicLong();
   private volatile @Nullable String clusterId;
   private @Nullable CheckpointDraft copy;
+  private boolean diverged;
 
   ReplicaBacking(
       ReplicationConfig config,
@@ -85,7 +87,9 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       Graph graph = host.graph();
       for (Block block : blocks) {
         long startNanos = System.nanoTime();
-        graph.replay(block);
+        if (!replay(graph, block)) {
+          return;
+        }
         files.record(block, System.nanoTime() - startNanos);
       }
       // Once for the batch: on one core, each call would hand the core over for a turn of the
@@ -135,6 +139,20 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     applier.close();
     host.graph().close();
     files.close();
+  }
+
+  /** Returns false from the first block that has another effect here than it had on the leader. */
+  private boolean replay(Graph graph, Block block) {
+    try {
+      if (!diverged) {
+        graph.replay(block);
+      }
+    } catch (BrokenInvariant e) {
+      // No reader has seen any of the block. A restart on these files could fail on it again.
+      diverged = true;
+      network.execute(() -> feed.onDiverged(String.valueOf(e.getMessage()), List.of()));
+    }
+    return !diverged;
   }
 
   private void load() throws IOException {

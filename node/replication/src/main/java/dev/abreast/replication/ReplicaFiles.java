@@ -4,6 +4,7 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.AbreastException;
+import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.CheckpointSchedule;
@@ -48,7 +49,7 @@ final class ReplicaFiles implements AutoCloseable {
   ReplicaFiles(DataFolder folder, GraphOptions options) throws IOException {
     this.folder = folder;
     this.options = options;
-    log = new BlockLog(folder.path().resolve("blocks"));
+    log = new BlockLog(folder);
     schedule = new CheckpointSchedule(folder.checkpoints(), CheckpointSchedule.LEAST_LOG_BYTES);
   }
 

@@ -76,6 +76,9 @@ public interface Replication extends AutoCloseable {
   /** The graph last given to {@link Listener#onGraph}. */
   Graph graph();
 
+  /** False while {@link #graph} is an empty one that stands in for what the data folder holds. */
+  boolean hasGraph();
+
   /**
    * Whether the graph is known to be this cluster's history, and has caught up since it was loaded.
    * While it is false, no read of any kind may be answered.

@@ -44,6 +44,7 @@ final class RunningNode implements Replication {
   private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long REPORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long UNKNOWN_LAG_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
@@ -69,6 +70,7 @@ final class RunningNode implements Replication {
     this.backing = backing;
     feed = backing.feed();
     inbox = new Inbox(feed, network);
+    network.schedule(REPORT_GAP_NANOS, () -> reportWait(null));
   }
 
   static RunningNode start(ReplicationConfig config, Listener listener) throws IOException {
@@ -114,6 +116,11 @@ final class RunningNode implements Replication {
   @Override
   public Graph graph() {
     return host.graph();
+  }
+
+  @Override
+  public boolean hasGraph() {
+    return host.hasGraph();
   }
 
   @Override
@@ -240,6 +247,16 @@ final class RunningNode implements Replication {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Logs why the node is not ready, whenever that has changed. Raft logs a voter's own reasons. */
+  private void reportWait(@Nullable String reported) {
+    Voter voter = backing.voter();
+    String wait = voter == null || voter.waitingFor() == null ? waitingFor() : null;
+    if (wait != null && !wait.equals(reported)) {
+      LOG.warn("This node is not ready. {}.", wait);
+    }
+    network.schedule(REPORT_GAP_NANOS, () -> reportWait(wait));
   }
 
   private CompletableFuture<Void> onLeader(Function<Voter, CompletableFuture<Void>> change) {

@@ -40,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes in one process, on real sockets and files. */
 @Timeout(180)
@@ -188,6 +190,45 @@ class ReplicationTest {
       await(() -> !left.verified());
       assertThat(left.waitingFor()).contains("belongs to cluster");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void recoveryFromAReplicaKeepsItsBlocks(int mebibytesBefore) throws Exception {
+    Replication voter = startVoters(1);
+    Address replica = freeAddress();
+    start(replica);
+    awaitReady();
+    for (int i = 0; i < mebibytesBefore; i++) {
+      commit(voter, 1, 1 << 20);
+    }
+    await(() -> mebibytesBefore == 0 || !files(replica, "checkpoints", ".checkpoint").isEmpty());
+    commit(voter, 10, 10);
+    awaitSameHistory();
+    stop(replica);
+
+    try (DataFolder folder = DataFolder.open(data(replica))) {
+      assertThat(NewCluster.recover(folder).revision()).isEqualTo(voter.graph().revision());
+    }
+  }
+
+  @Test
+  void aReplicaOnWhichABlockHasAnotherEffectStartsAfresh() throws Exception {
+    Replication voter = startVoters(1);
+    Address address = freeAddress();
+    Replication replica = start(address);
+    awaitReady();
+    commit(voter, 1, 10);
+    awaitSameHistory();
+    Commit stray = Commit.of(new Change.Delete(new VertexId("Truck", 0)));
+    replica.graph().apply(0, List.of(CommitCodec.encode(stray)));
+
+    commit(voter, 1, 20);
+
+    assertThat(replica.mustRestart().get()).isEqualTo(voters);
+    stop(address);
+    start(address);
+    awaitSameHistory();
   }
 
   @Test

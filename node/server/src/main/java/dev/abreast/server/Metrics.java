@@ -55,7 +55,8 @@ final class Metrics {
     backend.engine().observePushDelay(millis -> pushSeconds.observe(Unit.millisToSeconds(millis)));
     register(this::node);
     register(() -> voter(backend.replication().voterStats()));
-    register(() -> graph(backend.replication().graph()));
+    register(
+        () -> backend.replication().hasGraph() ? graph(backend.replication().graph()) : List.of());
     register(() -> feed(backend.replication().stats()));
     register(() -> live(backend.engine().stats()));
   }

@@ -18,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param cluster null until the node has joined one
  * @param waitingFor why the node is not ready, or null
  * @param warning what is amiss with the graph's size, or null
+ * @param vertices null, like {@code edges}, until the node has opened its graph
  * @param featureLevel null from a node of release 0.2.0
  */
 public record Status(
@@ -32,8 +33,8 @@ public record Status(
     long lagMs,
     long groups,
     int consoles,
-    long vertices,
-    long edges,
+    @Nullable Long vertices,
+    @Nullable Long edges,
     long emptyCommits,
     List<String> voters,
     Fleet summary) {
@@ -101,8 +102,8 @@ public record Status(
         self.lagMs(),
         backend.engine().stats().groups(),
         backend.traffic().consoles(),
-        graph.vertices(),
-        graph.edges(),
+        replication.hasGraph() ? graph.vertices() : null,
+        replication.hasGraph() ? graph.edges() : null,
         graph.ownEmptyCommits(),
         replication.voters().stream().map(Address::toString).toList(),
         new Fleet(

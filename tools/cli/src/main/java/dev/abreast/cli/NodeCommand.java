@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.server.Capacity;
 import dev.abreast.server.Node;
 import dev.abreast.server.NodeConfig;
@@ -138,6 +139,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    PeerNetwork.forgetNamesQuickly();
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
     Foreground.<AutoCloseable>closeOnExit(this::stop);
     for (Node running = restart(); running != null; running = restart()) {

@@ -2,6 +2,7 @@ package dev.abreast.cli;
 
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,8 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description = {
-      "After a majority of the voters is lost for good, makes one stopped voter's data the start of a new cluster.",
-      "Commits that this voter never received are lost, and clients must connect afresh."
+      "After a majority of the voters is lost for good, makes one stopped node's data the start of a new cluster.",
+      "Commits that this node never received are lost, and clients must connect afresh."
     },
     footer = "  abreast recover --data /var/lib/abreast")
 final class RecoverCommand implements Callable<Integer> {
@@ -22,7 +23,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--data",
       required = true,
       paramLabel = "DIR",
-      description = "The stopped voter's data folder.")
+      description = "The stopped node's data folder.")
   private Path data;
 
   @Override
@@ -30,7 +31,8 @@ final class RecoverCommand implements Callable<Integer> {
     if (!Files.isDirectory(data)) {
       throw new NoSuchFileException(data.toString());
     }
-    try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data))) {
+    try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
+        Closeable _ = folder::returnToOwner) {
       NewCluster cluster = NewCluster.recover(folder);
       if (cluster.damage() != null) {
         System.err.println("abreast: the end of the log could not be read: " + cluster.damage());

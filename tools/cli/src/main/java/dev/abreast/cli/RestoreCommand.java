@@ -5,6 +5,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
 import dev.abreast.transfer.Export;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -36,21 +37,33 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Graph graph = Backups.read(file)) {
-      if (data == null) {
-        try (Client client = connection.client()) {
-          long revision = new Export(graph, System.err::println).loadInto(client, file);
-          System.out.printf("Restored %s, up to revision %d%n", Backups.describe(graph), revision);
-        }
-      } else {
-        try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data))) {
-          NewCluster cluster = NewCluster.restore(folder, graph);
-          System.out.printf(
-              "%s now starts cluster %s, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
-              data, cluster.clusterId(), Backups.describe(graph), cluster.revision());
-        }
+    if (data == null) {
+      try (Graph graph = Backups.read(file);
+          Client client = connection.client()) {
+        long revision = new Export(graph, System.err::println).loadInto(client, file);
+        System.out.printf("Restored %s, up to revision %d%n", Backups.describe(graph), revision);
       }
-      return Exit.OK;
+    } else {
+      try (DataFolder folder = DataFolder.openForRestore(ClusterFiles.requireNodeFolder(data));
+          Closeable _ = folder::returnToOwner;
+          Graph graph = readFor(folder)) {
+        NewCluster cluster = NewCluster.restore(folder, graph);
+        folder.endRestore();
+        System.out.printf(
+            "%s now starts cluster %s, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
+            data, cluster.clusterId(), Backups.describe(graph), cluster.revision());
+      }
+    }
+    return Exit.OK;
+  }
+
+  /** A backup that can't be read leaves the folder empty, and free for any use. */
+  private Graph readFor(DataFolder folder) throws IOException {
+    try {
+      return Backups.read(file);
+    } catch (IOException | RuntimeException e) {
+      folder.endRestore();
+      throw e;
     }
   }
 }

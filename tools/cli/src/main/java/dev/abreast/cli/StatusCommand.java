@@ -46,7 +46,7 @@ final class StatusCommand implements Callable<Integer> {
                 n.role(),
                 n.url(),
                 n.ready() ? "yes" : "NO",
-                n.revision(),
+                n.ready() || n.revision() > 0 ? n.revision() : "-",
                 n.lagMs(),
                 n.depth(),
                 n.consoles(),
@@ -54,7 +54,7 @@ final class StatusCommand implements Callable<Integer> {
     int unlisted = all.replicas() - all.worstReplicas().size();
     return """
     %s: %s, %s%s
-    cluster %s at revision %d: %,d vertices, %,d edges
+    cluster %s%s
     voters: %s
     %,d nodes heard from, %,d ready; %,d of %d voters and %,d replicas, %d deep; %,d consoles, %,d groups
 
@@ -68,9 +68,10 @@ final class StatusCommand implements Callable<Integer> {
                 : "NOT READY: " + (node.waitingFor() == null ? "stopping" : node.waitingFor()),
             node.warning() == null ? "" : "\nWARNING: " + node.warning(),
             node.cluster() == null ? "(none yet)" : node.cluster(),
-            node.revision(),
-            node.vertices(),
-            node.edges(),
+            node.vertices() == null
+                ? ": this node has not opened its graph yet, so its size is unknown"
+                : " at revision %d: %,d vertices, %,d edges"
+                    .formatted(node.revision(), node.vertices(), node.edges()),
             String.join(", ", node.voters()),
             all.nodes(),
             all.ready(),

@@ -7,6 +7,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.server.Status;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -19,7 +20,7 @@ import tools.jackson.databind.JsonNode;
     name = "voters",
     description = {
       "Adds or removes a voter while the cluster runs.",
-      "Start a new voter first, on an empty folder, with itself among its --voters."
+      "Start a new voter first, on an empty folder, with itself and the present voters as its --voters."
     },
     footer = {"  abreast voters add d.internal:7400", "  abreast voters remove a.internal:7400"})
 final class VotersCommand implements Callable<Integer> {
@@ -50,6 +51,12 @@ final class VotersCommand implements Callable<Integer> {
             .orElseThrow(() ->
                 new AbreastException(
                     ErrorCode.UNAVAILABLE, "the node knows of no leader; try again"));
+    List<String> present = status.voters();
+    if (action == Action.REMOVE && !present.contains(voter.toString())) {
+      throw new IllegalArgumentException(
+          "%s is not a voter, so nothing was removed. Name one exactly as here: %s"
+              .formatted(voter, String.join(",", present)));
+    }
     byte[] answer =
         connection.post(
             leader.url(), "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request);

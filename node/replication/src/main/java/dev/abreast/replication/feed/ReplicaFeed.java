@@ -348,6 +348,14 @@ public final class ReplicaFeed extends Feed {
     return asked;
   }
 
+  private String explain(Set<Reason> refusals, @Nullable String trouble) {
+    if (refusals.equals(Set.of(Reason.UNFIT))) {
+      return " (the nodes that answer are not ready, or are behind this node's revision %d)"
+          .formatted(ring.head().revision());
+    }
+    return refusals.isEmpty() && trouble != null ? " (" + trouble + ")" : "";
+  }
+
   /** Acts on the end of a search. */
   private final class Ending implements Search.Listener {
     private final Motive why;
@@ -386,7 +394,7 @@ public final class ReplicaFeed extends Feed {
         want = escalate(asked, refusals);
         activity =
             (want == Want.COPY ? "a node to copy the graph from" : "a parent in the feed")
-                + (refusals.isEmpty() && trouble != null ? " (" + trouble + ")" : "");
+                + explain(refusals, trouble);
         if (want != asked) {
           review();
           return;

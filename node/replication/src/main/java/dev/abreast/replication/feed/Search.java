@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ final class Search {
     /**
      * Nobody accepted.
      *
-     * @param trouble what went wrong with the last node that could not be asked, if any
+     * @param trouble what went wrong with the nodes that could not be asked, if any
      */
     void onExhausted(Set<Reason> refusals, @Nullable String trouble);
   }
@@ -55,7 +57,7 @@ final class Search {
   private final Set<Address> seen;
   private final List<Connection> unanswered = new ArrayList<>();
   private final Set<Reason> refusals = EnumSet.noneOf(Reason.class);
-  private @Nullable String trouble;
+  private final SortedSet<String> troubles = new TreeSet<>();
   private int dials;
   private boolean over;
 
@@ -96,7 +98,7 @@ final class Search {
       ask(candidates.remove().lead().node());
     } else if (unanswered.isEmpty()) {
       over = true;
-      listener.onExhausted(refusals, trouble);
+      listener.onExhausted(refusals, troubles.isEmpty() ? null : String.join("; ", troubles));
     }
   }
 
@@ -120,7 +122,7 @@ final class Search {
           @Override
           public void onClose(String reason) {
             if (unanswered.remove(connection)) {
-              trouble = node + ": " + reason;
+              troubles.add(node + ": " + reason);
               if (connection.isForeign()) {
                 listener.onForeign(node, reason);
               }

@@ -14,6 +14,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.Security;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
@@ -60,6 +61,15 @@ public final class PeerNetwork implements Executor, AutoCloseable {
     this.clusterId = clusterId;
     ThreadFactory threads = new DefaultThreadFactory(threadName, true);
     loop = new MultiThreadIoEventLoopGroup(1, threads, EpollIoHandler.newFactory());
+  }
+
+  /**
+   * Has this process keep the answer to a name for a second. The JVM's own 30 s would keep a voter
+   * out for that long whenever its container gets a new address. It must precede the first lookup.
+   */
+  public static void forgetNamesQuickly() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /**

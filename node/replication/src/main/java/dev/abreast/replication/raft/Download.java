@@ -127,20 +127,30 @@ final class Download extends SnapshotCopier {
   public void close() {}
 
   private void run() {
-    // Any code but EIO, on which JRaft would stop the node.
     setError(RaftError.EAGAIN, "the checkpoint did not arrive");
     try {
-      fetch();
-      reset();
+      String refusal = fetch();
+      if (refusal == null) {
+        reset();
+      } else {
+        LOG.warn("Could not fetch the checkpoint of {}: {}", offer.leader(), refusal);
+        cancelled.copy().completeOnTimeout("", PAUSE_AFTER_FAILURE_MILLIS, MILLISECONDS).join();
+      }
     } catch (IOException e) {
-      LOG.warn("Could not fetch the checkpoint of {}: {}", offer.leader(), e.getMessage());
-      cancelled.copy().completeOnTimeout("", PAUSE_AFTER_FAILURE_MILLIS, MILLISECONDS).join();
+      // This code makes JRaft stop the node. On a disk that is too small, no retry would end.
+      setError(
+          RaftError.EIO,
+          "Cannot write the leader's checkpoint of %d MiB to the disk of %s: %s",
+          (offer.chunks() * Checkpoint.CHUNK_BYTES) >> 20,
+          disk.folder().path(),
+          e.getMessage());
     } finally {
       ended.countDown();
     }
   }
 
-  private void fetch() throws IOException {
+  /** Returns why the leader did not give all of it, or null if it did. */
+  private @Nullable String fetch() throws IOException {
     disk.folder().adopt(offer.clusterId());
     Partial start = begin();
     CheckpointDraft draft = start.draft();
@@ -157,7 +167,7 @@ final class Download extends SnapshotCopier {
         if (answer instanceof ErrorResponse refusal) {
           kept = true;
           snapshots.keep(new Partial(offer, draft, next, System.nanoTime()));
-          throw new IOException(refusal.getErrorMsg());
+          return refusal.getErrorMsg();
         }
         draft.write(((GetFileResponse) answer).getData().asReadOnlyByteBuffer());
       }
@@ -168,6 +178,7 @@ final class Download extends SnapshotCopier {
       }
     }
     disk.onCheckpoint(offer.label());
+    return null;
   }
 
   private Partial begin() throws IOException {

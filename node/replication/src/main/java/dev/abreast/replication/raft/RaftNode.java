@@ -42,6 +42,7 @@ public final class RaftNode implements AutoCloseable {
   private final long nonce = new SecureRandom().nextLong();
   private final ClusterClock clock;
   private final Transport transport;
+  private final Absence absence;
   private final ExecutorService workers = Threads.onDemand("worker");
   private final Thread keeper = Threads.named("keeper").newThread(this::run);
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -61,6 +62,7 @@ public final class RaftNode implements AutoCloseable {
     this.machine = machine;
     clock = new ClusterClock(config.clockMillis());
     transport = new Transport(config, clock);
+    absence = new Absence(config, transport);
   }
 
   static <T> CompletableFuture<T> notLeader() {
@@ -147,9 +149,11 @@ public final class RaftNode implements AutoCloseable {
       return "reading the data folder";
     } else if (running == null) {
       return asking.reason();
-    } else if (!running.voters().contains(config.self())) {
+    }
+    List<Address> voters = absence.orElse(running.voters());
+    if (!voters.contains(config.self())) {
       return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
-          .formatted(Peers.list(running.voters()));
+          .formatted(Peers.list(voters));
     }
     return running.isWhole() ? null : "catching up with the other voters";
   }
@@ -237,6 +241,7 @@ public final class RaftNode implements AutoCloseable {
     try {
       do {
         running.tick();
+        absence.tick(running.leader(), running.voters(), disk.position());
         report();
       } while (!stopped.await(TICK_MILLIS, MILLISECONDS));
     } finally {

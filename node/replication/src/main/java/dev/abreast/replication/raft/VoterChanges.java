@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -30,6 +31,7 @@ final class VoterChanges {
 
   private static final int MOST_MARGIN = 1_000;
   private static final long REMOVAL_MILLIS = 5_000;
+  private static final long EXPLANATION_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 50;
 
   private final Address self;
@@ -86,13 +88,13 @@ final class VoterChanges {
     }
     CompletableFuture<Void> changed = new CompletableFuture<>();
     Closure done =
-        status ->
-            Consensus.settle(
-                changed,
-                status,
-                status.getRaftError() == RaftError.ECATCHUP
-                    ? voter + " must be running, with itself among its voters"
-                    : "the voters may not have changed");
+        status -> {
+          if (status.getRaftError() == RaftError.ECATCHUP) {
+            explainAbsence(voter, status, changed);
+          } else {
+            Consensus.settle(changed, status, "the voters may not have changed");
+          }
+        };
     if (votes) {
       node.addPeer(Peers.id(voter), done);
       adding.incrementAndGet();
@@ -113,6 +115,24 @@ final class VoterChanges {
     }
     node.removePeer(Peers.id(voter), done);
     return changed;
+  }
+
+  /** Fails a change whose newcomer did not catch up, with the reason if asking it gives one. */
+  private void explainAbsence(Address voter, Status status, CompletableFuture<Void> changed) {
+    String advice =
+        " must be running on an empty folder, with itself and the present voters as its --voters";
+    transport.call(
+        voter,
+        Transport.Lane.CONTROL,
+        Wire.Ask.STANDING,
+        EXPLANATION_MILLIS,
+        answer ->
+            Consensus.settle(
+                changed,
+                answer instanceof ErrorResponse refusal
+                    ? new Status(RaftError.ECATCHUP, "%s", refusal.getErrorMsg())
+                    : status,
+                voter + advice));
   }
 
   /** Has the leader that this voter has handed over to remove it. */

@@ -1,9 +1,11 @@
 package dev.abreast.replication.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.security.auth.module.UnixSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ public final class DataFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final FileFormat IDENTITY = new FileFormat(0x41424944, 1);
   private static final FileFormat EPOCH = new FileFormat(0x41424550, 1);
+  private static final String RESTORING = "restoring";
   private static final String SET_ASIDE = "set-aside-";
 
   /** The vote goes first: without it, whatever a crash leaves here does not count as whole. */
@@ -31,6 +34,10 @@ public final class DataFolder implements Closeable {
   private final Checkpoints checkpoints;
   private volatile @Nullable String clusterId;
   private volatile long epoch;
+
+  private interface Step {
+    void run() throws IOException;
+  }
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -54,12 +61,52 @@ public final class DataFolder implements Closeable {
   /**
    * Creates the folder if it is missing, and locks it.
    *
-   * @throws IOException if another process uses it, or another version of Abreast wrote it
+   * @throws IOException if another process uses it, another version of Abreast wrote it, or a
+   *     restore into it has not finished
    */
   public static DataFolder open(Path path) throws IOException {
+    return lock(
+        path,
+        () -> {
+          if (Files.exists(path.resolve(RESTORING))) {
+            throw new IOException(
+                "the restore into %s was cut short: run `abreast restore` again, or empty the folder"
+                    .formatted(path));
+          }
+        });
+  }
+
+  /**
+   * Opens a folder that holds no data, or only part of a restore, which it drops. No node starts on
+   * it from now until {@link #endRestore}.
+   */
+  public static DataFolder openForRestore(Path path) throws IOException {
+    DataFolder folder =
+        lock(
+            path,
+            () -> {
+              if (Files.exists(path.resolve(RESTORING))) {
+                for (String name : HISTORY) {
+                  Disk.deleteTree(path.resolve(name));
+                }
+                Files.deleteIfExists(path.resolve("identity"));
+              }
+            });
+    try {
+      folder.requireNoCluster();
+      Disk.replace(path.resolve(RESTORING), ByteBuffer.allocate(0));
+      return folder;
+    } catch (IOException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  private static DataFolder lock(Path path, Step beforeReading) throws IOException {
     FileChannel lock = FileChannel.open(Disk.createFolder(path).resolve("lock"), CREATE, WRITE);
     try {
       if (lock.tryLock() != null) {
+        beforeReading.run();
         return new DataFolder(path, lock);
       }
     } catch (OverlappingFileLockException e) {
@@ -145,10 +192,57 @@ public final class DataFolder implements Closeable {
     return aside;
   }
 
+  /** Throws unless a backup could be restored here. */
+  public void requireNoCluster() throws IOException {
+    if (clusterId != null) {
+      throw new IOException(
+          "%s holds the data of cluster %s: restore into an empty folder"
+              .formatted(path, clusterId));
+    }
+  }
+
+  /** The folder holds all of the backup, or none of it. */
+  public void endRestore() throws IOException {
+    Files.delete(path.resolve(RESTORING));
+    Disk.syncFolder(path);
+  }
+
+  /** Whether it is that of a replica which has written no checkpoint yet. */
+  public boolean holdsOnlyBlocks() throws IOException {
+    return holdsFiles("blocks") && !holdsFiles("checkpoints") && !holdsFiles("raft");
+  }
+
+  /**
+   * Gives the files that root has written here to the user whom the node runs as. That is the
+   * folder's owner or, where root owns the folder too, as with a mounted volume, the lock's.
+   */
+  public void returnToOwner() throws IOException {
+    Path root = path.toRealPath();
+    Path model = isRoots(root) ? root.resolve("lock") : root;
+    if (new UnixSystem().getUid() != 0 || isRoots(model)) {
+      return;
+    }
+    for (Path file : Disk.tree(root)) {
+      if (!file.equals(root) && isRoots(file)) {
+        for (String id : List.of("unix:uid", "unix:gid")) {
+          Files.setAttribute(file, id, Files.getAttribute(model, id), NOFOLLOW_LINKS);
+        }
+      }
+    }
+  }
+
   /** Releases the lock. */
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private boolean holdsFiles(String name) throws IOException {
+    return Files.isDirectory(path.resolve(name)) && !Disk.list(path.resolve(name), ".*").isEmpty();
+  }
+
+  private static boolean isRoots(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS).equals(0);
   }
 
   private static @Nullable ByteBuffer readFields(Path file, FileFormat format) throws IOException {

@@ -7,6 +7,8 @@
  * epoch                      how often the cluster has gone between one voter and several
  * checkpoints/N.checkpoint   the whole graph at one revision, or what changed since file N - 1
  * raft/                      a voter's log, term and vote
+ * blocks/                    the blocks that a replica has applied since its checkpoint
+ * restoring                  there while a backup is being restored
  * set-aside-N/               a history that turned out not to be the cluster's
  * </pre>
  *

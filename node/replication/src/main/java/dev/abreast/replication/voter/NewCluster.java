@@ -2,6 +2,7 @@ package dev.abreast.replication.voter;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.replication.raft.Founding;
+import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record NewCluster(String clusterId, long revision, @Nullable String damage) {
   /**
-   * Founds a cluster on all that a stopped voter holds, including the entries at the end of its log
-   * that it had not seen committed.
+   * Founds a cluster on all that a stopped node holds: a replica's blocks, or a voter's log,
+   * including the entries at its end that it had not seen committed.
    *
    * @throws IOException if the folder has no data, or its checkpoint is damaged
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
     GraphMachine machine = GraphMachine.offline();
     try {
-      String damage = Founding.replay(folder, machine);
+      String damage = null;
+      if (!folder.holdsOnlyBlocks()) {
+        damage = Founding.replay(folder, machine);
+      }
+      new BlockLog(folder).replayInto(machine.graph());
       return found(folder, machine.graph(), damage);
     } finally {
       machine.close();
@@ -36,11 +41,7 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
    * @throws IOException if the folder already belongs to a cluster
    */
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
-    if (folder.clusterId() != null) {
-      throw new IOException(
-          "%s holds the data of cluster %s: restore into an empty folder"
-              .formatted(folder.path(), folder.clusterId()));
-    }
+    folder.requireNoCluster();
     return found(folder, graph, null);
   }
 

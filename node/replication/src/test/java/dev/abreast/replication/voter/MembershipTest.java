@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest extends VotersTestBase {
@@ -46,6 +47,30 @@ class MembershipTest extends VotersTestBase {
     assertThat(voters.commit(1, 10)).isEqualTo(revision + 1);
     voters.awaitAll(revision + 1);
     assertThat(added.voter.voters()).hasSize(3).doesNotContain(dead.address);
+  }
+
+  @Test
+  void aVoterThatWasRemovedWhileItWasDownSaysSo() throws IOException {
+    voters.start(3);
+    Node removed = voters.followers().getFirst();
+    removed.awaitRevision(voters.commit(1, 10));
+    removed.stop();
+
+    voters.leader().voter.removeVoter(removed.address).join();
+
+    removed.start().awaitWaitingFor("not one of the voters");
+  }
+
+  @Test
+  void aNewcomerThatHasFoundedItsOwnClusterIsNamedAsSuch() throws IOException {
+    voters.start(1);
+    Voter leader = voters.leader().voter;
+    Node lone = voters.add();
+    lone.start(List.of(lone));
+    voters.await("its own cluster", () -> lone.clusterId() != null);
+
+    assertThatThrownBy(leader.addVoter(lone.address)::join)
+        .hasMessageContaining("belongs to cluster " + lone.clusterId());
   }
 
   @Test

@@ -1,10 +1,7 @@
-package dev.abreast.replication;
+package dev.abreast.replication.storage;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
-import dev.abreast.replication.storage.DamagedFileException;
-import dev.abreast.replication.storage.Disk;
-import dev.abreast.replication.storage.FileFormat;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -28,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>A segment is named after its first revision, and holds a header and then each block after its
  * length. Blocks carry their own checksums.
  */
-final class BlockLog {
+public final class BlockLog {
   private static final FileFormat FORMAT = new FileFormat(0x4142424C, 1);
   private static final String SEGMENTS = "\\d{18}\\.blocks";
   private static final Logger LOG = LoggerFactory.getLogger(BlockLog.class);
@@ -36,12 +33,12 @@ final class BlockLog {
   private final Path folder;
   private @Nullable Path segment;
 
-  BlockLog(Path folder) throws IOException {
-    this.folder = Disk.createFolder(folder);
+  public BlockLog(DataFolder data) throws IOException {
+    folder = Disk.createFolder(data.path().resolve("blocks"));
   }
 
   /** Applies every stored block that continues the graph, and returns their size. */
-  long replayInto(Graph graph) throws IOException {
+  public long replayInto(Graph graph) throws IOException {
     long bytes = 0;
     for (Path file : Disk.list(folder, SEGMENTS)) {
       bytes += replay(file, graph);
@@ -54,7 +51,7 @@ final class BlockLog {
     return bytes;
   }
 
-  void append(List<Block> blocks) throws IOException {
+  public void append(List<Block> blocks) throws IOException {
     ByteBuffer records =
         ByteBuffer.allocate(
             blocks.stream().mapToInt(block -> Integer.BYTES + block.bytes().length).sum());
@@ -75,14 +72,14 @@ final class BlockLog {
   }
 
   /** The next block will start a new segment. */
-  void endSegment() {
+  public void endSegment() {
     segment = null;
   }
 
   /**
    * Deletes the segments that start at or before a revision, at which a segment must have ended.
    */
-  void deleteThrough(long revision) throws IOException {
+  public void deleteThrough(long revision) throws IOException {
     for (Path file : Disk.list(folder, SEGMENTS)) {
       if (file.compareTo(segmentFrom(revision)) <= 0) {
         Files.delete(file);
@@ -90,7 +87,7 @@ final class BlockLog {
     }
   }
 
-  void clear() throws IOException {
+  public void clear() throws IOException {
     endSegment();
     for (Path file : Disk.list(folder, SEGMENTS)) {
       Files.delete(file);

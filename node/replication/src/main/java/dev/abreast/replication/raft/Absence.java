@@ -1,0 +1,61 @@
+package dev.abreast.replication.raft;
+
+import dev.abreast.replication.peer.Address;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether a voter that hears from no leader was removed while it was away. No leader
+ * sends it the entry that says so, so its own log names it for ever.
+ */
+final class Absence {
+  private static final long ASK_GAP_MILLIS = 1_000;
+
+  private final RaftConfig config;
+  private final Transport transport;
+  private long askedNanos = System.nanoTime();
+  private volatile @Nullable List<Address> laterVoters;
+
+  Absence(RaftConfig config, Transport transport) {
+    this.config = config;
+    this.transport = transport;
+  }
+
+  /** To be called a few times a second, by one thread. */
+  void tick(@Nullable Address leader, List<Address> voters, Position own) {
+    long now = System.nanoTime();
+    if (leader != null) {
+      laterVoters = null;
+      askedNanos = now;
+    } else if (now - askedNanos >= TimeUnit.MILLISECONDS.toNanos(ASK_GAP_MILLIS)) {
+      askedNanos = now;
+      Set<Address> others = new LinkedHashSet<>(voters);
+      others.addAll(config.voters());
+      others.addAll(orElse(List.of()));
+      others.remove(config.self());
+      others.forEach(voter -> ask(voter, own));
+    }
+  }
+
+  /** The voters according to a log that is further on than this voter's, or else its own list. */
+  List<Address> orElse(List<Address> own) {
+    List<Address> heard = laterVoters;
+    return heard == null ? own : heard;
+  }
+
+  private void ask(Address voter, Position own) {
+    transport.call(
+        voter,
+        Transport.Lane.CONTROL,
+        Wire.Ask.STANDING,
+        ASK_GAP_MILLIS,
+        answer -> {
+          if (answer instanceof Standing standing && own.isBelow(standing.position())) {
+            laterVoters = standing.voters();
+          }
+        });
+  }
+}
