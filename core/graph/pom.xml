@@ -28,4 +28,28 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- The property tests again, with hashes and thresholds shrunk. -->
+          <execution>
+            <id>shrunk</id>
+            <goals><goal>test</goal></goals>
+            <phase>verify</phase>
+            <configuration>
+              <includes>
+                <include>ModelTest</include>
+                <include>IncrementTest</include>
+                <include>RaceTest</include>
+              </includes>
+              <reportNameSuffix>shrunk</reportNameSuffix>
+              <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -38,4 +38,26 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- The property tests again, with hashes and thresholds shrunk. -->
+          <execution>
+            <id>shrunk</id>
+            <goals><goal>test</goal></goals>
+            <phase>verify</phase>
+            <configuration>
+              <includes>
+                <include>AgreementTest</include>
+              </includes>
+              <reportNameSuffix>shrunk</reportNameSuffix>
+              <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -239,6 +239,24 @@ public final class Graph implements AutoCloseable {
     }
   }
 
+  /** Whether {@link #reclaimMemory} has enough to gain. It never waits. */
+  public boolean hasMemoryToReclaim() {
+    return store.reclaimer.isDue();
+  }
+
+  /**
+   * Gets back a slice of the memory that the data no longer need, holding up commits for well under
+   * a millisecond. Call it, with rests, until it returns false.
+   */
+  public boolean reclaimMemory() {
+    return lock.get(() -> !store.isClosed() && store.reclaimer.runSlice());
+  }
+
+  /** The off-heap memory in use, and the free pages that the system has not been given back. */
+  long bytesHeld() {
+    return store.memory.bytesHeld();
+  }
+
   /** About how many bytes the newest data need. At one revision, it is the same on every node. */
   public long logicalBytes() {
     return store.size.keptBytes();

@@ -123,6 +123,24 @@ class HistoryTest {
   }
 
   @Test
+  void memoryComesBackAfterMostOfEachPageIsDeleted() {
+    Graph graph = new Graph(NO_HISTORY);
+    applyAll(graph, 0, 300_000, id -> put(truck(id), "note", "x".repeat(400) + id));
+    long full = graph.bytesHeld();
+    applyAll(graph, 0, 300_000, id -> id % 10 == 0 ? put(truck(id)) : new Change.Delete(truck(id)));
+    assertThat(graph.hasMemoryToReclaim()).isTrue();
+    Snapshot snapshot = graph.pinNewest();
+    while (graph.reclaimMemory()) {
+      assertThat(Graphs.property(snapshot, truck(70), "note")).isEqualTo("x".repeat(400) + 70);
+    }
+    assertThat(graph.hasMemoryToReclaim()).isFalse();
+    assertThat(graph.bytesHeld()).isLessThan(full / 3);
+    assertThat(Graphs.contents(snapshot).vertices())
+        .hasSize(30_000)
+        .allSatisfy((id, values) -> assertThat(values).containsValue("x".repeat(400) + id.id()));
+  }
+
+  @Test
   void theLogicalSizeFallsWithDeletesAtOnce() {
     Graph graph = new Graph();
     graph.apply(0, Commit.of(put(DEPOT), put(truck(0), "plate", ""), link(DEPOT, "AT", DEPOT)));

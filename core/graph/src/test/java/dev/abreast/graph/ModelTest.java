@@ -93,6 +93,7 @@ class ModelTest {
         if (random.nextInt(8) == 0) {
           graph.buildIndex(LABEL, INDEXED.get(random.nextInt(INDEXED.size())));
         }
+        graph.reclaimMemory();
         checkSomeRevisions(graph, random);
       }
     }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -18,8 +21,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +101,71 @@ class RaceTest {
             checkSlide(loaded.pinNewest());
           }
         });
+  }
+
+  @Test
+  void readersAndCheckpointsSeeValuesWholeWhileCompactionMovesThem() throws Exception {
+    Graph graph = new Graph(new GraphOptions(60_000, 4 << 20));
+    int count = 3000;
+    LongFunction<String> text = id -> Long.toString(id).repeat(4000).substring(0, 4000);
+    LongStream.range(0, count).forEach(id -> graph.apply(0, Commit.of(Graphs.put(truck(id)))));
+    race(
+        () -> {
+          // Each round fills pages, and leaves an eighth of them in use.
+          for (int round = 0; round < 12 * SCALE; round++) {
+            for (long id = 0; id < 2 * count; id++) {
+              String value = id < count || (id + round) % 8 == 0 ? text.apply(id % count) : null;
+              graph.apply(0, Commit.of(Graphs.put(truck(id % count), "text", value)));
+            }
+            assertThat(graph.hasMemoryToReclaim()).isTrue();
+            while (graph.reclaimMemory()) {
+              Thread.onSpinWait();
+            }
+          }
+        },
+        () -> {
+          boolean isCopy = ThreadLocalRandom.current().nextInt(50) == 0;
+          try (Graph copy = isCopy ? copyOf(graph) : null) {
+            Snapshot snapshot = (isCopy ? copy : graph).pinNewest();
+            for (long id = 0; id < count; id++) {
+              Object value = Graphs.property(snapshot, truck(id), "text");
+              assertThat(value == null || value.equals(text.apply(id))).isTrue();
+            }
+          }
+        });
+  }
+
+  @Test
+  void theEffectsOfARevisionAtTheEdgeOfHistoryAreWholeOrRefused() throws Exception {
+    Graph graph = new Graph(new GraphOptions(10, 1 << 20));
+    graph.apply(0, Commit.of(Graphs.put(DEPOT)));
+    AtomicLong unlinked = new AtomicLong(1);
+    race(
+        () -> {
+          for (long round = 1; round <= 50_000 * SCALE; round++) {
+            long time = round * 100;
+            graph.apply(time, Commit.of(visit(DEPOT, "k" + round)));
+            graph.apply(time, Commit.of(new Change.Unlink(new EdgePattern(DEPOT, "AT", DEPOT))));
+            unlinked.set(graph.revision());
+            // The edge's cell is now freed, and given to an edge of a vertex that is new.
+            graph.apply(time + 50, Commit.of(Graphs.put(truck(round))));
+            graph.apply(time + 50, Commit.of(visit(truck(round), "k")));
+            graph.apply(time + 50, Commit.of(new Change.Delete(truck(round))));
+          }
+          // One that stays in history, so that some read is sure to succeed.
+          graph.apply(0, Commit.of(visit(DEPOT, "last")));
+          assertThat(graph.effectsOf(graph.revision())).hasSize(1);
+          goodReads.increment();
+        },
+        () -> assertThat(graph.effectsOf(unlinked.get())).hasSize(1));
+  }
+
+  private static Change visit(VertexId from, String key) {
+    return new Change.Link(new EdgeId(from, "AT", DEPOT, key), Update.NONE);
+  }
+
+  private static Graph copyOf(Graph graph) throws IOException {
+    return Graphs.load(Graphs.bytes(graph.checkpoint(false)), GraphOptions.DEFAULT);
   }
 
   /** After revision r, the trucks from r - WINDOW + 1 to r exist, and are at the depot. */

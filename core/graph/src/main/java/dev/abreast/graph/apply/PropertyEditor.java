@@ -169,7 +169,6 @@ final class PropertyEditor {
       Names.Entry name = commit.find(place, store.propertyNames);
       if (name == null && tag != NULL) {
         name = store.propertyNames.add(commit.name(place));
-        store.touches.key(Keys.propertyName(name.name), 0);
       }
       if (name != null) {
         store.propertyNames.reserve(name);

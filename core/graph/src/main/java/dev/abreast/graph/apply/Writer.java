@@ -211,8 +211,6 @@ public final class Writer {
 
   private void publish(Head head) {
     store.history.publish(head);
-    store.beginStep();
-    store.entities.releaseDeleted(store.horizon.position());
-    store.keepStep();
+    store.releaseDeleted();
   }
 }

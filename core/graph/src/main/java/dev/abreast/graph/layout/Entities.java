@@ -19,7 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 public final class Entities {
   /** Bounds the work that a mass deletion adds to any one later block. */
-  private static final int SPARE_RELEASES = Scale.of(4096, 2);
+  private static final int SPARE_RELEASES = Scale.of(1024, 2);
 
   // A deletion is two longs: a position that it came before, and the cell.
   private static final int DELETION_BYTES = 2 * Long.BYTES;

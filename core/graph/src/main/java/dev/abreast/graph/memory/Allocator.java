@@ -19,6 +19,9 @@ public final class Allocator {
   private static final int MAX_STEPPED_BYTES = 512;
   private static final int MAX_SHARED_BYTES = PAGE_BYTES / 2;
 
+  /** More than the room that one unfilled page of each size has. */
+  private static final int USUAL_ROOM_BYTES = Scale.of(4 << 20, 0);
+
   // What is known of each page.
   private static final int BLOCKS_IN_USE = 0;
   private static final int FIRST_FREE = 1;
@@ -32,6 +35,10 @@ public final class Allocator {
   private final int[] pagesWithRoom = new int[MAX_SHARED_BYTES / STEP_BYTES + 1];
 
   private int[] pages = new int[0];
+
+  // Of the blocks in shared pages: the bytes of all, and of those in use.
+  private long capacityBytes;
+  private long usedBytes;
 
   public Allocator(Memory memory) {
     this.memory = memory;
@@ -55,6 +62,7 @@ public final class Allocator {
     if (page == 0) {
       page = addPage(size);
     }
+    usedBytes += size;
     int fields = page * FIELDS;
     // Each freed block holds the next free offset. The list ends in the complement of the offset at
     // which the page's never-used blocks start, so that a new page needs no preparing.
@@ -74,6 +82,7 @@ public final class Allocator {
     }
     int page = (int) (address >>> PAGE_BITS);
     int fields = page * FIELDS;
+    usedBytes -= size;
     if (isFull(pages[fields + BLOCKS_IN_USE]--, size)) {
       link(page, size);
     }
@@ -82,10 +91,32 @@ public final class Allocator {
         && (pages[fields + NEXT] | pages[fields + PREVIOUS]) != 0) {
       unlink(page, size);
       memory.freePages(address, 1);
+      capacityBytes -= capacity(size);
     } else {
       memory.setLong(address, pages[fields + FIRST_FREE]);
       pages[fields + FIRST_FREE] = (int) address & (PAGE_BYTES - 1);
     }
+  }
+
+  /** Whether a third of the shared pages' room is unused. Any thread may ask. */
+  public boolean isFragmented() {
+    return capacityBytes - usedBytes > usedBytes / 2 + USUAL_ROOM_BYTES;
+  }
+
+  /**
+   * Whether the block's page is less than three quarters full, and not the one being filled. Moving
+   * each such block to a new one ends {@link #isFragmented}.
+   */
+  public boolean isWorthMoving(long address, int size) {
+    int page = (int) (address >>> PAGE_BITS);
+    return size > 0
+        && size <= MAX_SHARED_BYTES
+        && page != pagesWithRoom[size / STEP_BYTES]
+        && pages[page * FIELDS + BLOCKS_IN_USE] * size < capacity(size) / 4 * 3;
+  }
+
+  private static int capacity(int size) {
+    return PAGE_BYTES - PAGE_BYTES % size;
   }
 
   private static boolean isFull(int blocksInUse, int size) {
@@ -96,6 +127,7 @@ public final class Allocator {
     int page = (int) (memory.allocatePages(1) >>> PAGE_BITS);
     pages = IntArrays.grow(pages, (page + 1) * FIELDS);
     pages[page * FIELDS + FIRST_FREE] = ~0;
+    capacityBytes += capacity(size);
     link(page, size);
     return page;
   }

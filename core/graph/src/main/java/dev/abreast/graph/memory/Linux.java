@@ -20,6 +20,7 @@ final class Linux {
   private static final int PRIVATE_ANONYMOUS_NO_RESERVE = 0x2 | 0x20 | 0x4000;
   private static final int DONT_NEED = 4;
   private static final int HUGE_PAGES = 14;
+  private static final int NO_HUGE_PAGES = 15;
 
   private static final MethodHandle MMAP =
       function("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
@@ -48,6 +49,11 @@ final class Linux {
   /** A hint, which a kernel without transparent huge pages ignores. */
   static void preferHugePages(MemorySegment segment) {
     call(MADVISE, segment.address(), segment.byteSize(), HUGE_PAGES);
+  }
+
+  /** Keeps the kernel from filling the gaps of a segment to make huge pages of it. */
+  static void avoidHugePages(MemorySegment segment) {
+    call(MADVISE, segment.address(), segment.byteSize(), NO_HUGE_PAGES);
   }
 
   /** Gives the memory back. It stays mapped, and reads as zeros. */

@@ -38,6 +38,13 @@ final class Memory {
   private static final int PREPARED_FOR_LOADING_PAGES = 8 * PREPARED_PAGES;
   private static final int KERNEL_PAGE_BYTES = 4 << 10;
 
+  /**
+   * Free pages are kept up to this many, or a sixteenth of those in use, as they are soon needed.
+   */
+  private static final int SPARE_PAGES = Scale.of((8 << 20) / PAGE_BYTES, 1);
+
+  private static final int PAGES_RETURNED_AT_ONCE = 16;
+
   private static final VarHandle LONGS = JAVA_LONG.varHandle();
 
   /**
@@ -51,6 +58,15 @@ final class Memory {
   private final long[] chunkStarts = new long[1 << (ADDRESS_BITS - CHUNK_BITS)];
 
   private final BitSet freePages = new BitSet();
+
+  /** The free pages that have been used, and that the system has not been given back. */
+  private final BitSet sparePages = new BitSet();
+
+  private int sparePageCount;
+
+  /** The chunks that have had pages given back, and have not been full since. */
+  private final BitSet chunksWithGaps = new BitSet();
+
   private int lowestFreePage;
   private int firstUntouchedPage;
   private int firstUnpreparedPage = SMALL_GRAPH_BYTES / PAGE_BYTES;
@@ -67,6 +83,15 @@ final class Memory {
     freePages.clear(first, first + count);
     firstUntouchedPage = Math.max(firstUntouchedPage, first + count);
     pagesInUse += count;
+    for (int page = first; page < first + count; page++) {
+      sparePageCount -= sparePages.get(page) ? 1 : 0;
+    }
+    sparePages.clear(first, first + count);
+    int chunk = first / PAGES_IN_CHUNK;
+    if (chunksWithGaps.get(chunk) && isFull(chunk)) {
+      chunksWithGaps.clear(chunk);
+      preferHugePages(chunk);
+    }
     return (long) first << PAGE_BITS;
   }
 
@@ -85,6 +110,49 @@ final class Memory {
     freePages.set(first, first + count);
     lowestFreePage = Math.min(lowestFreePage, first);
     pagesInUse -= count;
+    sparePages.set(first, first + count);
+    sparePageCount += count;
+  }
+
+  /** Whether far more free pages are held than will soon be needed. Any thread may ask. */
+  public boolean hasExcessPages() {
+    return sparePageCount > 2 * pagesToKeep();
+  }
+
+  /** Gives a few free pages back to the system, and returns whether more should follow. */
+  public boolean returnSomePages() {
+    for (int budget = PAGES_RETURNED_AT_ONCE; budget > 0 && sparePageCount > pagesToKeep(); ) {
+      // The lowest pages are handed out first, so the highest go.
+      int end = sparePages.length();
+      int chunk = (end - 1) / PAGES_IN_CHUNK;
+      int first = end - 1;
+      while (end - first < budget && first % PAGES_IN_CHUNK > 0 && sparePages.get(first - 1)) {
+        first--;
+      }
+      if (!chunksWithGaps.get(chunk)) {
+        chunksWithGaps.set(chunk);
+        Linux.avoidHugePages(chunks.get(chunk));
+      }
+      long offset = (long) (first % PAGES_IN_CHUNK) << PAGE_BITS;
+      Linux.discard(chunks.get(chunk).asSlice(offset, (long) (end - first) << PAGE_BITS));
+      sparePages.clear(first, end);
+      sparePageCount -= end - first;
+      budget -= end - first;
+    }
+    return sparePageCount > pagesToKeep();
+  }
+
+  private int pagesToKeep() {
+    return Math.max(SPARE_PAGES, pagesInUse / 16);
+  }
+
+  private boolean isFull(int chunk) {
+    int free = freePages.nextSetBit(chunk * PAGES_IN_CHUNK);
+    return free < 0 || free / PAGES_IN_CHUNK > chunk;
+  }
+
+  private void preferHugePages(int chunk) {
+    Linux.preferHugePages(chunks.get(chunk).asSlice(chunk == 0 ? SMALL_GRAPH_BYTES : 0));
   }
 
   private int findRun(int count) {
@@ -106,10 +174,10 @@ final class Memory {
       throw new OutOfMemoryError("a graph holds at most " + (1L << ADDRESS_BITS) + " bytes");
     }
     MemorySegment chunk = Linux.map(CHUNK_BYTES);
-    Linux.preferHugePages(chunk.asSlice(chunks.isEmpty() ? SMALL_GRAPH_BYTES : 0));
     int first = chunks.size() * PAGES_IN_CHUNK;
     chunkStarts[chunks.size()] = chunk.address();
     chunks.add(chunk);
+    preferHugePages(chunks.size() - 1);
     freePages.set(first, first + PAGES_IN_CHUNK);
     return first;
   }
@@ -147,6 +215,11 @@ final class Memory {
 
   public long bytesInUse() {
     return (long) pagesInUse << PAGE_BITS;
+  }
+
+  /** What is in use, and the free pages that have not been given back. */
+  public long bytesHeld() {
+    return (long) (pagesInUse + sparePageCount) << PAGE_BITS;
   }
 
   /** Gives all memory back. Every address then reads as zero. */

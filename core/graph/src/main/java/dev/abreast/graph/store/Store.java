@@ -35,6 +35,7 @@ public final class Store {
   public final Horizon horizon = new Horizon();
   public final UndoLog undo = new UndoLog(memory, horizon);
   private final Allocator allocator = new Allocator(memory);
+  public final Reclaimer reclaimer = new Reclaimer(this, allocator);
 
   /** Vertices, and the {@link Edges} that have a cell. */
   public final Entities entities;
@@ -69,7 +70,7 @@ public final class Store {
   }
 
   public Cells newCells(int table) {
-    return new Cells(memory, allocator, undo, horizon, table);
+    return reclaimer.watch(new Cells(memory, allocator, undo, horizon, table));
   }
 
   public Entities newEntities(int table, long expectedSize) {
@@ -113,6 +114,13 @@ public final class Store {
     }
     touches.undoStep();
     endStep(false);
+  }
+
+  /** Frees some of the entities whose deletion has left history, in a step of its own. */
+  public void releaseDeleted() {
+    beginStep();
+    entities.releaseDeleted(horizon.position());
+    keepStep();
   }
 
   private void endStep(boolean kept) {

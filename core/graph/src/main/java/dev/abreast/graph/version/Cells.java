@@ -15,7 +15,8 @@ import java.util.Arrays;
  * <p>A cell holds its newest value, and points to its newest entry in the {@link UndoLog}. The
  * writer saves the old value there, moves the pointer, and only then overwrites. A reader copies
  * the value and then looks at the pointer again: if it is still before the reader's position, the
- * copy is good, and if not, the value is in the log. Neither ever waits or starts over.
+ * copy is good, and if not, the value is in the log. Neither ever waits. A reader starts over only
+ * if compaction moved the value while it was copying.
  */
 public final class Cells {
   /** The position at which the writer reads its own writes. */
@@ -45,6 +46,9 @@ public final class Cells {
 
   /** The address of each page of slots, or 0. */
   private volatile long[] pages = new long[0];
+
+  /** How many passes of compaction have begun. Each moves a value at most once. */
+  private volatile int passes;
 
   private final Space space = new Space();
 
@@ -99,13 +103,16 @@ public final class Cells {
   }
 
   private boolean readIfUnchanged(long slot, long position, Bytes out) {
-    if (memory.getAcquire(slot) >= position) {
-      return false;
+    for (int start = out.length; memory.getAcquire(slot) < position; out.length = start) {
+      int passesBefore = passes;
+      long value = memory.getAcquire(slot + VALUE_AT);
+      memory.read(address(value), length(value), out);
+      VarHandle.acquireFence();
+      if (memory.getAcquire(slot + VALUE_AT) == value && passes == passesBefore) {
+        return memory.getAcquire(slot) < position;
+      }
     }
-    long value = memory.getAcquire(slot + VALUE_AT);
-    memory.read(address(value), length(value), out);
-    VarHandle.acquireFence();
-    return memory.getAcquire(slot) < position;
+    return false;
   }
 
   public boolean changedSince(int cell, long position) {
@@ -160,7 +167,32 @@ public final class Cells {
       address = size > 0 ? allocator.allocate(size) : 0;
     }
     memory.write(address, source, from, length);
-    memory.setRelease(slot + VALUE_AT, ((address / Long.BYTES) << LENGTH_BITS) | length);
+    memory.setRelease(slot + VALUE_AT, value(address, length));
+  }
+
+  /** Starts a pass, in which {@link #compact} may be called once for each cell. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the writer changes it.
+  public void beginCompaction() {
+    passes++;
+  }
+
+  /**
+   * Moves a cell's value out of a sparse page, and returns how many bytes that was. It is no
+   * change, so it leaves nothing in history or in an increment.
+   */
+  public int compact(int cell) {
+    long slot = slot(cell);
+    long old = memory.getLong(slot + VALUE_AT);
+    int size = Allocator.sizeFor(length(old));
+    if (!allocator.isWorthMoving(address(old), size)) {
+      return 0;
+    }
+    long address = allocator.allocate(size);
+    memory.copy(address(old), address, length(old));
+    memory.setRelease(slot + VALUE_AT, value(address, length(old)));
+    VarHandle.storeStoreFence();
+    allocator.free(address(old), size);
+    return size;
   }
 
   /** An empty cell, which is never cell 0. */
@@ -241,6 +273,10 @@ public final class Cells {
     long[] known = pages;
     int page = Integer.divideUnsigned(cell, SLOTS_IN_PAGE);
     return page < known.length ? known[page] + (cell & (SLOTS_IN_PAGE - 1L)) * SLOT_BYTES : 0;
+  }
+
+  private static long value(long address, int length) {
+    return ((address / Long.BYTES) << LENGTH_BITS) | length;
   }
 
   private static long address(long value) {
