@@ -134,6 +134,18 @@ class CostTest {
     assertThat(graph.stats().edges()).isZero();
   }
 
+  @Test
+  void visitsToAVertexWithThousandsOfTypesAreBounded() {
+    apply(put(HUB), put(truck(1)));
+    apply(LongStream.range(0, 3000).mapToObj(i -> link(HUB, "T" + i, HUB)).toArray(Change[]::new));
+    List<Change> visits = Collections.nCopies(500_000, add(HUB, "n", 1L));
+    Failure failure = (Failure) graph.apply(0, new Commit(List.of(), visits));
+    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(failure.index()).isEqualTo(Limits.EDGE_LISTS_PASSED_IN_COMMIT / 5000);
+    apply(new Change.Delete(HUB));
+    assertThat(graph.stats().edges()).isZero();
+  }
+
   private void makeHub() {
     List<Change> changes = new ArrayList<>(List.of(put(HUB)));
     for (int id = 0; id < SPOKES; id++) {

@@ -113,7 +113,7 @@ class RaceTest {
         () -> {
           // Each round fills pages, and leaves an eighth of them in use.
           for (int round = 0; round < 12 * SCALE; round++) {
-            for (long id = 0; id < 2 * count; id++) {
+            for (long id = 0; id < 2L * count; id++) {
               String value = id < count || (id + round) % 8 == 0 ? text.apply(id % count) : null;
               graph.apply(0, Commit.of(Graphs.put(truck(id % count), "text", value)));
             }

@@ -11,6 +11,9 @@ public final class Limits {
   /** Counts the edges that match the pattern of each guard that also asks for values. */
   public static final int EDGES_COMPARED_IN_COMMIT = 30_000_000;
 
+  /** Counts, at each visit to a vertex, its types and directions of edge past the first 1,000. */
+  public static final int EDGE_LISTS_PASSED_IN_COMMIT = 200_000_000;
+
   public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 

@@ -62,6 +62,12 @@ final class EdgeRemover {
       spend(1);
       matches.add(edge);
     }
+    // Before any removal, so that their order, which differs between nodes, can't matter.
+    for (int i = 0; i < matches.size(); i++) {
+      ends.read(matches.getLong(i), finder.snapshot);
+      finder.meter.visit(ends.from);
+      finder.meter.visit(ends.to);
+    }
     for (int i = 0; i < matches.size(); i++) {
       long edge = matches.getLong(i);
       ends.read(edge, finder.snapshot);
@@ -122,6 +128,7 @@ final class EdgeRemover {
         dropProperties(edge, walk.properties(store.parts, Cells.NEWEST, old));
       }
       if (farEnd != vertex) {
+        finder.meter.visit(farEnd);
         removeEntry(edge, isOutgoing ? IN : OUT);
       }
       forget(edge);

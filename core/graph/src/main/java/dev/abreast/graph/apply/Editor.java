@@ -63,6 +63,7 @@ final class Editor {
     int count = commit.changeCount;
     commit.in.seek(commit.changesAt);
     remover.beginCommit(count);
+    finder.meter.reset();
     effect = 0;
     store.beginStep();
     for (int index = 0; index < count; index++) {

@@ -22,6 +22,7 @@ final class Finder {
   static final long NO_EDGE = -1;
 
   final StoreSnapshot snapshot;
+  final ListMeter meter;
 
   private final Store store;
   private final Bytes identity = new Bytes();
@@ -38,6 +39,7 @@ final class Finder {
   Finder(Store store) {
     this.store = store;
     this.snapshot = StoreSnapshot.ofWriter(store);
+    this.meter = new ListMeter(store);
   }
 
   /** The vertex at this place in the commit's list, or {@link Snapshot#NONE}. */
@@ -50,7 +52,11 @@ final class Finder {
               : cellOf(commit.identity(place, label, identity), commit.guesses[place]);
       commit.handles[place] = cell != 0 && record.isAlive() ? cell : NONE;
     }
-    return commit.handles[place];
+    int vertex = commit.handles[place];
+    if (vertex != NONE) {
+      meter.visit(vertex);
+    }
+    return vertex;
   }
 
   /** The handle that the edge has or had, or {@link #NO_EDGE} if it needs a cell and has none. */

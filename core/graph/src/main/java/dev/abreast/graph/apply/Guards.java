@@ -37,6 +37,7 @@ final class Guards {
   @Nullable Failure check(EncodedCommit commit, long revision) {
     Bytes in = commit.in.seek(commit.guardsAt);
     comparisonsLeft = Limits.EDGES_COMPARED_IN_COMMIT;
+    finder.meter.reset();
     for (int index = 0, count = in.readVarint(); index < count; index++) {
       int flags = in.readByte();
       boolean mustExist = (flags & CommitCodec.MUST_EXIST) != 0;

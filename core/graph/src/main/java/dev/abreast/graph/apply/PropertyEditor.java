@@ -30,8 +30,11 @@ final class PropertyEditor {
   private static final int MAX_BYTES = Limits.REQUEST_BYTES;
   private static final int NO_MORE = Integer.MAX_VALUE;
 
-  /** From feature level 2, longer properties are kept apart. The digest depends on this number. */
+  /** From feature level 2, longer properties move to a tree. */
   private static final int MAX_BYTES_TOGETHER = Scale.of(2048, 20);
+
+  /** They stay there while they are longer than this. The digest depends on it. */
+  private static final int MAX_SHORT_BYTES = MAX_BYTES_TOGETHER / 2;
 
   private final Store store;
   private final PropertyStorage storage;
@@ -50,7 +53,7 @@ final class PropertyEditor {
   /** The length of all the properties after the update. */
   private int length;
 
-  /** Whether the old properties are too long to be kept together. */
+  /** Whether the old properties are long enough to be in a tree. */
   private boolean wasLong;
 
   /** If they are, three ints for each that changed: its number, and its bounds in the result. */
@@ -132,7 +135,7 @@ final class PropertyEditor {
     if (old.root() != 0) {
       return storeInTree(old, maxBytesInField);
     }
-    return isLong(length)
+    return length > MAX_BYTES_TOGETHER && isLong(length)
         ? storage.apart(result, old.cell())
         : storage.together(result.data, 0, length, old.cell(), maxBytesInField);
   }
@@ -151,7 +154,7 @@ final class PropertyEditor {
   }
 
   private boolean isLong(int bytes) {
-    return bytes > MAX_BYTES_TOGETHER && store.level.atLeast(FeatureLevel.TWO);
+    return bytes > MAX_SHORT_BYTES && store.level.atLeast(FeatureLevel.TWO);
   }
 
   private void readEdits(EncodedCommit commit) {

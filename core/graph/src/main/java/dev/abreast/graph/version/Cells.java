@@ -119,8 +119,9 @@ public final class Cells {
     return memory.getLong(slot(cell)) >= position;
   }
 
-  boolean isEmpty(int cell) {
-    return length(memory.getLong(slot(cell) + VALUE_AT)) == 0;
+  /** For the writer: the length of the newest value. */
+  public int lengthOf(int cell) {
+    return length(memory.getLong(slot(cell) + VALUE_AT));
   }
 
   /** For the writer: the first byte of the newest value, or 0 if that is empty. */
@@ -262,7 +263,7 @@ public final class Cells {
   /** After loading: makes the empty cells available, lowest first. */
   public void collectEmptyCells() {
     for (int cell = space.limit - 1; cell > 0; cell--) {
-      if (isEmpty(cell)) {
+      if (lengthOf(cell) == 0) {
         space.free.add(cell);
       }
     }
