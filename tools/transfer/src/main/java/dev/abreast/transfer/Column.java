@@ -145,6 +145,7 @@ final class Column {
   private boolean isNullWord(String text) {
     return text.length() <= 4
         && NULL_WORDS.contains(text)
+        && !(isList && type == ValueType.STRING)
         && !(isDeclared && type == ValueType.DOUBLE && text.equals("NaN"));
   }
 

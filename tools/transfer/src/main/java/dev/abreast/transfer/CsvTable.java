@@ -146,11 +146,12 @@ final class CsvTable {
         comments++;
       } else if (!fits) {
         throw misfit(fields, used);
-      } else if (!fields.getFirst().equals(header.getFirst())
-          || !fields.subList(0, used).equals(header)) {
-        onRow.accept(row(file, line, fields));
-      } else if (!isAtTopOfPart) {
+      } else if (fields.getFirst().equals(header.getFirst())
+          && fields.subList(0, used).equals(header)
+          && !isAtTopOfPart) {
         throw new IllegalArgumentException("the header is repeated here; remove this line");
+      } else if (!isAtTopOfPart || !names(fields.subList(0, used)).equals(names(header))) {
+        onRow.accept(row(file, line, fields));
       }
       isAtTopOfPart = false;
     }
@@ -217,6 +218,11 @@ final class CsvTable {
       }
       return builder.build(CsvRecordHandler.of(fields -> fields.fieldModifier(this)), marked(text));
     }
+  }
+
+  /** A file of rows may start with a header of its own, which lacks the types. */
+  private static List<String> names(List<String> fields) {
+    return fields.stream().map(field -> Heading.parse(0, field).name()).toList();
   }
 
   private static void blame(TextFile file, long line, Runnable work) {

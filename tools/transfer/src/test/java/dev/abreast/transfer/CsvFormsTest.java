@@ -21,6 +21,12 @@ class CsvFormsTest extends WithFiles {
   }
 
   @Test
+  void aWordForNullIsTextInAListOfText() throws IOException {
+    addVertices("A", "id,lands:string[]\n1,NA\n");
+    assertThat(loaded()).contains("'lands':['NA']");
+  }
+
+  @Test
   void textKeepsItsSpaceAndItsEmptiness() throws IOException {
     addVertices("A", "id,s,n\n1,ahoy ,5 \n2,\"\",\"\"\n");
     assertThat(loaded()).contains("'s':'ahoy '", "'n':5", "['A',2],'set':{'s':''}");
@@ -64,7 +70,7 @@ class CsvFormsTest extends WithFiles {
 
   @Test
   void aTableMayBeInSeveralFilesOrHaveNoHeader() throws IOException {
-    Files.writeString(folder.resolve("head"), "id;n\n");
+    Files.writeString(folder.resolve("head"), "id:ID;n:int\n");
     Files.writeString(folder.resolve("part-10"), "id;n\n1;10\n");
     Files.writeString(folder.resolve("part-9"), "1;9\n2;9\n");
     var files = FileList.expand(folder.resolve("head") + "," + folder.resolve("part-.*"));
