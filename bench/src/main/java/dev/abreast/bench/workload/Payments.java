@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -141,7 +140,9 @@ public final class Payments implements Workload {
   @Override
   public Stream<Step> commits() {
     Traffic traffic = new Traffic();
-    return LongStream.range(0, Long.MAX_VALUE).mapToObj(traffic::step);
+    return scale.traffic(
+        _ -> Commit.of(add(network(0), "fee", 1)),
+        position -> new Commit(List.of(), traffic.ordinary(position)));
   }
 
   /** What the commits so far have done that later ones must know. */
@@ -155,13 +156,7 @@ public final class Payments implements Workload {
     private final Queue<Integer> erased = new ArrayDeque<>();
     private final BitSet isErased = new BitSet();
 
-    Step step(long position) {
-      return scale.isHot(position)
-          ? new Step(Commit.of(add(network(0), "fee", 1)), true)
-          : new Step(new Commit(List.of(), ordinary(position)), false);
-    }
-
-    private List<Change> ordinary(long position) {
+    List<Change> ordinary(long position) {
       int card;
       do {
         card = random.nextInt(random.nextInt(4) == 0 ? watchedCards : cards);

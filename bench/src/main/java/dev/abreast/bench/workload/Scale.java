@@ -1,6 +1,10 @@
 package dev.abreast.bench.workload;
 
+import dev.abreast.model.Commit;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The size of a workload.
@@ -29,6 +33,15 @@ public record Scale(long edges, int consoles, int commitsPerSecond, long seed) {
   public boolean isHot(long position) {
     long period = (long) HOT_PERIOD_SECONDS * commitsPerSecond;
     return position % period == period / 2;
+  }
+
+  /** The endless traffic, from what makes the commit at each position. */
+  public Stream<Workload.Step> traffic(LongFunction<Commit> hot, LongFunction<Commit> ordinary) {
+    return LongStream.range(0, Long.MAX_VALUE)
+        .mapToObj(position -> {
+          boolean isHot = isHot(position);
+          return new Workload.Step((isHot ? hot : ordinary).apply(position), isHot);
+        });
   }
 
   /** The random numbers of one item of one part, whatever else has been generated. */

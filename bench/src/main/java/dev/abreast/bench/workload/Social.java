@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -100,11 +99,9 @@ public final class Social implements Workload {
   @Override
   public Stream<Step> commits() {
     SplittableRandom random = scale.random("traffic", 0);
-    return LongStream.range(0, Long.MAX_VALUE)
-        .mapToObj(position ->
-            scale.isHot(position)
-                ? new Step(publish(popularity.keyAt(0), position, random), true)
-                : new Step(ordinary(position, random), false));
+    return scale.traffic(
+        position -> publish(popularity.keyAt(0), position, random),
+        position -> ordinary(position, random));
   }
 
   private void addUser(int number, SplittableRandom random, List<Change> out) {

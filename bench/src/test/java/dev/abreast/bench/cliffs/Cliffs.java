@@ -134,14 +134,14 @@ final class Cliffs implements Callable<Integer> {
     }
   }
 
-  /** A replay that never came to its commits is the worst of all. */
+  /** A workload that never came to its commits is the worst of all. */
   private void rank(boolean whole, String measure, ToDoubleFunction<Cost> value) {
     List<Cost> ranked =
         costs.stream()
             .filter(cost -> cost.isWhole() == whole)
             .sorted(
                 comparingDouble((Cost cost) ->
-                        cost.gaveUp() && cost.commits() == 0
+                        whole && cost.gaveUp() && cost.commits() == 0
                             ? Double.MAX_VALUE
                             : value.applyAsDouble(cost))
                     .reversed())

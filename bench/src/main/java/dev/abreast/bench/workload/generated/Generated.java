@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The workload that a seed draws. A hot commit changes the notice of three consoles in five. */
@@ -102,11 +101,9 @@ public final class Generated implements Workload {
   @Override
   public Stream<Step> commits() {
     SplittableRandom random = scale.random("traffic", 0);
-    return LongStream.range(0, Long.MAX_VALUE)
-        .mapToObj(position ->
-            scale.isHot(position)
-                ? new Step(Commit.of(add(schema.vertex(Label.REGION, 0), "notice", 1)), true)
-                : new Step(ordinary(position, random), false));
+    return scale.traffic(
+        _ -> Commit.of(add(schema.vertex(Label.REGION, 0), "notice", 1)),
+        position -> ordinary(position, random));
   }
 
   private Commit ordinary(long position, SplittableRandom random) {
