@@ -28,8 +28,7 @@ final class GraphHost implements Host {
   private final Replication.Listener listener;
   private final Executor feedThread;
   private final AtomicInteger unannounced = new AtomicInteger();
-  private final Worker memoryWorker = new Worker("graph-memory");
-  private final Executor memoryHelper = task -> memoryWorker.execute(task::run);
+  private final MemoryKeeper memory = new MemoryKeeper();
   private final DataFolder folder;
   private final Worker epochWriter = new Worker("epoch");
   private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
@@ -83,7 +82,7 @@ final class GraphHost implements Host {
 
   void onBlock(Block block) {
     listener.onBlock(block);
-    graph.prepareMemory(memoryHelper);
+    memory.afterBlock(graph);
   }
 
   @Override

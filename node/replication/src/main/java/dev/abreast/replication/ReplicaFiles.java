@@ -50,7 +50,11 @@ final class ReplicaFiles implements AutoCloseable {
     this.folder = folder;
     this.options = options;
     log = new BlockLog(folder);
-    schedule = new CheckpointSchedule(folder.checkpoints(), CheckpointSchedule.LEAST_LOG_BYTES);
+    schedule =
+        new CheckpointSchedule(
+            folder.checkpoints(),
+            CheckpointSchedule.LEAST_LOG_BYTES,
+            () -> stored == null ? 0 : stored.graph().logicalBytes());
   }
 
   /** As much of the graph as the files hold intact, which may be none of it. */

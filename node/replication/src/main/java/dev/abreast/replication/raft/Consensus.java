@@ -90,7 +90,10 @@ final class Consensus {
     node = new NodeImpl(Exchange.GROUP, Peers.id(self));
     snapshots = new Snapshots(self, disk, firstVoters, transport);
     schedule =
-        new CheckpointSchedule(disk.folder().checkpoints(), parts.config().checkpointLogBytes());
+        new CheckpointSchedule(
+            disk.folder().checkpoints(),
+            parts.config().checkpointLogBytes(),
+            parts.machine()::logicalBytes);
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
     steering = new Steering(self, node);
     exchange = new Exchange(parts, node, steering, applier::applied);

@@ -24,6 +24,11 @@ public interface StateMachine {
 
   Capture capture();
 
+  /** About how large the state is, or 0 if it can't tell. Any thread may ask. */
+  default long logicalBytes() {
+    return 0;
+  }
+
   /** Any thread may ask. */
   Abilities abilities();
 

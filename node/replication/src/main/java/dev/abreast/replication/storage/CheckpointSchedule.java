@@ -5,13 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Says when a checkpoint is due, and how fast it is written. It is due when the log since the last
- * one would take too long to apply again after a restart, or is as large as the state. Any thread
- * may call it.
+ * one would take too long to apply again after a restart, or is as large as the state, and when
+ * deletes have halved the state. Any thread may call it.
  */
 public final class CheckpointSchedule {
   /** The least log that is usually worth a checkpoint. */
@@ -39,19 +40,27 @@ public final class CheckpointSchedule {
 
   private final Checkpoints checkpoints;
   private final long leastLogBytes;
+  private final LongSupplier logicalBytes;
 
   /** Differs between nodes and from one time to the next, so that they seldom write at once. */
   private double stagger = drawStagger();
 
   private long replayNanos = LEAST_REPLAY_NANOS;
   private long stateBytes;
+
+  /** The largest logical size that was seen since the last cut. */
+  private long peakBytes;
+
   private long logBytes;
   private long applyNanos;
   private long notBeforeNanos = System.nanoTime();
   private boolean writing;
   private long written;
 
-  public CheckpointSchedule(Checkpoints checkpoints, long leastLogBytes) {
+  /** Takes the state's present logical size, which any thread may ask for. */
+  public CheckpointSchedule(
+      Checkpoints checkpoints, long leastLogBytes, LongSupplier logicalBytes) {
+    this.logicalBytes = logicalBytes;
     this.checkpoints = checkpoints;
     this.leastLogBytes = leastLogBytes;
   }
@@ -65,6 +74,7 @@ public final class CheckpointSchedule {
   /** The log so far is covered by a state of this size, just loaded or about to be saved. */
   public synchronized void onCut(long bytes) {
     stateBytes = bytes;
+    peakBytes = 0;
     logBytes = 0;
     applyNanos = 0;
     stagger = drawStagger();
@@ -72,7 +82,10 @@ public final class CheckpointSchedule {
 
   /** Whether to begin one now. After true, {@link #end} must follow. */
   public synchronized boolean begin(boolean urgent, boolean beingFetched) {
-    boolean wanted = urgent || due(replayNanos) >= stagger * (beingFetched ? PATIENCE : 1);
+    boolean wanted =
+        urgent
+            || (hasShrunk() && !beingFetched)
+            || due(replayNanos) >= stagger * (beingFetched ? PATIENCE : 1);
     if (writing || !wanted || System.nanoTime() - notBeforeNanos < 0) {
       return false;
     }
@@ -120,6 +133,12 @@ public final class CheckpointSchedule {
   /** Whether, at its pace so far, a whole state would be written too late for a quick restart. */
   private synchronized boolean isLate(long writtenBytes) {
     return writtenBytes < (due(REPLAY_NANOS) - GRACE) / (1 - GRACE) * stateBytes;
+  }
+
+  private boolean hasShrunk() {
+    long bytes = logicalBytes.getAsLong();
+    peakBytes = Math.max(peakBytes, bytes);
+    return peakBytes - bytes > Math.max(bytes, leastLogBytes);
   }
 
   /** Reaches 1 when a checkpoint is due. */

@@ -49,6 +49,11 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
+  public long logicalBytes() {
+    return stored.graph().logicalBytes();
+  }
+
+  @Override
   public Abilities abilities() {
     return new Abilities(FeatureLevel.NEWEST.number(), options.capacityBytes());
   }

@@ -1,0 +1,25 @@
+package dev.abreast.replication.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckpointScheduleTest {
+  @Test
+  void aCheckpointIsDueOnceWhenDeletesHaveHalvedTheState(@TempDir Path folder) throws IOException {
+    AtomicLong size = new AtomicLong(1000);
+    CheckpointSchedule schedule = new CheckpointSchedule(new Checkpoints(folder), 100, size::get);
+    assertThat(schedule.begin(false, false)).isFalse();
+    size.set(600);
+    assertThat(schedule.begin(false, false)).isFalse();
+    size.set(400);
+    assertThat(schedule.begin(false, false)).isTrue();
+    schedule.onCut(400);
+    schedule.end(true);
+    assertThat(schedule.begin(false, false)).isFalse();
+  }
+}
