@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 class RequestJsonTest {
   static final List<String> VALID =
       """
-      {"op":"commit","id":1,"writer":"w","seq":12,"deadline":99,"if":[{"exists":[["Load",5],"ON",["Truck",9]],"with":{"a":null}},{"absent":[null,"ON",["Truck","17"],"k"]},{"exists":["Truck",1]}],"do":[{"unlink":[["Load",5],"ON",null]},{"delete":["T",{"$int":"9007199254740993"}]},{"link":[["Load",5],"ON",["Truck",17],"k"],"set":{"id":[1,2.5,"é😀",true,{"$double":"NaN"}]}},{"put":["Truck",17],"replace":true,"if_exists":true,"set":{"note":null},"add":{"trips":1}}]}
+      {"op":"commit","id":1,"writer":"w","seq":12,"follows":9,"deadline":99,"if":[{"exists":[["Load",5],"ON",["Truck",9]],"with":{"a":null}},{"absent":[null,"ON",["Truck","17"],"k"]},{"exists":["Truck",1]}],"do":[{"unlink":[["Load",5],"ON",null]},{"delete":["T",{"$int":"9007199254740993"}]},{"link":[["Load",5],"ON",["Truck",17],"k"],"set":{"id":[1,2.5,"é😀",true,{"$double":"NaN"}]}},{"put":["Truck",17],"replace":true,"if_exists":true,"set":{"note":null},"add":{"trips":1}}]}
       {"op":"query","id":2,"min":3,"wait_ms":5,"members":{"a":{"query":"Q","params":{"p":{"k":[1,null,40.0]}}}}}
       {"op":"query","id":2,"at":0,"members":{}}
       {"op":"subscribe","id":3,"min":1,"after":2,"fingerprint":"f","members":{"b":{"query":"Q"},"a":{"query":"R"}}}
@@ -144,6 +144,8 @@ class RequestJsonTest {
           "do":[],"min":1                                   | "min" is not a field of commit
           "writer":"w"                                      | "do" is missing
           "do":[],"writer":"w"                              | "seq" is missing
+          "do":[],"follows":0                               | "writer" is missing
+          "do":[],"writer":"w","seq":2,"follows":2          | "follows" must be below "seq"
           "do":{}                                           | "do" must be a list, not an object
           "do":[{"put":["T",1],"sett":{}}]                  | "do[0].sett" is not a known field
           "do":[{"put":["T",1],"set":{"a":1,"a":2}}]        | "do[0].set.a" is given twice

@@ -192,6 +192,16 @@ class VoterTest extends VotersTestBase {
   }
 
   @Test
+  void revisionTimeDoesNotJumpWithAllTheVotersClocks() throws IOException {
+    voters.start(3);
+    voters.all().forEach(node -> node.clockOffsetMillis = Duration.ofDays(1).toMillis());
+    voters.commit(10, 1);
+
+    assertThat(voters.commit(voters.nextCommit(1)).timeMillis())
+        .isLessThan(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+  }
+
+  @Test
   void theLogStaysShortAndAVoterLeftBehindGetsACheckpoint() throws IOException {
     voters.checkpointLogBytes = 1 << 20;
     voters.start(3);

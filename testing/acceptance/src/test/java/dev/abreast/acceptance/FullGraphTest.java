@@ -1,0 +1,38 @@
+package dev.abreast.acceptance;
+
+import static dev.abreast.acceptance.Wire.http;
+import static dev.abreast.acceptance.Wire.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpResponse;
+import org.junit.jupiter.api.Test;
+
+/** A graph at its limit, as clients and operators see it. */
+class FullGraphTest extends InShell {
+  @Test
+  void growthIsRefusedAfterAWarningAndADeleteMakesRoom() throws Exception {
+    String self = "127.0.0.1:" + port;
+    var node =
+        shell
+            .abreast("node", "--data", "data", "--listen", self, "--voters", self, "--graph-mib", 1)
+            .awaitOutput("serves clients");
+    shell.abreast("query", url, "--timeout", 60, "RETURN 1").result();
+    assertThat(put(1, 900_000).statusCode()).isEqualTo(200);
+    node.awaitOutput("Short of memory");
+    assertThat(shell.abreast("status", url).result()).contains("WARNING", "limit of 1 MiB");
+    assertThat(http(port, "/metrics", null).body()).contains("abreast_graph_limit_bytes 1048576");
+
+    HttpResponse<String> refused = put(2, 200_000);
+    assertThat(refused.statusCode()).isEqualTo(507);
+    assertThat(json(refused.body()).path("code").asString()).isEqualTo("graph_full");
+    shell.abreast("commit", url, "{\"do\":[{\"delete\":[\"Doc\",1]}]}").result();
+    assertThat(put(2, 200_000).statusCode()).isEqualTo(200);
+  }
+
+  private HttpResponse<String> put(int id, int length) throws Exception {
+    String commit =
+        "{\"do\":[{\"put\":[\"Doc\",%d],\"set\":{\"text\":\"%s\"}}]}"
+            .formatted(id, "x".repeat(length));
+    return http(port, "/v1/commit", commit);
+  }
+}
