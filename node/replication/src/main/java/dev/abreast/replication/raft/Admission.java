@@ -41,6 +41,7 @@ final class Admission {
   private final Supplier<Standing> own;
   private final @Nullable StopToken token;
   private final Set<Address> honoured = new HashSet<>();
+  private final Set<Address> unaskedHolders;
   private final CompletableFuture<Admit> admitted = new CompletableFuture<>();
   private final Set<Address> acquaintances = new LinkedHashSet<>();
   private final Set<Address> askedForBarrier = new HashSet<>();
@@ -52,6 +53,7 @@ final class Admission {
   Admission(
       RaftConfig config, Transport transport, Supplier<Standing> own, @Nullable StopToken token) {
     this.token = token;
+    unaskedHolders = new HashSet<>(token == null ? List.of() : token.holders());
     this.config = config;
     this.transport = transport;
     this.own = own;
@@ -75,7 +77,8 @@ final class Admission {
   }
 
   private void askForBarrier(Address leader, Standing standing) {
-    if (admitted.isDone() || !askedForBarrier.add(leader)) {
+    // A barrier would spend the token at holders that have yet to be asked for it.
+    if (admitted.isDone() || !unaskedHolders.isEmpty() || !askedForBarrier.add(leader)) {
       return;
     }
     transport.call(
@@ -100,6 +103,7 @@ final class Admission {
           new Wire.Redeem(left.number(), standing.nonce()),
           ANSWER_TIMEOUT_MILLIS,
           answer -> {
+            unaskedHolders.remove(holder);
             if (answer == Wire.Done.DONE) {
               honoured.add(holder);
             }

@@ -35,7 +35,6 @@ final class Consensus {
   private static final long STALLED_DISK_NANOS = SECONDS.toNanos(5);
 
   private static final long HAND_OVER_MILLIS = 3L * ElectionTimeout.USUAL_MILLIS;
-
   private static final long RESIGN_MILLIS = 400;
 
   private final Address self;
@@ -61,9 +60,7 @@ final class Consensus {
   private volatile @Nullable Address followed;
   private volatile boolean stopped;
   private volatile boolean applyingAsLeader;
-
   private volatile long leadingTerm;
-
   private volatile CompletableFuture<Void> handedOver = CompletableFuture.completedFuture(null);
 
   /** What an admitted voter brings along. */
@@ -163,8 +160,6 @@ final class Consensus {
 
   /** Housekeeping, a few times a second, on a thread that may wait. */
   void tick() throws IOException {
-    applyingAsLeader =
-        node.isLeader(false) && node.getLastCommittedIndex() > node.getLastAppliedLogIndex();
     Membership members = disk.membership();
     if (members != null && !members.voters().equals(voters)) {
       voters = members.voters();
@@ -173,6 +168,7 @@ final class Consensus {
     if (hasCaughtUp()) {
       disk.vote().setWhole(true);
       takeover.tick();
+      failover.tick(followed);
     }
     applyingAsLeader = hasCommitsToApplyAsLeader();
     snapshots.tick();

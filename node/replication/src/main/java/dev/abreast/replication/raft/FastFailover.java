@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class FastFailover {
   private static final long SETTLE_MILLIS = 15;
 
   private static final long REPORT_LIFE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long KEEP_ALIVE_MILLIS = 1_000;
 
   private final Address self;
   private final RaftDisk disk;
@@ -36,6 +38,7 @@ final class FastFailover {
   private final Supplier<List<Address>> voters;
   private final Consumer<Long> stand;
   private final Map<Address, Report> reports = new HashMap<>();
+  private long nextKeepAliveNanos = System.nanoTime();
 
   private record Report(Address voter, Wire.LeaderLost loss, long heardNanos) {}
 
@@ -51,6 +54,25 @@ final class FastFailover {
     this.transport = transport;
     this.voters = voters;
     this.stand = stand;
+  }
+
+  /**
+   * Keeps a follower's links to the other followers open and tried, so that an election waits for
+   * no handshake, and loses no message to a link that died unseen. For one thread, a few times a
+   * second.
+   */
+  void tick(@Nullable Address leader) {
+    if (leader == null || System.nanoTime() - nextKeepAliveNanos < 0) {
+      return;
+    }
+    nextKeepAliveNanos = System.nanoTime() + MILLISECONDS.toNanos(KEEP_ALIVE_MILLIS);
+    for (Address voter : voters.get()) {
+      if (!voter.equals(self) && !voter.equals(leader)) {
+        for (Transport.Lane lane : Transport.Lane.values()) {
+          transport.call(voter, lane, Wire.KEEP_ALIVE, KEEP_ALIVE_MILLIS, _ -> {});
+        }
+      }
+    }
   }
 
   void onLeaderHungUp(Address leader) {

@@ -28,6 +28,9 @@ import java.util.List;
  * (1 byte), a call number (8), the sender's clock (8) and its fields.
  */
 final class Wire {
+  /** A request that voters of every version refuse at once, which shows that the link works. */
+  static final Object KEEP_ALIVE = Position.NONE;
+
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
   /** A kind is a place in this list, so add only at its end. */

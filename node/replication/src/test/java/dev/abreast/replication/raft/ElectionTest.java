@@ -82,6 +82,13 @@ class ElectionTest extends PlayedVotersTestBase {
     second.await(Wire.LeaderLost.class::isInstance);
   }
 
+  @Test
+  void aFollowerKeepsItsLinksToTheOtherFollowerOpen() {
+    await(() -> first.isFollowed(1) && second.keepAlives.get() >= 2);
+
+    assertThat(first.keepAlives).hasValue(0);
+  }
+
   private static void leadForAWhile(Played leader, Transport links) throws InterruptedException {
     for (int heartbeat = 0; heartbeat < 20; heartbeat++) {
       Thread.sleep(20);

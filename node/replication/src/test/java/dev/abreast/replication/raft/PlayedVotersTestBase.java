@@ -87,6 +87,7 @@ abstract class PlayedVotersTestBase {
     final Address address = Ports.free();
     final Semaphore asked = new Semaphore(0);
     final BlockingQueue<Asked> requests = new LinkedBlockingQueue<>();
+    final AtomicInteger keepAlives = new AtomicInteger();
     final Transport transport;
     volatile boolean up = true;
     volatile LongSupplier nonce = () -> 1;
@@ -104,13 +105,15 @@ abstract class PlayedVotersTestBase {
 
     /** Another set of links under this voter's name. */
     Transport newLinks() {
-      RaftConfig config = new RaftConfig(address, address, List.of(), folder, PeerSecurity.none());
-      return new Transport(config, new ClusterClock(System::currentTimeMillis));
+      return new Transport(configOf(address), new ClusterClock(System::currentTimeMillis));
     }
 
     @Override
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
-      if (!(request instanceof Wire.Ask)) {
+      if (request.equals(Wire.KEEP_ALIVE)) {
+        keepAlives.incrementAndGet();
+        reply.accept(Wire.refusal("alive"));
+      } else if (!(request instanceof Wire.Ask)) {
         Asked next = new Asked(request, reply);
         requests.add(next);
         if (obeys.test(request)) {
@@ -241,6 +244,10 @@ abstract class PlayedVotersTestBase {
       others.add(new Played());
     }
     return others.getFirst();
+  }
+
+  RaftConfig configOf(Address played) {
+    return new RaftConfig(played, played, List.of(), folder, PeerSecurity.none());
   }
 
   List<Address> everyone() {
