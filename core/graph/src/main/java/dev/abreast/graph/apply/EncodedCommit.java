@@ -10,7 +10,6 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
-import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Commit;
 import dev.abreast.model.RetryKey;
@@ -49,6 +48,9 @@ final class EncodedCommit {
 
   long contentHash;
 
+  /** The cell that its writer had when it was rehearsed, or 0. That is only a guess. */
+  int writerGuess;
+
   /** The size and the body, as a block holds them, are {@code [sizeAt, guardsAt)}. */
   int sizeAt;
 
@@ -70,7 +72,7 @@ final class EncodedCommit {
 
   private int[] nameFrom = new int[0];
   private int[] nameTo = new int[0];
-  private int[] nameHashes = new int[0];
+  private long[] nameHashes = new long[0];
 
   /** For each name: the number that it had in the dictionary where it was last found. */
   private int[] nameNumbers = new int[0];
@@ -143,7 +145,7 @@ final class EncodedCommit {
     if (count > nameFrom.length) {
       nameFrom = new int[count * 2];
       nameTo = new int[count * 2];
-      nameHashes = new int[count * 2];
+      nameHashes = new long[count * 2];
       nameNumbers = new int[count * 2];
       nameKinds = new int[count * 2];
       nameEpochs = new int[count * 2];
@@ -152,7 +154,7 @@ final class EncodedCommit {
       nameFrom[i] = in.skipSized();
       nameTo[i] = in.at;
       nameKinds[i] = 0;
-      nameHashes[i] = KeyedHash.of(in.data, nameFrom[i], nameTo[i]);
+      nameHashes[i] = Hashes.of(in.data, nameFrom[i], nameTo[i]);
     }
   }
 

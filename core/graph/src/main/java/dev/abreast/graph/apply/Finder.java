@@ -13,7 +13,6 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.version.Cells;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a commit names, among the writer's newest data. */
@@ -137,8 +136,6 @@ final class Finder {
   }
 
   private int cellOf(Bytes wanted, int guess) {
-    return guess > 0 && store.entities.read(guess, Cells.NEWEST, record).hasIdentity(wanted)
-        ? guess
-        : store.entities.find(wanted, Cells.NEWEST, record);
+    return store.entities.findNewest(wanted, guess, record);
   }
 }

@@ -40,7 +40,8 @@ final class ListMeter {
    * @throws Refusal if the commit has made too many
    */
   void visit(int vertex) {
-    if (store.entities.cells.lengthOf(vertex) > FREE_LISTS * MIN_LIST_BYTES
+    if (2 * store.types.size() > FREE_LISTS
+        && store.entities.cells.lengthOf(vertex) > FREE_LISTS * MIN_LIST_BYTES
         && store.level.atLeast(FeatureLevel.TWO)) {
       charge(vertex);
     }

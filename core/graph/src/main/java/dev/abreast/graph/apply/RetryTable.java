@@ -149,7 +149,8 @@ public final class RetryTable {
   }
 
   void warm(EncodedCommit commit, CacheWarmer pending) {
-    index.warm(KeyedHash.of(names.find(commit), commit.seq), pending);
+    commit.writerGuess = names.find(commit, 0);
+    index.warm(KeyedHash.of(commit.writerGuess, commit.seq), pending);
   }
 
   /** The answer that the commit's key gives it, or null: then {@link #remember} must follow. */

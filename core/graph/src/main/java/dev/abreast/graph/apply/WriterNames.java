@@ -100,9 +100,9 @@ public final class WriterNames {
   }
 
   /** The cell of the commit's writer, or 0. */
-  int find(EncodedCommit commit) {
+  int find(EncodedCommit commit, int guess) {
     identity.clear().write(commit.in.data, commit.writerFrom, commit.writerTo);
-    return entities.find(identity, Cells.NEWEST, record);
+    return entities.findNewest(identity, guess, record);
   }
 
   /**
@@ -111,7 +111,7 @@ public final class WriterNames {
    * @return its cell, or 0 if it is new and may not be added
    */
   int activate(EncodedCommit commit, boolean mayAdd) {
-    cell = find(commit);
+    cell = find(commit, commit.writerGuess);
     if (cell == 0 || idleMillis() > LIFE_MILLIS) {
       if (!mayAdd) {
         return 0;

@@ -53,6 +53,13 @@ public final class Entities {
         KeyedHash.of(identity), cell -> read(cell, position, out).hasIdentity(identity));
   }
 
+  /** For the writer: as {@link #find}, but it first tries a cell that is a guess, if positive. */
+  public int findNewest(Bytes identity, int guess, Entity out) {
+    return guess > 0 && read(guess, Cells.NEWEST, out).hasIdentity(identity)
+        ? guess
+        : find(identity, Cells.NEWEST, out);
+  }
+
   public Entity read(int cell, long position, Entity out) {
     cells.read(cell, position, out.bytes);
     return out;

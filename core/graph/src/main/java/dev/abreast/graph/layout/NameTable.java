@@ -2,6 +2,9 @@ package dev.abreast.graph.layout;
 
 import dev.abreast.graph.Name;
 import dev.abreast.graph.layout.Names.Entry;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
+import dev.abreast.graph.memory.Scale;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,9 @@ final class NameTable {
 
   int removals;
 
+  /** For the writer: entries that it found lately, by their plain hash, which is cheaper. */
+  private final @Nullable Entry[] recent = new Entry[Scale.of(256, 2)];
+
   @Nullable Entry find(Name name) {
     @Nullable Entry[] table = slots;
     for (int slot = name.keyedHash(); ; slot++) {
@@ -27,14 +33,31 @@ final class NameTable {
     }
   }
 
-  @Nullable Entry find(int keyedHash, byte[] utf8, int from, int to) {
+  /** For the writer. It takes the {@linkplain Name#hash hash} of the bytes. */
+  @Nullable Entry find(long hash, byte[] utf8, int from, int to) {
+    int place = (int) hash & (recent.length - 1);
+    Entry entry = recent[place];
+    if (entry == null || !isCurrentAndSpelled(entry, hash, utf8, from, to)) {
+      entry = search(hash, utf8, from, to);
+      recent[place] = entry != null ? entry : recent[place];
+    }
+    return entry;
+  }
+
+  private static boolean isCurrentAndSpelled(
+      Entry entry, long hash, byte[] utf8, int from, int to) {
+    int length = entry.utf8.length;
+    return entry.hash == hash
+        && entry.isCurrent
+        && length == to - from
+        && (length <= Hashes.EXACT_BYTES || Arrays.equals(entry.utf8, 0, length, utf8, from, to));
+  }
+
+  private @Nullable Entry search(long hash, byte[] utf8, int from, int to) {
     @Nullable Entry[] table = slots;
-    for (int slot = keyedHash; ; slot++) {
+    for (int slot = KeyedHash.of(utf8, from, to); ; slot++) {
       Entry entry = table[slot & (table.length - 1)];
-      if (entry == null
-          || (entry.keyedHash == keyedHash
-              && entry.isCurrent
-              && Arrays.equals(entry.utf8, 0, entry.utf8.length, utf8, from, to))) {
+      if (entry == null || isCurrentAndSpelled(entry, hash, utf8, from, to)) {
         return entry;
       }
     }
@@ -66,7 +89,7 @@ final class NameTable {
   }
 
   private void place(Entry entry, @Nullable Entry[] table) {
-    for (int slot = entry.keyedHash; ; slot++) {
+    for (int slot = entry.name.keyedHash(); ; slot++) {
       Entry found = table[slot & (table.length - 1)];
       if (found == null || !found.isCurrent) {
         used += found == null ? 1 : 0;

@@ -42,7 +42,7 @@ public final class Names {
     public final Name name;
     public final byte[] utf8;
     public final int number;
-    final int keyedHash;
+    final long hash;
 
     /** For a property, its bit in masks. A name that is freed and comes back has the same one. */
     public final long bit;
@@ -70,7 +70,7 @@ public final class Names {
       this.utf8 = text.getBytes(UTF_8);
       this.number = number;
       this.members = members;
-      this.keyedHash = name.keyedHash();
+      this.hash = name.hash();
       this.bit = Keys.bit(canBeFreed() ? (int) name.hash() & Integer.MAX_VALUE : number);
     }
 
@@ -117,6 +117,11 @@ public final class Names {
     return acceptedSize;
   }
 
+  /** For the writer: the same, with those of the step in progress. */
+  public int size() {
+    return size;
+  }
+
   public long totalCount() {
     return totalCount;
   }
@@ -134,8 +139,9 @@ public final class Names {
     return table.find(name);
   }
 
-  public @Nullable Entry find(int keyedHash, byte[] utf8, int from, int to) {
-    return table.find(keyedHash, utf8, from, to);
+  /** For the writer. It takes the {@linkplain Name#hash hash} of the bytes. */
+  public @Nullable Entry find(long hash, byte[] utf8, int from, int to) {
+    return table.find(hash, utf8, from, to);
   }
 
   /** Adds a name that is not a label. */

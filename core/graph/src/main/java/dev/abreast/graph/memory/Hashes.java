@@ -10,6 +10,9 @@ import java.nio.ByteOrder;
  * that collide, so tables use {@link KeyedHash}.
  */
 public final class Hashes {
+  /** Two runs of one length, up to this, never share a hash: each step of it can be undone. */
+  public static final int EXACT_BYTES = Long.BYTES;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;

@@ -10,14 +10,12 @@ import java.security.SecureRandom;
  */
 public final class KeyedHash {
   private static final int SHRUNK_BITS = 9;
-  private static final Hasher64 HASHER = withNewKey();
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Hasher64 HASHER =
+      Hashing.polymurHash2_0(RANDOM.nextLong(), RANDOM.nextLong());
+  private static final long KEY = RANDOM.nextLong();
 
   private KeyedHash() {}
-
-  private static Hasher64 withNewKey() {
-    SecureRandom random = new SecureRandom();
-    return Hashing.polymurHash2_0(random.nextLong(), random.nextLong());
-  }
 
   public static int of(byte[] bytes, int from, int to) {
     return (int) Scale.hash(HASHER.hashBytesToLong(bytes, from, to - from), SHRUNK_BITS);
@@ -28,6 +26,6 @@ public final class KeyedHash {
   }
 
   public static int of(long first, long second) {
-    return (int) Scale.hash(HASHER.hashLongLongToLong(first, second), SHRUNK_BITS);
+    return (int) Scale.hash(Hashes.combine(Hashes.combine(KEY, first), second), SHRUNK_BITS);
   }
 }
