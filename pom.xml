@@ -184,6 +184,12 @@
         <artifactId>re2j</artifactId>
         <version>1.8</version>
       </dependency>
+      <!-- Its time zone rules decide answers, so every node of a release has the same. See ZoneTest. -->
+      <dependency>
+        <groupId>org.threeten</groupId>
+        <artifactId>threetenbp</artifactId>
+        <version>1.7.5</version>
+      </dependency>
       <dependency>
         <groupId>io.cucumber</groupId>
         <artifactId>gherkin</artifactId>

@@ -19,6 +19,10 @@
       <artifactId>abreast-graph</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-cypher</artifactId>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
     </dependency>

@@ -1,3 +1,4 @@
+import { toDate, toText } from "./dates.js";
 /** @import { Message } from "./messages.js" */
 import { AbreastError } from "./error.js";
 
@@ -51,7 +52,9 @@ function write(value, path) {
   if (value === undefined) refuse(path, "is undefined; write null if you mean that");
   const kind = Object.prototype.toString.call(value).slice(8, -1);
   if (kind === "Date") {
-    refuse(path, "is a Date; send date.getTime(), which compares with timestamp()");
+    const date = /** @type {Date} */ (value);
+    if (Number.isNaN(date.getTime())) refuse(path, "is an invalid Date");
+    return JSON.stringify({ $datetime: toText(date) });
   }
   const object = /** @type {Record<string, unknown>} */ (value);
   if (typeof object.toJSON === "function") return writeAt(object.toJSON(), path, "toJSON()");
@@ -115,7 +118,7 @@ export function decode(text) {
 }
 
 /**
- * Unwraps numbers and freezes, in place. A reviver would do the same, several times more slowly.
+ * Unwraps numbers and datetimes, and freezes, in place. A reviver would do the same, several times more slowly.
  * @param {unknown} value
  * @param {boolean} inFeed
  * @param {boolean} [isProperties] whether the keys are users' names, which may include `$int`
@@ -132,7 +135,8 @@ function settle(value, inFeed, isProperties = false) {
   const object = /** @type {Record<string, unknown>} */ (value);
   const keys = Object.keys(object);
   if (keys.length === 1 && !isProperties) {
-    const { $int, $double } = object;
+    const { $int, $double, $datetime } = object;
+    if (typeof $datetime === "string") return toDate($datetime) ?? Object.freeze(object);
     if (typeof $int === "string" && /^-?\d+$/.test($int)) return BigInt($int);
     if (typeof $double === "string" && /^(NaN|-?Infinity|-?\d[\d.eE+-]*)$/.test($double)) {
       return Number($double);

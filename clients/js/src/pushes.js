@@ -1,3 +1,4 @@
+import { toText } from "./dates.js";
 /** @import { Edit, Push } from "./messages.js" */
 /** @import { GroupState, MemberResult, Row } from "./types.js" */
 import { ProtocolViolation } from "./error.js";
@@ -86,7 +87,8 @@ function reuse(before, now) {
  * @param {unknown} value
  */
 export function identity(value) {
-  return JSON.stringify(value, (_, part) => {
+  return JSON.stringify(value, function (key, part) {
+    if (this[key] instanceof Date) return `Date ${toText(this[key])}`;
     if (typeof part === "object") return part;
     return Object.is(part, -0) ? "-0" : `${typeof part} ${part}`;
   });

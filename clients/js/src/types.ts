@@ -4,7 +4,22 @@ import type { AbreastError } from "./error.js";
  * As a property or a parameter, a `number` is a double and a `bigint` an integer. In results, only
  * an integer beyond 2^53 is a `bigint`.
  */
-export type Scalar = boolean | number | bigint | string;
+export type Scalar = boolean | number | bigint | string | DateTime | Wrapped;
+/** A `Date` from a node also has its exact text, with its zone and its nanoseconds. */
+export type DateTime = Date & { readonly iso?: string };
+/** The other temporal values as ISO 8601 text, and points. They are the same in both directions. */
+export type Wrapped =
+  | { readonly $date: string }
+  | { readonly $datetime: string }
+  | { readonly $localdatetime: string }
+  | { readonly $time: string }
+  | { readonly $localtime: string }
+  | { readonly $duration: string }
+  | {
+      readonly $point:
+        | { readonly latitude: number; readonly longitude: number; readonly height?: number }
+        | { readonly x: number; readonly y: number; readonly z?: number };
+    };
 
 /** A double as the protocol wraps it, such as `{ $double: "40" }`. */
 export type Double = { $double: string };

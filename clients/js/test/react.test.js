@@ -184,7 +184,7 @@ test("a paused query leaves the group, and keeps its rows until they are back", 
 });
 
 test("a bad parameter and a closed client are errors, and the connection is named", async () => {
-  await show(provided(h(Status), panel(1), panel(new Date(), { key: "date" })));
+  await show(provided(h(Status), panel(1), panel(new Date("soon"), { key: "date" })));
   await serve();
   expect(shown()).toEqual(["connected", "1@2", "bad_request"]);
   await act(async () => client.close());

@@ -44,7 +44,7 @@ test("what JSON would turn into something else is refused", () => {
   expect(() => encode({ unlink: [["Load", 5], "ON", undefined] })).toThrow(
     /"unlink\[2\]" is undefined/,
   );
-  expect(() => encode({ set: { due: new Date() } })).toThrow(/"set.due" is a Date/);
+  expect(() => encode({ set: { due: new Date("soon") } })).toThrow(/"set.due" is an invalid Date/);
   const exists = ["Load", 5];
   expect(() => encode({ if: [{ exists, with: { v: undefined } }] })).toThrow(/with.v"/);
   encode({ if: [{ exists, with: { v: null } }, { exists }] });
@@ -103,4 +103,17 @@ test("records keep their identity with their rows, and throw a member's error", 
 
 test("an address that is no URL is named", () => {
   expect(() => connect("ftp://a")).toThrow('"ftp://a" is not a node\'s URL');
+});
+
+test.each([
+  ["2027-01-05T14:30Z", "2027-01-05T14:30:00.000Z"],
+  ["2027-07-05T14:30:01.123456789+02:00[Europe/Berlin]", "2027-07-05T12:30:01.123Z"],
+  ["0028-01-01T00:00-00:53:28", "0028-01-01T00:53:28.000Z"],
+  ["+12345-01-01T00:00Z", "+012345-01-01T00:00:00.000Z"],
+])("the datetime %s is a Date that goes back unchanged", (iso, utc) => {
+  const text = `{"rows":[{"$datetime":"${iso}"},{"$date":"2027-01-05"}]}`;
+  const message = decode(text);
+  expect(message).toEqual({ rows: [new Date(utc), { $date: "2027-01-05" }] });
+  expect(encode(message)).toBe(text);
+  expect(encode([new Date(utc)])).toBe(`[{"$datetime":"${utc}"}]`);
 });

@@ -2,6 +2,7 @@ package dev.abreast.client;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Guard;
@@ -143,8 +144,13 @@ public final class CommitBuilder {
         || value instanceof Boolean) {
       return value;
     }
+    Object adapted = value == null ? null : CompoundType.adapt(value);
+    if (adapted != null && CompoundType.of(adapted) != null) {
+      return adapted;
+    }
     throw new IllegalArgumentException(
-        "a property is a boolean, a number, a string or a list of those, not " + value);
+        "a property is a boolean, a number, a string, a time, a point or a list of those, not "
+            + value);
   }
 
   /** What a put or a link does to properties: first replace, then set and remove, then add. */
@@ -156,7 +162,9 @@ public final class CommitBuilder {
 
     private UpdateBuilder() {}
 
-    /** Sets a boolean, a number, a string or a list of those. */
+    /**
+     * Sets a boolean, a number, a string, a value of {@code java.time}, a point or a list of those.
+     */
     public UpdateBuilder set(String name, Object value) {
       set.put(name, property(value));
       return this;

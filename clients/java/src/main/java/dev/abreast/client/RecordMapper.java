@@ -1,11 +1,17 @@
 package dev.abreast.client;
 
+import dev.abreast.model.DateTime;
+import dev.abreast.model.IsoDuration;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -96,6 +102,14 @@ final class RecordMapper<T> {
     if (value instanceof Number number) {
       return convertNumber(number, wanted);
     }
+    if (value instanceof DateTime time) {
+      return convertTime(time, wanted);
+    }
+    if (value instanceof IsoDuration length && wanted == Duration.class) {
+      return length.months() == 0 && length.days() == 0
+          ? Duration.ofSeconds(length.seconds(), length.nanos())
+          : null;
+    }
     if (value instanceof Map<?, ?> map && wanted.isRecord()) {
       List<String> names = map.keySet().stream().map(Object::toString).toList();
       return new RecordMapper<>(wanted, names).map(new ArrayList<>(map.values()));
@@ -108,6 +122,16 @@ final class RecordMapper<T> {
       }
     }
     return null;
+  }
+
+  private static @Nullable Object convertTime(DateTime time, Class<?> wanted) {
+    if (wanted == Instant.class) {
+      return time.toInstant();
+    }
+    if (wanted == OffsetDateTime.class) {
+      return time.toOffsetDateTime();
+    }
+    return wanted == ZonedDateTime.class ? time.toZonedDateTime() : null;
   }
 
   private static @Nullable Number convertNumber(Number number, Class<?> wanted) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import java.time.LocalDate;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,21 @@ final class RefusalTest {
           MATCH (a) CALL { RETURN a AS b } RETURN b @ `a` is not defined
           MATCH (a) CALL (a) { RETURN a } RETURN a @ `a` is already defined
           RETURN 1 AS a UNION RETURN 1 AS b        @ must return the same columns
+          RETURN date() = '2027-01-05'             @ cannot compare a date with a string
+          WITH date() AS d RETURN 5 > d            @ cannot compare a date with an integer
+          RETURN date() < datetime()               @ cannot compare a date with a datetime
+          RETURN datetime() > timestamp() - 5      @ cannot compare a datetime with an integer
+          RETURN date() IN ['2027-01-05']          @ cannot compare a date with a string
+          RETURN date() STARTS WITH '2027'         @ STARTS WITH needs a string, but gets a date
+          RETURN date().year = date()              @ cannot compare a date with
+          RETURN $d > duration('P1D')              @ > cannot compare a duration; add it to a time
+          RETURN date() + 1                        @ use a duration
+          RETURN date() - date()                   @ use duration.between()
+          RETURN date('2027-02-30')                @ column 8: date(): the day must be from 1 to 28
+          RETURN date('5/1/2027')                  @ '5/1/2027' is no date, which looks like '2027-01-05'
+          RETURN date({timezone: 'Berlin'})        @ there is no time zone 'Berlin'
+          RETURN date({year: 2027, mnth: 1})       @ the field 'mnth' is unknown
+          RETURN point({latitude: 91, longitude: 0}) @ a latitude is from -90 to 90
           RETURN 1 LIMIT -1                        @ LIMIT needs an integer that is not negative, but got -1
           """)
   void aFaultIsNamedWithItsPlace(String query, String message) {
@@ -78,8 +94,6 @@ final class RefusalTest {
           MATCH p = ANY SHORTEST (a)-->+(b) RETURN p          @ shortest paths
           MATCH ((a)-->(b)){1,3} RETURN a                     @ quantified path patterns
           MATCH (x) ((a)-->(b)){1,3} (y) RETURN a             @ quantified path patterns
-          RETURN datetime()                                   @ Unix milliseconds
-          RETURN duration.between(1, 2)                       @ Unix milliseconds
           RETURN rand()                                       @ as a parameter
           CALL db.labels()                                    @ procedures
           RETURN apoc.coll.sum([1])                           @ column 8: functions in a namespace
@@ -103,6 +117,14 @@ final class RefusalTest {
         .hasMessage("line 1, column 8: no value is given for the parameter `$a`");
     assertThatThrownBy(() -> query.arguments(Map.of("a", 1L, "n", "3")))
         .hasMessageContaining("LIMIT needs an integer that is not negative, but got a string");
+  }
+
+  @Test
+  void aParameterThatIsComparedWithADateMustBeOne() {
+    Query query = Cypher.parse("RETURN $day < date()");
+    assertThat(query.arguments(Map.of("day", LocalDate.EPOCH))).hasSize(1);
+    assertThatThrownBy(() -> query.arguments(Map.of("day", "2027-01-05")))
+        .hasMessageContaining("cannot compare a date with a string");
   }
 
   static Stream<String> oversized() {

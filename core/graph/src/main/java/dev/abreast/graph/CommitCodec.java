@@ -9,6 +9,7 @@ import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
@@ -296,16 +297,20 @@ public final class CommitCodec {
       if (value == null) {
         steps.writeByte(Values.NULL);
       } else if (value instanceof List<?> list) {
-        Bytes elements = new Bytes();
-        list.forEach(element -> writeScalar(element, name, elements));
-        steps.writeByte(Values.LIST).writeVarint(elements.length).write(elements);
+        writeAll(Values.LIST, list, name, steps);
       } else {
         writeScalar(value, name, steps);
       }
     }
   }
 
-  private static void writeScalar(@Nullable Object value, String property, Bytes out) {
+  private void writeAll(int tag, List<?> values, String property, Bytes out) {
+    Bytes elements = new Bytes();
+    values.forEach(element -> writeScalar(element, property, elements));
+    out.writeByte(tag).writeVarint(elements.length).write(elements);
+  }
+
+  private void writeScalar(@Nullable Object value, String property, Bytes out) {
     switch (value) {
       case Boolean truth -> out.writeByte(truth ? Values.TRUE : Values.FALSE);
       case Long number -> Values.writeInteger(number, out.writeByte(Values.INTEGER));
@@ -313,11 +318,17 @@ public final class CommitCodec {
       case Double number -> Values.writeDouble(number, out.writeByte(Values.DOUBLE));
       case String text ->
           out.writeByte(Values.STRING).writeSized(utf8(text, "a string", Limits.REQUEST_BYTES));
-      case null, default ->
+      case null, default -> {
+        CompoundType type = CompoundType.of(value);
+        if (value == null || type == null) {
           throw new AbreastException(
               BAD_REQUEST,
-              "the property \"%s\" must be a boolean, a number, a string or a list of those"
+              "the property \"%s\" must be a boolean, a number, a string, a time, a point or a list of those"
                   .formatted(property));
+        }
+        level = FeatureLevel.TWO;
+        writeAll(Values.COMPOUND, type.parts(value), property, out);
+      }
     }
   }
 

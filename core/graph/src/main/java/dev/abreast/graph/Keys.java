@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import static dev.abreast.graph.memory.Hashes.combine;
 
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.CompoundType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +127,11 @@ public final class Keys {
         }
         yield hash;
       }
-      case null, default -> 0; // No stored value equals it.
+      case null, default -> {
+        CompoundType type = CompoundType.of(value);
+        // No stored value equals any other.
+        yield value == null || type == null ? 0 : hashOfValue(type.parts(value));
+      }
     };
   }
 }

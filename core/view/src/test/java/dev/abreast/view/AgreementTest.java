@@ -12,6 +12,7 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
 import dev.abreast.view.operator.Tuning;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -47,6 +48,9 @@ class AgreementTest {
           "MATCH (a)-[r]->(b) WITH b, count(r) AS n WHERE n >= 2 MATCH (b)-->(c) RETURN count(DISTINCT c)",
           "MATCH (a:A), (b:B) WHERE (b.n = a.m OR b.n = 6 / a.n OR b.n = 1.0) RETURN a.id, b.id",
           "MATCH (a:A) WHERE a.n >= 1 AND a.n < 3.5 RETURN a.id, a.m",
+          "MATCH (a:A), (b:B {d: a.d}), (c:C {p: a.p}) RETURN a.id, b.id, c.id",
+          "MATCH (a) WITH a.n AS n, duration.between(a.d, a.d + duration({hours: a.n})) AS d RETURN n % 2, sum(d), avg(d), max(d)",
+          "MATCH (a) UNWIND [a.d, date(a.d), time(a.d), localtime(a.d), a.p, a.m] AS x RETURN DISTINCT x ORDER BY x DESC",
           "MATCH (a:B)-[:R]->(b) WHERE 2 > a.n AND 6 / a.m > 1 RETURN b.id",
           "MATCH (a:A), (b:B) WHERE a.n <= 2 AND b.n > 'a' AND b.m > -1 RETURN a.id, b.id",
           "MATCH (a:A) WHERE a.n > 2 AND a.n < 1 / 0 RETURN count(*)",
@@ -76,7 +80,9 @@ class AgreementTest {
     private final int rowLimit;
     private final Planner planner;
     private final NaiveStore naive = new NaiveStore();
-    private long timeMillis = 1_800_000_000_000L;
+
+    /** Shortly before daylight saving ends in Berlin. */
+    private long timeMillis = Instant.parse("2027-10-31T00:59:56Z").toEpochMilli();
 
     Trial(long seed, Graph graph) {
       this.seed = seed;
@@ -92,7 +98,7 @@ class AgreementTest {
     }
 
     void run() {
-      RandomCommits commits = new RandomCommits(seed);
+      RandomCommits commits = new RandomCommits(seed, true);
       RandomQueries queries = new RandomQueries(seed);
       if (seed % 7 != 0) {
         apply(commits.population(timeMillis));

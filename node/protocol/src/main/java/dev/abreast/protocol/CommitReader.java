@@ -223,8 +223,9 @@ final class CommitReader {
     Object value =
         switch (in.token()) {
           case VALUE_NULL -> null;
-          case START_ARRAY -> in.list(list -> list.scalar("a boolean, a number or a string"));
-          default -> in.scalar("a boolean, a number, a string or a list of those");
+          case START_ARRAY ->
+              in.list(list -> list.scalar("a boolean, a number, a string, a time or a point"));
+          default -> in.scalar("a boolean, a number, a string, a time, a point or a list of those");
         };
     in.checkName(in.fieldName());
     return value;

@@ -275,9 +275,9 @@ final class JsonInput {
       return value;
     }
     expect(JsonToken.START_OBJECT, expected);
-    Number number = WrappedNumber.unwrap(this.<@Nullable String>map(JsonInput::stringOrNull));
+    Number number = Wrapped.unwrap(this.<@Nullable String>map(JsonInput::stringOrNull));
     if (number == null) {
-      throw bad("must be " + expected + ", not an object; " + WrappedNumber.ADVICE);
+      throw bad("must be " + expected + ", not an object; " + Wrapped.ADVICE);
     }
     return number;
   }
@@ -287,13 +287,35 @@ final class JsonInput {
     return token() == JsonToken.VALUE_STRING ? string() : null;
   }
 
-  /** A boolean, a number or a string. */
+  /** A boolean, a number, a string, a time or a point. */
   Object scalar(String expected) {
     return switch (token()) {
       case VALUE_STRING -> string();
       case VALUE_TRUE, VALUE_FALSE -> bool();
+      case START_OBJECT -> wrapped(expected);
       default -> number(expected);
     };
+  }
+
+  private Object wrapped(String expected) {
+    Object value = Wrapped.read(this.<@Nullable Object>map(JsonInput::wrappedContent), this);
+    if (value == null) {
+      throw bad(
+          "must be "
+              + expected
+              + ", not an object; "
+              + Wrapped.ADVICE
+              + ", and a date like {\"$date\":\"2027-01-05\"}");
+    }
+    return value;
+  }
+
+  /** A text, or a point's coordinates. Anything else is skipped. */
+  private @Nullable Object wrappedContent() {
+    if (token() != JsonToken.START_OBJECT) {
+      return stringOrNull();
+    }
+    return map(in -> in.token() == JsonToken.VALUE_STRING ? in.string() : in.number("a number"));
   }
 
   /** Any value. {@code objects} gives each JSON object its meaning, innermost first. */

@@ -1,5 +1,6 @@
 package dev.abreast.protocol;
 
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Path;
@@ -65,7 +66,7 @@ public final class ValueJson {
       out.writeEndArray();
     } else if (value instanceof Map<?, ?> map) {
       if (isResult) {
-        WrappedNumber.refuseLookalike(map);
+        Wrapped.refuseLookalike(map);
       }
       out.writeStartObject();
       map.forEach((name, element) -> write(out.writeName(name.toString()), element, isResult));
@@ -95,17 +96,26 @@ public final class ValueJson {
       write(out.writeName("edges"), path.edges(), isResult);
       out.writeEndObject();
     } else {
+      writeCompound(out, CompoundType.adapt(value));
+    }
+  }
+
+  private static void writeCompound(JsonGenerator out, Object value) {
+    CompoundType type = CompoundType.of(value);
+    if (type == null) {
       throw new IllegalArgumentException(
-          "a value is a boolean, a number, a string, a list or a map, not a "
+          "a value is a boolean, a number, a string, a time, a point, a list or a map, not a "
               + value.getClass().getName());
     }
+    write(out.writeStartObject().writeName(type.key()), type.toJson(value));
+    out.writeEndObject();
   }
 
   static void writeInteger(JsonGenerator out, long number) {
     if ((number >= -PLAIN_LIMIT && number <= PLAIN_LIMIT) || out instanceof ShortNumbers) {
       out.writeNumber(number);
     } else {
-      writeWrapped(out, WrappedNumber.INT, Long.toString(number));
+      writeWrapped(out, Wrapped.INT, Long.toString(number));
     }
   }
 
@@ -113,7 +123,7 @@ public final class ValueJson {
     if (Double.isFinite(number)) {
       out.writeNumber(number);
     } else {
-      writeWrapped(out, WrappedNumber.DOUBLE, Double.toString(number));
+      writeWrapped(out, Wrapped.DOUBLE, Double.toString(number));
     }
   }
 
@@ -121,14 +131,11 @@ public final class ValueJson {
     out.writeStartObject().writeStringProperty(kind, text).writeEndObject();
   }
 
-  /** A parameter of a query. Its objects are maps, or wrapped numbers. */
+  /** A parameter of a query. Its objects are maps, or wrapped values. */
   static @Nullable Object readParameter(JsonInput in) {
     return in.value(object -> {
-      Number number = WrappedNumber.unwrap(object);
-      if (number == null && WrappedNumber.isMeant(object)) {
-        throw in.bad("is not a number; " + WrappedNumber.ADVICE);
-      }
-      return number == null ? object : number;
+      Object wrapped = Wrapped.read(object, in);
+      return wrapped == null ? object : wrapped;
     });
   }
 
@@ -137,9 +144,9 @@ public final class ValueJson {
   }
 
   private static Object recognize(Map<String, @Nullable Object> object) {
-    Number number = WrappedNumber.unwrap(object);
-    if (number != null) {
-      return number;
+    Object wrapped = Wrapped.recognize(object);
+    if (wrapped != null) {
+      return wrapped;
     }
     if (object.get("properties") instanceof Map<?, ?> map) {
       @SuppressWarnings("unchecked") // JSON objects have string keys.

@@ -1,5 +1,9 @@
 package dev.abreast.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -48,7 +52,7 @@ class ModuleLinesTest {
     "replication, model graph",
     "server, model protocol graph live replication",
     "client, model protocol",
-    "transfer, model protocol graph client",
+    "transfer, model protocol graph cypher client",
     "bench, model protocol client"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
@@ -95,7 +99,11 @@ class ModuleLinesTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .dependOnClassesThat()
-        .haveNameMatching("java\\.time\\.(Clock|Instant|InstantSource)")
+        .haveNameMatching("java\\.time\\.(Clock|InstantSource)")
+        .orShould()
+        .callMethodWhere(
+            target(nameMatching("now|systemDefault"))
+                .and(target(owner(resideInAnyPackage("java.time..", "org.threeten..")))))
         .check(CLASSES);
   }
 

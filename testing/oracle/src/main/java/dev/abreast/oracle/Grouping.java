@@ -3,9 +3,11 @@ package dev.abreast.oracle;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.IsoDuration;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,9 +72,26 @@ final class Grouping {
       case MAX -> values.isEmpty() ? null : values.getLast();
       case FIRST -> Collections.min(group, Row.by(clause.firstOrder())).get(argument);
       case COLLECT -> Bounds.checked(values);
-      case SUM -> sum(values);
-      case AVG -> values.isEmpty() ? null : rounded("avg()", values) / values.size();
+      case SUM -> areDurations(values) ? total(values, 1) : sum(values);
+      case AVG ->
+          values.isEmpty()
+              ? null
+              : areDurations(values)
+                  ? total(values, values.size())
+                  : (Object) (rounded("avg()", values) / values.size());
     };
+  }
+
+  private static boolean areDurations(List<Object> values) {
+    return !values.isEmpty() && values.stream().allMatch(IsoDuration.class::isInstance);
+  }
+
+  private static @Nullable Object total(List<Object> durations, long divisor) {
+    Object total = IsoDuration.ZERO;
+    for (Object each : durations) {
+      total = BinaryOperator.ADD.apply(total, each);
+    }
+    return BinaryOperator.DIVIDE.apply(total, divisor);
   }
 
   private static Object sum(List<Object> values) {

@@ -1,10 +1,12 @@
 package dev.abreast.oracle;
 
+import dev.abreast.cypher.time.Temporals;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Point;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -23,9 +25,16 @@ public final class RandomCommits {
   private static final int EDGES = 26;
 
   private final Dice dice;
+  private final List<String> properties;
 
   public RandomCommits(long seed) {
+    this(seed, false);
+  }
+
+  /** Commits with compound values, which are times and points, need the second feature level. */
+  public RandomCommits(long seed, boolean hasCompounds) {
     dice = new Dice(seed);
+    properties = hasCompounds ? World.WITH_COMPOUNDS : World.PROPERTIES;
   }
 
   /** A commit that fills an empty graph, and is never refused. */
@@ -131,7 +140,7 @@ public final class RandomCommits {
 
   private Update everything(long time) {
     Map<String, @Nullable Object> set = new TreeMap<>();
-    for (String name : World.PROPERTIES) {
+    for (String name : properties) {
       set.put(name, dice.chance(85) ? value(name, time) : null);
     }
     return Update.setting(set);
@@ -146,7 +155,7 @@ public final class RandomCommits {
   }
 
   private Map<String, @Nullable Object> oneProperty(long time) {
-    String name = dice.pick(World.PROPERTIES);
+    String name = dice.pick(properties);
     Map<String, @Nullable Object> one = new TreeMap<>();
     one.put(name, dice.chance(88) ? value(name, time) : null);
     return one;
@@ -159,6 +168,11 @@ public final class RandomCommits {
       case "s" -> dice.pick(World.STRINGS);
       case "l" -> Stream.generate(this::number).limit(dice.below(4)).toList();
       case "t" -> time + dice.below(4000) - 1000;
+      case "d" ->
+          Temporals.ofEpochMillis(
+              time + dice.pick(List.of(1L, 1L, 3_000L, 60_000L)) * (dice.below(4000) - 1000),
+              dice.pick(World.ZONES));
+      case "p" -> Point.geographic(dice.below(3), 178 + dice.below(5));
       default -> dice.pick(World.MIXED);
     };
   }

@@ -54,7 +54,7 @@ final class RandomExpressions {
               + dice.pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");
       case 5 -> property(names, dice.pick("n", "id", "m")) + " IN " + integers();
       case 6 -> property(names, "n") + dice.pick(" = ", " <> ", " <= ") + of(Kind.NUMBER, names, 0);
-      case 7 -> clock(names);
+      case 7 -> dice.chance(50) && hasEntity(names) ? times(names).condition() : clock(names);
       case 8 -> "(" + of(Kind.VERTEX, names, 0) + ")" + dice.pick(":A", ":A|B", ":!C");
       case 9 ->
           string(names, 0)
@@ -196,7 +196,8 @@ final class RandomExpressions {
       return names.all().isEmpty() ? small() : dice.pick(names.all()).text();
     }
     String entity = dice.pick(entities);
-    return switch (dice.below(12)) {
+    return switch (dice.below(14)) {
+      case 8, 9 -> times(names).value();
       case 0 -> dice.pick("properties(", "keys(", "elementId(", "id(") + entity + ")";
       case 1 -> entity + " {.n, " + dice.pick(".*", ".id", "x: " + number(names, depth - 1)) + "}";
       case 2 -> "{a: " + number(names, depth - 1) + ", b: " + entity + "}";
@@ -206,6 +207,14 @@ final class RandomExpressions {
       case 6, 7 -> entity + ".id";
       default -> entity + ".m";
     };
+  }
+
+  private RandomTimes times(Names names) {
+    return new RandomTimes(dice, name -> property(names, name), query.mayUseClock());
+  }
+
+  private static boolean hasEntity(Names names) {
+    return !names.of(Kind.VERTEX, Kind.EDGE).isEmpty();
   }
 
   private String clock(Names names) {

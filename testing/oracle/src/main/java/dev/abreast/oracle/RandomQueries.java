@@ -26,6 +26,24 @@ public final class RandomQueries {
     return new QueryWriter(dice, mayUseClock).member();
   }
 
+  /** A query of one condition or one value, of dates and times, for each vertex. */
+  public Member nextOfTimes() {
+    RandomTimes times = new RandomTimes(dice, name -> "v." + name, mayUseClock);
+    return new Member(
+        switch (dice.below(5)) {
+          case 0, 1 -> "MATCH (v:A) RETURN v.id, " + times.value();
+          case 2 -> {
+            String shift = dice.pick("", " - duration('P1D')", " + duration('P1M')");
+            yield "WITH "
+                + times.ticking()
+                + " AS now MATCH (v:A) RETURN v.id, now"
+                + shift
+                + " < v.d, date(now)";
+          }
+          default -> "MATCH (v:A) RETURN v.id, " + times.condition();
+        });
+  }
+
   /** A query with a few tokens changed. Most are refused, and the rest are often odd. */
   public Member nextDamaged() {
     Member whole = next();

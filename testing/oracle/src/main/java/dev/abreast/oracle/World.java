@@ -1,6 +1,7 @@
 package dev.abreast.oracle;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The little schema that random commits and queries share. It is small so that they collide.
@@ -13,6 +14,8 @@ import java.util.List;
  *   <tr><td>l<td>a list of integers
  *   <tr><td>m<td>a value of any type
  *   <tr><td>t<td>a time within three seconds of the commit's
+ *   <tr><td>d<td>a datetime near the commit's, if the commits have compound values
+ *   <tr><td>p<td>a point near the date line, likewise
  * </table>
  */
 final class World {
@@ -21,6 +24,15 @@ final class World {
   static final List<String> TYPES = List.of("R", "R", "S");
   static final List<String> PROPERTIES = List.of("n", "n", "n", "f", "s", "l", "m", "t");
   static final int NUMBERS = 5;
+
+  /** St John's once went back across midnight, and Lord Howe changes by half an hour. */
+  static final List<String> ZONES =
+      List.of(
+          "Europe/Berlin", "Europe/Berlin", "America/St_Johns", "Australia/Lord_Howe", "+05:45");
+
+  static final List<String> WITH_COMPOUNDS =
+      Stream.concat(PROPERTIES.stream(), Stream.of("d", "p")).toList();
+
   static final List<String> STRINGS = List.of("a", "ab", "b", "Ba", "", "\uFF5E", "\uD83D\uDE9A");
 
   static final List<Double> FLOATS =

@@ -322,7 +322,8 @@ final class Column {
         type.parse(
             type == ValueType.LONG || type == ValueType.DOUBLE
                 ? withDecimalPoint(text.strip())
-                : text);
+                : text,
+            heading);
     if (value == null) {
       boolean hasComma = type == ValueType.DOUBLE && DECIMAL_COMMA_NUMBER.matcher(text).matches();
       throw new IllegalArgumentException(

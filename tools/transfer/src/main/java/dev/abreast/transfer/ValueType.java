@@ -1,5 +1,6 @@
 package dev.abreast.transfer;
 
+import dev.abreast.model.CompoundType;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +64,14 @@ enum ValueType {
           };
       case STRING -> text;
       case DATE, DATETIME, LOCALDATETIME, TIME, LOCALTIME, DURATION, POINT ->
-          throw new IllegalArgumentException(
-              "a property can't be a %s, and as text %s would not compare as one; declare its column :string if text is what you want"
-                  .formatted(this, TextFile.shown(text)));
+          throw new IllegalStateException("a " + this + " is read with its heading");
     };
+  }
+
+  /** The same for a field of a column, whose heading may say more. */
+  @Nullable Object parse(String text, Heading heading) {
+    CompoundType compound = compareTo(DATE) < 0 ? null : CompoundType.withKey("$" + this);
+    return compound == null ? parse(text) : CompoundFields.parse(compound, text.strip(), heading);
   }
 
   private static @Nullable Long parseLong(String text) {

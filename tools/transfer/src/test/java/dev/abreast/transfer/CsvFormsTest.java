@@ -113,4 +113,22 @@ class CsvFormsTest extends WithFiles {
     addVertices("A", "id,n\n1,1\n2,2\n1,3\n");
     assertThat(loaded()).contains("['A',1],'set':{'n':1}", "['A',2]");
   }
+
+  @Test
+  void timesAndPointsLoadAsTheirTypes() throws IOException {
+    addVertices(
+        "A",
+        """
+        id,a:datetime,b:datetime{timezone:Europe/Berlin},c:date[],d:duration,e:point,f:point{crs:WGS-84}
+        1,2026-11-03 08:15:00+00,2026-07-01T09:00,2026-11-03;2026-W01-1,P1DT2H,"{latitude: 1.5, longitude: 2}","point({x:2,y:1})"
+        """);
+    assertThat(loaded())
+        .contains(
+            "'a':{'$datetime':'2026-11-03T08:15Z'}",
+            "'b':{'$datetime':'2026-07-01T09:00+02:00[Europe/Berlin]'}",
+            "'c':[{'$date':'2026-11-03'},{'$date':'2025-12-29'}]",
+            "'d':{'$duration':'P1DT2H'}",
+            "'e':{'$point':{'longitude':2.0,'latitude':1.5}}",
+            "'f':{'$point':{'longitude':2.0,'latitude':1.0}}");
+  }
 }

@@ -33,6 +33,7 @@ import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.grammar.CypherParser.WhenContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
@@ -169,6 +170,9 @@ final class Atoms {
       for (ExpressionContext test : when.tests) {
         Expr checked =
             subject == null ? checker.expressions.condition(test, scope) : value(test, scope);
+        if (subject != null) {
+          checker.typing.checkComparison(BinaryOperator.EQUAL, subject, checked, test);
+        }
         branches.add(new Expr.When(checked, value(when.value, scope)));
       }
     }

@@ -85,14 +85,15 @@ final class Calls {
       checkArity(syntax, arity, arity);
       Expr value = checker.expressions.value(syntax.expression(0), scope);
       if (statistic != null || kind == Aggregation.Kind.SUM || kind == Aggregation.Kind.AVG) {
-        checker.typing.expect(value, Types.NUMBER, label(syntax), syntax);
+        checker.typing.expect(
+            value, statistic != null ? Types.NUMBER : Typing.AMOUNT, label(syntax), syntax);
       }
       argument = hold.apply(value);
     }
     Types types =
         switch (kind) {
           case COUNT -> Types.INTEGER;
-          case SUM, AVG -> Types.NUMBER;
+          case SUM, AVG -> Typing.AMOUNT;
           case MIN, MAX, FIRST -> Types.ANY;
           case COLLECT -> Types.LIST;
         };
@@ -130,12 +131,20 @@ final class Calls {
             checker.expressions.value(syntax.expression(0), scope));
       }
       default -> {
-        ScalarFunction function = FUNCTIONS.get(name);
-        if (function == null) {
+        String clock = CompoundCalls.clockOf(name);
+        ScalarFunction function = FUNCTIONS.get(clock == null ? name : clock);
+        if (function == null || (clock != null && !CompoundCalls.defaultsToNow(function))) {
           throw Position.of(syntax).bad("there is no function " + label(syntax));
         }
-        int most = function.parameters().size();
-        yield apply(function, arguments(syntax, function.required(), most, scope), syntax);
+        if (clock != null) {
+          List<Expr> zone = arguments(syntax, 0, 1, scope);
+          yield checker.compounds.now(function, zone.isEmpty() ? null : zone.getFirst(), syntax);
+        }
+        int least = function.required() - (CompoundCalls.defaultsToNow(function) ? 1 : 0);
+        List<Expr> arguments = arguments(syntax, least, function.parameters().size(), scope);
+        yield function.result().isAmong(Types.COMPOUND)
+            ? checker.compounds.call(function, arguments, syntax)
+            : apply(function, arguments, syntax);
       }
     };
   }
@@ -234,6 +243,7 @@ final class Calls {
         byName.put(function.label().replace("()", "").toLowerCase(Locale.ROOT), function);
       }
     }
+    byName.put("distance", ScalarFunction.DISTANCE);
     byName.put("lower", ScalarFunction.TO_LOWER);
     byName.put("upper", ScalarFunction.TO_UPPER);
     return Map.copyOf(byName);

@@ -18,6 +18,7 @@ public final class Checker {
   final Expressions expressions = new Expressions(this);
   final Atoms atoms = new Atoms(this);
   final Calls calls = new Calls(this);
+  final CompoundCalls compounds = new CompoundCalls(this);
 
   private int slots;
   private int stages;

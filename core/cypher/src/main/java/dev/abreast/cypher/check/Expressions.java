@@ -202,11 +202,15 @@ final class Expressions {
   private Expr binary(Token token, Expr left, Expr right, ParserRuleContext syntax) {
     BinaryOperator operator = operator(token);
     switch (operator) {
-      case SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER -> {
-        checker.typing.expect(left, Types.NUMBER, operator.symbol(), syntax);
-        checker.typing.expect(right, Types.NUMBER, operator.symbol(), syntax);
-      }
-      case IN -> checker.typing.expect(right, Types.LIST, "IN", syntax);
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER ->
+          checker.typing.checkArithmetic(operator, left, right, syntax);
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          checker.typing.checkComparison(operator, left, right, syntax);
+      case IN ->
+          checker.typing.checkMembership(
+              left, checker.typing.expect(right, Types.LIST, "IN", syntax), syntax);
+      case STARTS_WITH, ENDS_WITH, CONTAINS, MATCHES ->
+          checker.typing.checkIsText(operator, left, right, syntax);
       default -> {}
     }
     return new Expr.Binary(operator, left, right);
@@ -251,8 +255,8 @@ final class Expressions {
       count(syntax);
     }
     for (Token sign : signs.reversed()) {
-      checker.typing.expect(result, Types.NUMBER, sign.getText(), syntax);
       boolean minus = sign.getType() == CypherParser.MINUS;
+      checker.typing.expect(result, minus ? Typing.AMOUNT : Types.NUMBER, sign.getText(), syntax);
       result = new Expr.Unary(minus ? UnaryOperator.NEGATE : UnaryOperator.PLUS, result);
     }
     return result;
@@ -306,7 +310,9 @@ final class Expressions {
 
   private Expr lookup(Expr subject, LookupContext syntax, Scope scope) {
     if (syntax.name() != null) {
-      checker.typing.expect(subject, Types.KEYED, "a property lookup", syntax);
+      if (!checker.typing.of(subject).fits(Types.COMPOUND)) {
+        checker.typing.expect(subject, Types.KEYED, "a property lookup", syntax);
+      }
       return new Expr.Property(subject, Literals.name(syntax.name()));
     }
     List<Expr> arguments = new ArrayList<>(List.of(subject));

@@ -9,6 +9,9 @@ import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.SearchableList;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.ValueType;
+import dev.abreast.model.CompoundType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,7 +27,9 @@ final class Parameters {
 
   private record Constant(Object value) implements Source {}
 
-  private record Named(String name, Position position) implements Source {}
+  /** {@code comparisons} grows only while the query is checked. */
+  private record Named(String name, Position position, Map<Types, Position> comparisons)
+      implements Source {}
 
   /** The value of a SKIP or LIMIT, an expression of earlier parameters. */
   private record RowCount(Expr value, String clause, Position position) implements Source {}
@@ -44,7 +49,14 @@ final class Parameters {
   }
 
   Parameter named(String name, Position position) {
-    return named.computeIfAbsent(name, _ -> add(new Named(name, position)));
+    return named.computeIfAbsent(name, _ -> add(new Named(name, position, new LinkedHashMap<>())));
+  }
+
+  /** If this is a parameter that the client names, its value must compare with these types. */
+  void noteCompared(Expr expr, Types types, Position position) {
+    if (expr instanceof Parameter(int index) && sources.get(index) instanceof Named parameter) {
+      parameter.comparisons().putIfAbsent(types, position);
+    }
   }
 
   Parameter rowCount(Expr value, String clause, Position position) {
@@ -87,7 +99,14 @@ final class Parameters {
       values.add(
           switch (source) {
             case Constant constant -> constant.value();
-            case Named parameter -> lookUp(parameter, given);
+            case Named parameter -> {
+              Object value = lookUp(parameter, given);
+              parameter
+                  .comparisons()
+                  .forEach((types, position) ->
+                      Typing.requireComparable(types, Types.of(ValueType.of(value)), position));
+              yield value;
+            }
             case RowCount count -> counts.of(count.clause(), count.value(), count.position());
           });
     }
@@ -126,7 +145,8 @@ final class Parameters {
         map.forEach((key, element) -> widened.put(key, widen(element)));
         yield widened;
       }
-      case null, default -> value;
+      case null -> null;
+      default -> CompoundType.adapt(value);
     };
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCounts {
   /** Plain values hold no vertex or edge. */
-  private static final GraphReader NO_GRAPH =
+  static final GraphReader NO_GRAPH =
       new GraphReader() {
         @Override
         public @Nullable Object property(Entity entity, String name) {

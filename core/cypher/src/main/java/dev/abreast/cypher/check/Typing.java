@@ -5,6 +5,7 @@ import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.ValueType;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out which kinds of value an expression may have, and refuses one that cannot fit. */
 final class Typing {
+  /** What can be negated, summed and averaged. */
+  static final Types AMOUNT = Types.NUMBER.or(Types.DURATION);
+
   private final Parameters parameters;
   private final List<Types> slots = new ArrayList<>();
 
@@ -60,6 +64,102 @@ final class Typing {
     return expr;
   }
 
+  /** Refuses arithmetic that no values of these types allow. */
+  void checkArithmetic(BinaryOperator operator, Expr left, Expr right, ParserRuleContext syntax) {
+    Types a = of(left);
+    Types b = of(right);
+    if (a.equals(Types.NULL)
+        || b.equals(Types.NULL)
+        || !ofArithmetic(operator, a, b).equals(Types.NULL)) {
+      return;
+    }
+    if (a.isAmong(Types.COMPOUND) || b.isAmong(Types.COMPOUND)) {
+      throw Position.of(syntax).bad(operator.misfit(a, b));
+    }
+    if (operator != BinaryOperator.ADD) {
+      expect(left, Types.NUMBER, operator.symbol(), syntax);
+      expect(right, Types.NUMBER, operator.symbol(), syntax);
+    }
+  }
+
+  /**
+   * Refuses a comparison of a point or a temporal value that would never hold, and so would match
+   * nothing without a word. A parameter on the other side is checked when it gets its value.
+   */
+  void checkComparison(BinaryOperator operator, Expr left, Expr right, ParserRuleContext syntax) {
+    boolean orders = operator != BinaryOperator.EQUAL && operator != BinaryOperator.NOT_EQUAL;
+    for (Types side : List.of(of(left), of(right))) {
+      if (orders && side.isAmong(Types.DURATION.or(Types.POINT))) {
+        throw Position.of(syntax)
+            .bad(
+                operator.symbol()
+                    + " cannot compare "
+                    + side
+                    + "; "
+                    + (side.fits(Types.POINT)
+                        ? "use point.withinBBox() or point.distance()"
+                        : "add it to a time and compare that, or compare duration.inSeconds(a, b).seconds"));
+      }
+    }
+    checkComparable(left, right, syntax);
+    checkComparable(right, left, syntax);
+  }
+
+  /** The same for {@code value IN list}. */
+  void checkMembership(Expr value, Expr list, ParserRuleContext syntax) {
+    Types elements = ofElements(list);
+    if (of(value).isAmong(Types.COMPOUND) || elements.isAmong(Types.COMPOUND)) {
+      requireComparable(of(value), elements, Position.of(syntax));
+    }
+  }
+
+  /** The same for the tests of strings. */
+  void checkIsText(BinaryOperator operator, Expr left, Expr right, ParserRuleContext syntax) {
+    for (Expr side : List.of(left, right)) {
+      if (of(side).isAmong(Types.COMPOUND)) {
+        expect(side, Types.STRING, operator.symbol(), syntax);
+      }
+    }
+  }
+
+  static void requireComparable(Types a, Types b, Position position) {
+    if (!a.fits(b) && !b.fits(a)) {
+      throw position.bad(
+          "cannot compare "
+              + a
+              + " with "
+              + b
+              + "; convert one, as with date(), datetime() or toString()");
+    }
+  }
+
+  private void checkComparable(Expr one, Expr other, ParserRuleContext syntax) {
+    if (of(one).isAmong(Types.COMPOUND)) {
+      requireComparable(of(one), of(other), Position.of(syntax));
+      parameters.noteCompared(other, of(one), Position.of(syntax));
+    }
+  }
+
+  private static Types ofArithmetic(BinaryOperator operator, Types a, Types b) {
+    Types result = a.fits(Types.NUMBER) && b.fits(Types.NUMBER) ? Types.NUMBER : Types.NULL;
+    Types shifted = b.fits(Types.DURATION) ? a.and(Types.TEMPORAL) : Types.NULL;
+    Types scaled = b.fits(Types.NUMBER) ? a.and(Types.DURATION) : Types.NULL;
+    return switch (operator) {
+      case ADD -> {
+        Types joined = a.or(b).and(Types.STRING.or(Types.LIST));
+        yield result
+            .or(shifted)
+            .or(a.fits(Types.DURATION) ? b.and(Types.TEMPORAL) : Types.NULL)
+            .or(joined);
+      }
+      case SUBTRACT -> result.or(shifted);
+      case MULTIPLY ->
+          result.or(scaled).or(a.fits(Types.NUMBER) ? b.and(Types.DURATION) : Types.NULL);
+      case DIVIDE -> result.or(scaled);
+      default -> result;
+    };
+  }
+
   Types of(Expr expr) {
     return switch (expr) {
       case Literal _, Parameter _ ->
@@ -73,16 +173,19 @@ final class Typing {
       case Expr.Call e -> e.function().result();
       case Expr.Unary e ->
           switch (e.operator()) {
-            case NEGATE, PLUS -> Types.NUMBER;
+            case NEGATE, PLUS -> of(e.operand()).and(AMOUNT);
             case NOT, IS_NULL, IS_NOT_NULL -> Types.BOOLEAN;
           };
       case Expr.Binary e ->
           switch (e.operator()) {
-            case ADD, CONCATENATE -> Types.NUMBER.or(Types.STRING).or(Types.LIST);
-            case SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER -> Types.NUMBER;
+            case CONCATENATE -> Types.STRING.or(Types.LIST);
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER ->
+                ofArithmetic(e.operator(), of(e.left()), of(e.right()));
             default -> Types.BOOLEAN;
           };
-      case Expr.Property _, Expr.Coalesce _, Expr.Case _, Expr.Reduce _ -> Types.ANY;
+      case Expr.Property e ->
+          of(e.subject()).isAmong(Types.COMPOUND) ? Types.NUMBER.or(Types.STRING) : Types.ANY;
+      case Expr.Coalesce _, Expr.Case _, Expr.Reduce _ -> Types.ANY;
     };
   }
 

@@ -10,9 +10,6 @@ public final class Refusals {
   private static final String SHORTEST =
       "shortest paths are left out; match a bounded path, such as p = (a)-[*1..4]->(b), then"
           + " ORDER BY length(p) LIMIT 1";
-  private static final String DATES =
-      "date and time types are left out; store Unix milliseconds, and compare them with"
-          + " timestamp()";
 
   private Refusals() {}
 
@@ -21,9 +18,7 @@ public final class Refusals {
     String refusal =
         switch (name.toLowerCase(Locale.ROOT)) {
           case "shortestpath", "allshortestpaths" -> SHORTEST;
-          case "date", "datetime", "localdatetime", "time", "localtime", "duration" -> DATES;
-          case "point", "distance" ->
-              "points are left out; store coordinates as numbers, and compute with them";
+
           case "rand", "randomuuid" ->
               "a result may depend only on the query, its parameters and the revision; pass a"
                   + " random value as a parameter";

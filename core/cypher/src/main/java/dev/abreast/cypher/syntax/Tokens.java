@@ -32,10 +32,12 @@ import static dev.abreast.cypher.grammar.CypherParser.WHERE;
 
 import dev.abreast.cypher.grammar.CypherLexer;
 import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.model.CompoundType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
@@ -71,6 +73,7 @@ final class Tokens {
     List<CommonToken> all = new ArrayList<>();
     do {
       all.add(checked((CommonToken) lexer.nextToken()));
+      joinFunctionName(all);
     } while (all.getLast().getType() != Token.EOF);
     Keywords.markVariables(all);
     new Tokens(all).classify();
@@ -80,6 +83,21 @@ final class Tokens {
   /** The types of token that can start a rule of the grammar. */
   static IntervalSet firstOf(int rule) {
     return CypherParser._ATN.nextTokens(CypherParser._ATN.ruleToStartState[rule]);
+  }
+
+  /** Makes one identifier of a name such as {@code duration.between}, once its bracket has come. */
+  private static void joinFunctionName(List<CommonToken> all) {
+    int first = all.size() - 4;
+    if (type(all, first + 3) == OPEN
+        && type(all, first + 2) == IDENTIFIER
+        && type(all, first + 1) == CypherParser.DOT
+        && type(all, first) == IDENTIFIER
+        && CompoundType.withKey("$" + all.get(first).getText().toLowerCase(Locale.ROOT)) != null) {
+      CommonToken name = all.get(first);
+      name.setText(name.getText() + "." + all.get(first + 2).getText());
+      name.setStopIndex(all.get(first + 2).getStopIndex());
+      all.subList(first + 1, first + 3).clear();
+    }
   }
 
   private static CommonToken checked(CommonToken token) {

@@ -1,5 +1,7 @@
 package dev.abreast.cypher.value;
 
+import dev.abreast.cypher.time.Durations;
+import dev.abreast.model.IsoDuration;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -27,9 +29,11 @@ final class Arithmetic {
         return Bounds.checked(a.toString() + b);
       }
     }
-    throw new QueryError(
-        "cannot apply %s to %s and %s"
-            .formatted(operator.symbol(), ValueType.of(a), ValueType.of(b)));
+    Object temporal = Compounds.apply(operator, a, b);
+    if (temporal == null) {
+      throw new QueryError(operator.misfit(Types.of(ValueType.of(a)), Types.of(ValueType.of(b))));
+    }
+    return temporal;
   }
 
   static Number number(String who, Object value) {
@@ -42,6 +46,9 @@ final class Arithmetic {
   static Object negate(Object value) {
     if (value instanceof Long integer) {
       return integers(BinaryOperator.SUBTRACT, 0, integer);
+    }
+    if (value instanceof IsoDuration length) {
+      return Compounds.attempt("-", () -> Durations.negated(length));
     }
     return -number("-", value).doubleValue();
   }

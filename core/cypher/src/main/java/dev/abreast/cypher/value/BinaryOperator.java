@@ -34,6 +34,18 @@ public enum BinaryOperator {
     return symbol;
   }
 
+  /** Says that it takes no operands of these types. */
+  public String misfit(Types left, Types right) {
+    String advice = "";
+    if (left.isAmong(Types.INSTANT) && right.isAmong(Types.INSTANT.or(Types.NUMBER))) {
+      advice =
+          right.isAmong(Types.NUMBER)
+              ? "; use a duration, such as duration({days: 1})"
+              : "; use duration.between()";
+    }
+    return "cannot apply " + symbol + " to " + left + " and " + right + advice;
+  }
+
   /** Whether some operands make it fail. Comparisons and the plain string tests never do. */
   public boolean canFail() {
     return compareTo(MATCHES) >= 0;

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import dev.abreast.model.CompoundType;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,10 @@ final class Conversions {
   private Conversions() {}
 
   static @Nullable String toText(@Nullable Object value) {
-    return value instanceof String || value instanceof Number || value instanceof Boolean
+    return value instanceof String
+            || value instanceof Number
+            || value instanceof Boolean
+            || (value != null && CompoundType.of(value) != null)
         ? value.toString()
         : null;
   }

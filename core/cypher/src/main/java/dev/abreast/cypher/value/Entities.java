@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.Edge;
 import dev.abreast.model.Path;
 import dev.abreast.model.Vertex;
@@ -16,7 +17,7 @@ public final class Entities {
 
   private Entities() {}
 
-  /** {@code subject.name}, of a vertex, an edge, a map or null. */
+  /** {@code subject.name}, of a vertex, an edge, a map, a point, a temporal value or null. */
   public static @Nullable Object property(
       @Nullable Object subject, String name, GraphReader graph) {
     return switch (subject) {
@@ -24,7 +25,12 @@ public final class Entities {
       case VertexHandle vertex when name.equals(ID) -> vertex.id().id();
       case Entity entity -> graph.property(entity, name);
       case Map<?, ?> map -> map.get(name);
-      default -> throw QueryError.needs("a property lookup", "a vertex, an edge or a map", subject);
+      default -> {
+        if (CompoundType.of(subject) == null) {
+          throw QueryError.needs("a property lookup", "a vertex, an edge or a map", subject);
+        }
+        yield Compounds.component(subject, name);
+      }
     };
   }
 

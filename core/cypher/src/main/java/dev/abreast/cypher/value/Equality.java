@@ -47,7 +47,10 @@ public final class Equality {
     };
   }
 
-  /** Cypher's {@code <} and its kin: null unless both are numbers, strings, booleans or lists. */
+  /**
+   * Cypher's {@code <} and its kin: null unless both are numbers, strings, booleans, lists, or
+   * dates or times of one type.
+   */
   static @Nullable Boolean inOrder(@Nullable Object a, @Nullable Object b, IntPredicate holds) {
     if (a instanceof Number x && b instanceof Number y) {
       return !isNaN(x) && !isNaN(y) && holds.test(Order.numbers(x, y));
@@ -61,7 +64,8 @@ public final class Equality {
       return holds.test(x.size() - y.size());
     }
     if ((a instanceof String && b instanceof String)
-        || (a instanceof Boolean && b instanceof Boolean)) {
+        || (a instanceof Boolean && b instanceof Boolean)
+        || (ValueType.of(a) == ValueType.of(b) && Types.INSTANT.contains(ValueType.of(a)))) {
       return holds.test(Order.ASCENDING.compare(a, b));
     }
     return null;

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import dev.abreast.model.IsoDuration;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class ExactSum {
   private long positiveInfinities;
   private long negativeInfinities;
   private long others;
+  private @Nullable DurationSum durations;
 
   /** Adds a value {@code weight} times, or takes it back if that is negative. Never fails. */
   public void add(@Nullable Object value, long weight) {
@@ -41,18 +43,25 @@ public final class ExactSum {
       numbers += weight;
       floats += weight;
       addFloat(real, weight);
+    } else if (value instanceof IsoDuration length) {
+      durations = durations == null ? new DurationSum() : durations;
+      durations.add(length, weight);
     } else if (value != null) {
       others += weight;
     }
   }
 
   /**
-   * A {@code Long} if no float is in it (0 if nothing is), else a {@code Double}.
+   * A {@code Long} if no float is in it (0 if nothing is), else a {@code Double}. Durations alone
+   * add up to a duration.
    *
    * @throws QueryError if it holds something other than numbers, or an integer sum overflows
    */
   public Object sum() {
     checkNumbers("sum()");
+    if (durations != null && durations.count() != 0) {
+      return durations.over(1, "sum()");
+    }
     if (floats != 0) {
       return rounded();
     }
@@ -72,13 +81,16 @@ public final class ExactSum {
    *
    * @throws QueryError if it holds something other than numbers
    */
-  public @Nullable Double average() {
+  public @Nullable Object average() {
     checkNumbers("avg()");
+    if (durations != null && durations.count() != 0) {
+      return durations.over(durations.count(), "avg()");
+    }
     return numbers == 0 ? null : Double.valueOf(rounded() / (double) numbers);
   }
 
   private void checkNumbers(String who) {
-    if (others != 0) {
+    if (others != 0 || (numbers != 0 && durations != null && durations.count() != 0)) {
       throw new QueryError(who + " needs numbers");
     }
   }

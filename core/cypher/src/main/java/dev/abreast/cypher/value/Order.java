@@ -1,7 +1,14 @@
 package dev.abreast.cypher.value;
 
+import dev.abreast.model.DateTime;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.IsoDuration;
+import dev.abreast.model.Point;
 import dev.abreast.model.VertexId;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,9 +16,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders any two values: maps, vertices, edges, lists, paths, strings, booleans, numbers, NaN,
- * null. Strings go by code point, vertices by label and id, edges by from, type, to and key, and
- * maps by size, sorted keys and values.
+ * Orders any two values: maps, vertices, edges, lists, paths, points, temporal values, strings,
+ * booleans, numbers, NaN, null. Strings go by code point, vertices by label and id, edges by from,
+ * type, to and key, and maps by size, sorted keys and values.
  */
 public enum Order implements Comparator<@Nullable Object> {
   /** Cypher's order, in which 1 ties with 1.0. */
@@ -91,6 +98,13 @@ public enum Order implements Comparator<@Nullable Object> {
       case List<?> x when b instanceof List<?> y -> lists(x, y, breakTies);
       case Map<?, ?> x when b instanceof Map<?, ?> y -> maps(x, y, breakTies);
       case PathValue x when b instanceof PathValue y -> lists(steps(x), steps(y), false);
+      case DateTime x when b instanceof DateTime y -> x.compareTo(y);
+      case LocalDate x when b instanceof LocalDate y -> x.compareTo(y);
+      case LocalDateTime x when b instanceof LocalDateTime y -> x.compareTo(y);
+      case OffsetTime x when b instanceof OffsetTime y -> x.compareTo(y);
+      case LocalTime x when b instanceof LocalTime y -> x.compareTo(y);
+      case IsoDuration x when b instanceof IsoDuration y -> x.compareTo(y);
+      case Point x when b instanceof Point y -> x.compareTo(y);
       case null, default -> ValueType.of(a).compareTo(ValueType.of(b));
     };
   }

@@ -4,6 +4,7 @@ import static dev.abreast.cypher.value.Types.ANY;
 import static dev.abreast.cypher.value.Types.BOOLEAN;
 import static dev.abreast.cypher.value.Types.EDGE;
 import static dev.abreast.cypher.value.Types.FLOAT;
+import static dev.abreast.cypher.value.Types.INSTANT;
 import static dev.abreast.cypher.value.Types.INTEGER;
 import static dev.abreast.cypher.value.Types.KEYED;
 import static dev.abreast.cypher.value.Types.LIST;
@@ -14,6 +15,10 @@ import static dev.abreast.cypher.value.Types.SCALAR;
 import static dev.abreast.cypher.value.Types.STRING;
 import static dev.abreast.cypher.value.Types.VERTEX;
 
+import dev.abreast.cypher.time.Durations;
+import dev.abreast.cypher.time.Temporals;
+import dev.abreast.model.CompoundType;
+import dev.abreast.model.Point;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +61,7 @@ public enum ScalarFunction {
   REPLACE("replace()", STRING, 3, STRING, STRING, STRING),
   SPLIT("split()", LIST, 2, STRING, STRING),
 
-  TO_STRING("toString()", STRING, 1, SCALAR),
+  TO_STRING("toString()", STRING, 1, SCALAR.or(Types.COMPOUND)),
   TO_INTEGER("toInteger()", INTEGER, 1, SCALAR),
   TO_FLOAT("toFloat()", FLOAT, 1, NUMBER.or(STRING)),
   TO_BOOLEAN("toBoolean()", BOOLEAN, 1, BOOLEAN.or(STRING).or(INTEGER)),
@@ -89,8 +94,33 @@ public enum ScalarFunction {
   RELATIONSHIPS("relationships()", LIST, 1, PATH),
   LENGTH("length()", INTEGER, 1, PATH),
 
+  DATE("date()", Types.DATE, 1, STRING.or(MAP).or(INSTANT)),
+  DATE_TIME("datetime()", Types.DATE_TIME, 1, STRING.or(MAP).or(INSTANT)),
+  LOCAL_DATE_TIME("localdatetime()", Types.LOCAL_DATE_TIME, 1, STRING.or(MAP).or(INSTANT)),
+  TIME("time()", Types.TIME, 1, STRING.or(MAP).or(INSTANT)),
+  LOCAL_TIME("localtime()", Types.LOCAL_TIME, 1, STRING.or(MAP).or(INSTANT)),
+  TRUNCATED_DATE("date.truncate()", Types.DATE, 2, STRING, INSTANT, MAP),
+  TRUNCATED_DATE_TIME("datetime.truncate()", Types.DATE_TIME, 2, STRING, INSTANT, MAP),
+  TRUNCATED_LOCAL_DATE_TIME(
+      "localdatetime.truncate()", Types.LOCAL_DATE_TIME, 2, STRING, INSTANT, MAP),
+  TRUNCATED_TIME("time.truncate()", Types.TIME, 2, STRING, INSTANT, MAP),
+  TRUNCATED_LOCAL_TIME("localtime.truncate()", Types.LOCAL_TIME, 2, STRING, INSTANT, MAP),
+  FROM_EPOCH("datetime.fromEpoch()", Types.DATE_TIME, 2, INTEGER, INTEGER),
+  FROM_EPOCH_MILLIS("datetime.fromEpochMillis()", Types.DATE_TIME, 1, INTEGER),
+  DURATION("duration()", Types.DURATION, 1, STRING.or(MAP).or(Types.DURATION)),
+  BETWEEN("duration.between()", Types.DURATION, 2, INSTANT, INSTANT),
+  IN_MONTHS("duration.inMonths()", Types.DURATION, 2, INSTANT, INSTANT),
+  IN_DAYS("duration.inDays()", Types.DURATION, 2, INSTANT, INSTANT),
+  IN_SECONDS("duration.inSeconds()", Types.DURATION, 2, INSTANT, INSTANT),
+
+  POINT("point()", Types.POINT, 1, MAP.or(Types.POINT)),
+  DISTANCE("point.distance()", FLOAT, 2, Types.POINT, Types.POINT),
+  WITHIN_BOX("point.withinBBox()", BOOLEAN, 3, Types.POINT, Types.POINT, Types.POINT),
+
   // The rest stand for syntax, and cannot be called by name.
 
+  /** The revision's time as a datetime: of its Unix milliseconds, and a zone. */
+  NOW("the time zone", Types.DATE_TIME, 2, INTEGER, STRING),
   /** {@code subject[key]}. */
   INDEX("an index", ANY, 2, LIST.or(KEYED), INTEGER.or(STRING)),
   /** {@code list[from..to]}. */
@@ -240,6 +270,29 @@ public enum ScalarFunction {
       case RELATIONSHIPS -> ((PathValue) in.get(0)).edges();
       case LENGTH -> (long) ((PathValue) in.get(0)).edges().size();
 
+      case DATE -> Compounds.make(CompoundType.DATE, in.get(0));
+      case DATE_TIME -> Compounds.make(CompoundType.DATE_TIME, in.get(0));
+      case LOCAL_DATE_TIME -> Compounds.make(CompoundType.LOCAL_DATE_TIME, in.get(0));
+      case TIME -> Compounds.make(CompoundType.TIME, in.get(0));
+      case LOCAL_TIME -> Compounds.make(CompoundType.LOCAL_TIME, in.get(0));
+      case DURATION -> Compounds.make(CompoundType.DURATION, in.get(0));
+      case POINT -> Compounds.make(CompoundType.POINT, in.get(0));
+      case TRUNCATED_DATE -> Compounds.truncate(CompoundType.DATE, in);
+      case TRUNCATED_DATE_TIME -> Compounds.truncate(CompoundType.DATE_TIME, in);
+      case TRUNCATED_LOCAL_DATE_TIME -> Compounds.truncate(CompoundType.LOCAL_DATE_TIME, in);
+      case TRUNCATED_TIME -> Compounds.truncate(CompoundType.TIME, in);
+      case TRUNCATED_LOCAL_TIME -> Compounds.truncate(CompoundType.LOCAL_TIME, in);
+      case FROM_EPOCH ->
+          Compounds.attempt(label, () -> Temporals.ofEpoch(in.integer(0), in.integer(1)));
+      case FROM_EPOCH_MILLIS, NOW ->
+          Compounds.attempt(
+              label, () -> Temporals.ofEpochMillis(in.integer(0), in.has(1) ? in.text(1) : "Z"));
+      case BETWEEN -> Compounds.between(Durations.Units.ALL, in);
+      case IN_MONTHS -> Compounds.between(Durations.Units.MONTHS, in);
+      case IN_DAYS -> Compounds.between(Durations.Units.DAYS, in);
+      case IN_SECONDS -> Compounds.between(Durations.Units.SECONDS, in);
+      case DISTANCE -> Points.distance((Point) in.get(0), (Point) in.get(1));
+      case WITHIN_BOX -> Points.isWithin((Point) in.get(0), (Point) in.get(1), (Point) in.get(2));
       case INDEX -> index(in.get(0), in.get(1), in.graph());
       case SLICE ->
           Lists.slice(in.list(0), in.integer(1), in.has(2) ? in.integer(2) : Long.MAX_VALUE);

@@ -2,6 +2,7 @@ package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.CompoundType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,8 +28,11 @@ public final class Values {
   /** The length in bytes, and a tag and a payload for each element. */
   public static final int LIST = 6;
 
-  /** Kept for kinds of value to come: the payload's first byte will tell which. */
-  public static final int ESCAPE = 7;
+  /**
+   * A point or a temporal value: as a list of its {@linkplain CompoundType#parts parts}, of which
+   * the first tells its type. It needs the second feature level.
+   */
+  public static final int COMPOUND = 7;
 
   private Values() {}
 
@@ -58,6 +62,7 @@ public final class Values {
       case DOUBLE -> Double.valueOf(readDouble(in));
       case STRING -> in.readString();
       case LIST -> readList(in);
+      case COMPOUND -> CompoundType.fromParts(readList(in));
       default -> throw unknown(tag);
     };
   }
@@ -76,7 +81,7 @@ public final class Values {
     switch (tag) {
       case INTEGER -> in.readVarlong();
       case DOUBLE -> in.at += Double.BYTES;
-      case STRING, LIST -> in.skipSized();
+      case STRING, LIST, COMPOUND -> in.skipSized();
       case NULL, FALSE, TRUE -> {}
       default -> throw unknown(tag);
     }

@@ -1,6 +1,7 @@
 package dev.abreast.view.eval;
 
 import dev.abreast.cypher.value.PathValue;
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.Edge;
 import dev.abreast.model.Path;
 import dev.abreast.model.Vertex;
@@ -15,6 +16,7 @@ public final class Sizes {
   private static final int REFERENCE = 4;
   private static final int ID = 56;
   private static final int MAP_ENTRY = 48;
+  private static final int COMPOUND = 72;
 
   static final long OF_EMPTY_LIST = 3 * HEADER;
 
@@ -47,7 +49,7 @@ public final class Sizes {
       case Vertex vertex -> ID + of(vertex.properties());
       case Edge edge -> 3 * ID + of(edge.properties());
       case Path path -> of(path.vertices()) + of(path.edges());
-      default -> 0;
+      default -> CompoundType.of(value) == null ? 0 : COMPOUND;
     };
   }
 

@@ -1,7 +1,9 @@
 package dev.abreast.view.eval;
 
 import dev.abreast.cypher.value.BinaryOperator;
-import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.ValueType;
+import dev.abreast.model.Ranks;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +15,17 @@ import org.jspecify.annotations.Nullable;
  * exactly as they will when the time comes. The first guess is right for any sum or difference.
  */
 public final class Threshold implements Scalar {
-  /** Later than any clock, by thousands of years. */
-  private static final long HORIZON_MILLIS = 1L << 48;
 
   private final BinaryOperator operator;
   private final Scalar left;
   private final Scalar right;
   private final boolean leftMoves;
+  private final Timeline timeline;
 
   /** The moving side must read the clock without telling the frame. */
-  public Threshold(BinaryOperator operator, Scalar left, Scalar right, boolean leftMoves) {
+  public Threshold(
+      BinaryOperator operator, Scalar left, Scalar right, boolean leftMoves, Timeline timeline) {
+    this.timeline = timeline;
     this.operator = operator;
     this.left = left;
     this.right = right;
@@ -31,67 +34,41 @@ public final class Threshold implements Scalar {
 
   @Override
   public @Nullable Object eval(Frame frame) {
-    long now = frame.clockMillis();
-    Object a;
-    Object b;
-    try {
-      a = left.eval(frame);
-      b = right.eval(frame);
-    } catch (QueryError error) {
-      frame.expireAt(now + 1);
-      throw error;
-    }
-    if (frame.reads() != null) {
-      try {
-        frame.expireAt(nextChange(frame, now, leftMoves ? a : b, leftMoves ? b : a));
-      } finally {
-        frame.setClock(now);
-      }
+    Object a = Timeline.evalOrRetry(left, frame);
+    Object b = Timeline.evalOrRetry(right, frame);
+    Object moving = leftMoves ? a : b;
+    Object fixed = leftMoves ? b : a;
+    if (moving instanceof Number number
+        ? Double.isFinite(number.doubleValue())
+        : Types.INSTANT.contains(ValueType.of(moving))) {
+      timeline.expireAtChange(frame, at -> state(at, fixed), gapMillis(moving, fixed));
+    } else if (moving != null) {
+      frame.expireAt(frame.clockMillis() + 1);
     }
     return operator.apply(a, b);
   }
 
-  private long nextChange(Frame frame, long now, @Nullable Object moving, @Nullable Object fixed) {
-    if (moving == null) {
-      return Long.MAX_VALUE;
+  /** How long it takes to meet, if the moving side goes at the clock's pace. */
+  private static long gapMillis(@Nullable Object moving, @Nullable Object fixed) {
+    if (moving instanceof Number start && fixed instanceof Number end) {
+      return (long) Math.abs(end.doubleValue() - start.doubleValue());
     }
-    if (!(moving instanceof Number start) || !Double.isFinite(start.doubleValue())) {
-      return now + 1;
-    }
-    Object state = stateAt(frame, now, fixed);
-    long same = now;
-    long changed = now + HORIZON_MILLIS;
-    if (Objects.equals(state, stateAt(frame, changed, fixed))) {
-      return Long.MAX_VALUE;
-    }
-    double gap = fixed instanceof Number end ? end.doubleValue() - start.doubleValue() : 0;
-    long guess = now + (long) Math.min(Math.abs(gap), HORIZON_MILLIS);
-    for (int tries = 0; changed - same > 1; tries++) {
-      long probe = tries < 2 ? Math.clamp(guess, same + 1, changed - 1) : (same + changed) >> 1;
-      if (Objects.equals(state, stateAt(frame, probe, fixed))) {
-        same = probe;
-      } else {
-        changed = probe;
-      }
-    }
-    return changed;
+    // The ranks of times count microseconds.
+    return ValueType.of(moving) == ValueType.of(fixed)
+        ? Math.abs(Ranks.of(fixed) - Ranks.of(moving)) / 1000
+        : 0;
   }
 
   /** Something that never returns to an earlier value, and changes whenever the result does. */
-  private @Nullable Object stateAt(Frame frame, long millis, @Nullable Object fixed) {
-    frame.setClock(millis);
-    try {
-      Object moving = (leftMoves ? left : right).eval(frame);
-      Object a = leftMoves ? moving : fixed;
-      Object b = leftMoves ? fixed : moving;
-      if (operator != BinaryOperator.EQUAL && operator != BinaryOperator.NOT_EQUAL) {
-        return operator.apply(a, b);
-      }
-      return Objects.equals(BinaryOperator.EQUAL.apply(a, b), true)
-          ? BinaryOperator.EQUAL
-          : BinaryOperator.LESS.apply(a, b);
-    } catch (QueryError error) {
-      return error;
+  private @Nullable Object state(Frame frame, @Nullable Object fixed) {
+    Object moving = (leftMoves ? left : right).eval(frame);
+    Object a = leftMoves ? moving : fixed;
+    Object b = leftMoves ? fixed : moving;
+    if (operator != BinaryOperator.EQUAL && operator != BinaryOperator.NOT_EQUAL) {
+      return operator.apply(a, b);
     }
+    return Objects.equals(BinaryOperator.EQUAL.apply(a, b), true)
+        ? BinaryOperator.EQUAL
+        : BinaryOperator.LESS.apply(a, b);
   }
 }

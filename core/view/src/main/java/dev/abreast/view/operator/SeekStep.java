@@ -7,6 +7,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Ranges;
+import dev.abreast.model.CompoundType;
 import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
@@ -149,7 +150,7 @@ public final class SeekStep extends LookupStep {
       case Double real -> !real.isNaN();
       case Long _, String _, Boolean _ -> true;
       case List<?> list -> list.stream().allMatch(SeekStep::canBeStored);
-      case null, default -> false;
+      case null, default -> CompoundType.of(value) != null;
     };
   }
 

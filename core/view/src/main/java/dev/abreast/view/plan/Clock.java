@@ -28,7 +28,10 @@ final class Clock {
             || (moves(comparison.right(), flow) && isFixed(comparison.left(), flow)));
   }
 
-  /** Whether, if it is a finite number, it only rises or only falls as time passes. */
+  /**
+   * Whether, if it is a finite number or a time, it only rises or only falls as time passes, for as
+   * long as its {@link Ticks#timeline} says.
+   */
   static boolean moves(Expr expr, Flow flow) {
     return moves(expr, flow, MAX_DEPTH);
   }
@@ -46,10 +49,9 @@ final class Clock {
       }
       case Expr.Unary(var operator, var operand) ->
           operator == UnaryOperator.NEGATE && moves(operand, flow, depth - 1);
-      case Expr.Call(var function, var arguments) ->
-          MONOTONE_FUNCTIONS.contains(function)
-              && arguments.size() == 1
-              && moves(arguments.getFirst(), flow, depth - 1);
+      case Expr.Call(var function, var arguments) when MONOTONE_FUNCTIONS.contains(function) ->
+          arguments.size() == 1 && moves(arguments.getFirst(), flow, depth - 1);
+      case Expr.Call _, Expr.Property _ -> new Ticks(flow).moves(expr);
       case Expr.Binary(var operator, var left, var right)
           when MONOTONE_OPERATORS.contains(operator) || operator == BinaryOperator.DIVIDE ->
           (moves(left, flow, depth - 1) && isFixed(right, flow))
@@ -61,7 +63,7 @@ final class Clock {
   }
 
   /** Whether it has neither the clock nor a subquery in it. */
-  private static boolean isFixed(Expr expr, Flow flow) {
+  static boolean isFixed(Expr expr, Flow flow) {
     return flow.draft
         .within(expr)
         .noneMatch(part ->

@@ -13,6 +13,7 @@ import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.eval.Threshold;
+import dev.abreast.view.eval.Timeline;
 import dev.abreast.view.eval.VertexRef;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +42,10 @@ final class Expressions {
 
   Typed compile(Expr expr) {
     flow.draft.charge(Draft.COMPILING_WORK);
+    if (!underThreshold && new Ticks(flow).isStep(expr)) {
+      Code value = new Expressions(flow, true).compile(expr).code();
+      return new Typed(Code.over(timeline(expr).ofSteps(value.scalar()), value), Kind.PLAIN);
+    }
     return switch (expr) {
       case Expr.Literal(var value) -> new Typed(Code.pure(_ -> value), Kind.PLAIN);
       case Expr.Parameter(int index) ->
@@ -110,6 +115,11 @@ final class Expressions {
         Code.pure(underThreshold ? Frame::clockMillis : told).trackedIf(true), Kind.PLAIN);
   }
 
+  private Timeline timeline(Expr expr) {
+    return new Ticks(flow)
+        .timeline(expr, part -> new Expressions(flow, true).compile(part).scalar());
+  }
+
   private Typed property(Expr.Property property) {
     String name = property.name();
     boolean isId = name.equals(Entities.ID);
@@ -160,7 +170,9 @@ final class Expressions {
       boolean leftMoves = Clock.moves(binary.left(), flow);
       Code left = new Expressions(flow, leftMoves).compile(binary.left()).code();
       Code right = new Expressions(flow, !leftMoves).compile(binary.right()).code();
-      Threshold threshold = new Threshold(operator, left.scalar(), right.scalar(), leftMoves);
+      Timeline timeline = timeline(leftMoves ? binary.left() : binary.right());
+      Threshold threshold =
+          new Threshold(operator, left.scalar(), right.scalar(), leftMoves, timeline);
       return new Typed(Code.over(threshold, left, right), Kind.PLAIN);
     }
     if ((operator == BinaryOperator.EQUAL || operator == BinaryOperator.NOT_EQUAL)

@@ -1,5 +1,6 @@
 package dev.abreast.view.row;
 
+import dev.abreast.model.CompoundType;
 import dev.abreast.view.eval.VertexRef;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
@@ -35,7 +36,8 @@ final class Packer {
   static final int LATIN_STRING = 4;
   static final int LIST = 5;
   static final int VERTEX = 6;
-  static final int HANDLE = 7;
+  static final int COMPOUND = 7;
+  static final int HANDLE = 8;
   static final int INTEGER = HANDLE + Long.BYTES;
   static final int SMALL_INTEGER = INTEGER + Long.BYTES + 1;
 
@@ -135,7 +137,15 @@ final class Packer {
       integer(vertex.vertex());
       return string(vertex.id().label()) && value(vertex.id().id());
     }
-    if (!(value instanceof List<?> list) || !sized(LIST, list.size())) {
+    if (value instanceof List<?> list) {
+      return elements(LIST, list);
+    }
+    CompoundType type = CompoundType.of(value);
+    return type != null && elements(COMPOUND, type.parts(value));
+  }
+
+  private boolean elements(int tag, List<?> list) {
+    if (!sized(tag, list.size())) {
       return false;
     }
     for (Object element : list) {

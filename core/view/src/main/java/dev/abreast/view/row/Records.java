@@ -3,6 +3,8 @@ package dev.abreast.view.row;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.model.CompoundType;
+import dev.abreast.model.Ranks;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.VertexRef;
 import java.util.Arrays;
@@ -72,6 +74,8 @@ final class Records {
       case Packer.DOUBLE -> Double.valueOf(real(data, at));
       case Packer.LATIN_STRING -> new String(data, at + 2, data[at + 1], ISO_8859_1);
       case Packer.LIST -> Arrays.asList(values(data, at + 2, data[at + 1]));
+      case Packer.COMPOUND ->
+          CompoundType.fromParts(Arrays.asList(values(data, at + 2, data[at + 1])));
       case Packer.VERTEX -> vertex(data, at + 1);
       default -> Integer.valueOf((int) number(data, at, tag - Packer.HANDLE));
     };
@@ -88,7 +92,7 @@ final class Records {
     return switch (tag) {
       case Packer.DOUBLE -> at + 1 + Long.BYTES;
       case Packer.LATIN_STRING -> at + 2 + data[at + 1];
-      case Packer.LIST -> endOfAll(data, at + 2, data[at + 1]);
+      case Packer.LIST, Packer.COMPOUND -> endOfAll(data, at + 2, data[at + 1]);
       case Packer.VERTEX -> endOfAll(data, at + 1, 3);
       default -> at + 1;
     };

@@ -2,6 +2,7 @@ package dev.abreast.view.row;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.model.Ranks;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

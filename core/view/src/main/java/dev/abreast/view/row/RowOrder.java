@@ -1,6 +1,7 @@
 package dev.abreast.view.row;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.model.Ranks;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

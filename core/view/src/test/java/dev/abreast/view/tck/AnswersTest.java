@@ -79,6 +79,34 @@ final class AnswersTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          datetime('2027-03-27T12:00[Europe/Berlin]') + duration('P1D') @ '2027-03-28T12:00+02:00[Europe/Berlin]'
+          datetime('2027-03-27T12:00[Europe/Berlin]') + duration('PT24H') @ '2027-03-28T13:00+02:00[Europe/Berlin]'
+          datetime('2027-03-28T02:30[Europe/Berlin]') @ '2027-03-28T03:30+02:00[Europe/Berlin]'
+          datetime('2027-10-31T02:30[Europe/Berlin]').offset @ '+02:00'
+          datetime.truncate('hour', datetime('2027-10-31T02:30+01:00[Europe/Berlin]')).offset @ '+01:00'
+          datetime({epochMillis: -1, timezone: 'Asia/Kathmandu'}) @ '1970-01-01T05:29:59.999+05:30[Asia/Kathmandu]'
+          [date(), datetime.statement('-01:00'), date.truncate('week')] @ ['1970-01-01', '1969-12-31T23:00:01-01:00', '1969-12-29']
+          duration('P1D') / 3 @ 'PT8H'
+          -duration('P1MT0.5S') @ 'P-1MT-0.5S'
+          COLLECT { UNWIND [duration('P1D'), duration('PT1H')] AS d RETURN [sum(d), avg(d), min(d)] } @ [['P1DT1H', 'PT12H30M', 'PT1H']]
+          point.distance(point({x: 0, y: 0}), point({x: 3, y: 4})) @ 5.0
+          round(point.distance(point({latitude: 0, longitude: 179.5}), point({latitude: 0, longitude: -179.5}))) @ 111320.0
+          round(point.distance(point({latitude: 89.5, longitude: 0}), point({latitude: 89.5, longitude: 180}))) @ 111320.0
+          point.distance(point({x: 0, y: 0}), point({latitude: 0, longitude: 0})) @ null
+          [x IN [179, -179, 0] | point.withinBBox(point({latitude: 1, longitude: x}), point({latitude: 0, longitude: 170}), point({latitude: 2, longitude: -170}))] @ [true, true, false]
+          [p IN [point({x: 190, y: 2, z: 3, crs: 'WGS-84-3D'})] | [p.longitude, p.latitude, p.height, p.srid]] @ [[-170.0, 2.0, 3.0, 4979]]
+          point({latitude: null, longitude: 1}) @ null
+          """)
+  void timesAndPointsAreComputedAsInCypher(String expression, String value) {
+    check("RETURN " + expression, "[" + value + "]");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "and",

@@ -1,5 +1,6 @@
 package dev.abreast.view.tck;
 
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.Edge;
 import dev.abreast.model.Path;
 import dev.abreast.model.Vertex;
@@ -68,7 +69,7 @@ final class Notation {
       }
       // The TCK writes both zeros as 0.0.
       case Double real -> Double.valueOf(real + 0.0);
-      case null, default -> value;
+      case null, default -> CompoundType.of(value) == null ? value : value.toString();
     };
   }
 

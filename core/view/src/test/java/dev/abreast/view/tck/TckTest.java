@@ -1,5 +1,6 @@
 package dev.abreast.view.tck;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,9 @@ final class TckTest {
   private static final Pattern UNBOUNDED =
       Pattern.compile("(\\[[\\w:|]*\\*)(?:(\\d*)\\.\\.)?(?=\\s*[\\]{])");
 
+  /** It expects Berlin's offset in 1818, as in editions of the zone rules that merge the two. */
+  private static final String OLD_LOCAL_TIME = "1818-07-21T21:40:32.142[Europe/Stockholm]";
+
   /** They expect {@code a.id} to be null, or {@code keys(n)} to be without it. */
   private static final Pattern NEEDS_NO_ID =
       Pattern.compile("Return3.feature \\[1\\]|Graph8.feature \\[[1-4]\\]");
@@ -46,27 +50,18 @@ final class TckTest {
     assertThat(failures).isEmpty();
     assertThat(counts)
         .isEqualTo(
-            Map.of(
-                PASSED,
-                2301,
-                "writes",
-                318,
-                "date and time types",
-                1051,
-                "rand()",
-                65,
-                "procedures",
-                52,
-                "unbounded paths; with a bound: passed",
-                89,
-                "unbounded paths; with a bound: a vertex with several labels",
-                1,
-                "unbounded paths; with a bound: its setup aggregates",
-                1,
-                "a vertex with several labels",
-                13,
-                "a vertex with no id",
-                5));
+            Map.ofEntries(
+                entry(PASSED, 3346),
+                entry("writes", 318),
+                entry("a comparison that never holds", 5),
+                entry("local mean time", 1),
+                entry("rand()", 65),
+                entry("procedures", 52),
+                entry("unbounded paths; with a bound: passed", 89),
+                entry("unbounded paths; with a bound: a vertex with several labels", 1),
+                entry("unbounded paths; with a bound: its setup aggregates", 1),
+                entry("a vertex with several labels", 13),
+                entry("a vertex with no id", 5)));
   }
 
   /** Says that it passed, or why it does not apply. Throws if it fails. */
@@ -75,6 +70,9 @@ final class TckTest {
     if (WRITES.matcher(member.query()).find()) {
       assertThatThrownBy(() -> Cypher.parse(member.query())).isInstanceOf(AbreastException.class);
       return "writes";
+    }
+    if (member.query().contains(OLD_LOCAL_TIME)) {
+      return "local mean time";
     }
     if (NEEDS_NO_ID.matcher(scenario.name()).lookingAt()) {
       return "a vertex with no id";
@@ -95,12 +93,15 @@ final class TckTest {
     if (refusal.code() == ErrorCode.BAD_QUERY && scenario.expectsError()) {
       return PASSED;
     }
+    if (refusal.getMessage().contains("cannot compare a duration with")) {
+      return "a comparison that never holds";
+    }
     if (refusal.getMessage().contains("unbounded paths")) {
       String bounded = UNBOUNDED.matcher(scenario.member().query()).replaceAll("$1$2..32");
       assertThat(bounded).isNotEqualTo(scenario.member().query());
       return "unbounded paths; with a bound: " + run(scenario.withQuery(bounded));
     }
-    return Stream.of("date and time types", "rand()", "procedures")
+    return Stream.of("rand()", "procedures")
         .filter(reason ->
             refusal.code() == ErrorCode.UNSUPPORTED && refusal.getMessage().contains(reason))
         .findFirst()

@@ -1,0 +1,28 @@
+const DATE_TIME =
+  /^([+-]?\d{4,9})-(\d\d)-(\d\d)T(\d\d):(\d\d)(?::(\d\d)(?:\.(\d{1,9}))?)?(?:Z|([+-])([\d:]+))/;
+
+/**
+ * The Date of a datetime's text. It keeps that text as `iso`, with the zone and the nanoseconds that
+ * a Date has no room for. Null if it is out of a Date's range.
+ * @param {string} iso
+ */
+export function toDate(iso) {
+  const [, year, month, day, hour, minute, second = 0, fraction = "", sign, offset = ""] =
+    DATE_TIME.exec(iso) ?? [];
+  const [hours = 0, minutes = 0, seconds = 0] = offset.split(":").map(Number);
+  const ahead = (sign === "-" ? -1 : 1) * (hours * 3600 + minutes * 60 + seconds);
+  const millis = Number(fraction.padEnd(3, "0").slice(0, 3));
+  const date = new Date(0);
+  date.setUTCFullYear(Number(year), Number(month) - 1, Number(day));
+  date.setUTCHours(Number(hour), Number(minute), Number(second) - ahead, millis);
+  if (Number.isNaN(date.getTime())) return null;
+  return Object.freeze(Object.defineProperty(date, "iso", { value: iso }));
+}
+
+/**
+ * The text of a valid Date: as it came from a node, unless it has been set to another time since.
+ * @param {Date & { iso?: string }} date
+ */
+export function toText(date) {
+  return date.iso && toDate(date.iso)?.getTime() === date.getTime() ? date.iso : date.toISOString();
+}

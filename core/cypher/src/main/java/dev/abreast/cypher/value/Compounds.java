@@ -1,0 +1,97 @@
+package dev.abreast.cypher.value;
+
+import dev.abreast.cypher.time.Components;
+import dev.abreast.cypher.time.Durations;
+import dev.abreast.cypher.time.Temporals;
+import dev.abreast.model.CompoundType;
+import dev.abreast.model.IsoDuration;
+import dev.abreast.model.Point;
+import java.time.DateTimeException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The operators and functions of points and temporal values, with their faults as query errors. */
+final class Compounds {
+  private Compounds() {}
+
+  /** {@code date(source)} and its kin. A map that holds a null gives null. */
+  static @Nullable Object make(CompoundType type, Object source) {
+    if (source instanceof Map<?, ?> map && map.values().stream().anyMatch(Objects::isNull)) {
+      return null;
+    }
+    return attempt(
+        type.function() + "()",
+        () ->
+            switch (type) {
+              case POINT -> source instanceof Map<?, ?> map ? Point.of(map) : source;
+              case DURATION -> Durations.make(source);
+              default -> Temporals.make(type, source);
+            });
+  }
+
+  static @Nullable Object truncate(CompoundType type, Arguments in) {
+    Map<?, ?> changes = in.has(2) ? in.entries(2) : Map.of();
+    return changes.values().stream().anyMatch(Objects::isNull)
+        ? null
+        : attempt(
+            type.function() + ".truncate()",
+            () -> Temporals.truncate(type, in.text(0), in.get(1), changes));
+  }
+
+  static Object between(Durations.Units units, Arguments in) {
+    return attempt("a duration", () -> Durations.between(in.get(0), in.get(1), units));
+  }
+
+  static Object component(Object subject, String name) {
+    Object value =
+        subject instanceof Point point
+            ? Points.component(point, name)
+            : Compounds.<@Nullable Object>attempt(
+                "a component", () -> Components.of(subject, name));
+    if (value == null) {
+      throw new QueryError(ValueType.of(subject) + " has no component " + name);
+    }
+    return value;
+  }
+
+  /** Arithmetic in which a duration takes part, or null if the operands allow none. */
+  static @Nullable Object apply(BinaryOperator operator, Object a, Object b) {
+    boolean commutes = operator == BinaryOperator.ADD || operator == BinaryOperator.MULTIPLY;
+    return Compounds.<@Nullable Object>attempt(
+        operator.symbol(),
+        () -> {
+          Object result = inThisOrder(operator, a, b);
+          return result == null && commutes ? inThisOrder(operator, b, a) : result;
+        });
+  }
+
+  static <T extends @Nullable Object> T attempt(String who, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (DateTimeException | org.threeten.bp.DateTimeException | IllegalArgumentException e) {
+      throw new QueryError(who + ": " + e.getMessage());
+    } catch (ArithmeticException _) {
+      throw new QueryError(who + ": the result is out of range");
+    }
+  }
+
+  private static @Nullable Object inThisOrder(BinaryOperator operator, Object a, Object b) {
+    if (b instanceof IsoDuration length && Types.TEMPORAL.contains(ValueType.of(a))) {
+      return switch (operator) {
+        case ADD -> Durations.plus(a, length);
+        case SUBTRACT -> Durations.plus(a, Durations.negated(length));
+        default -> null;
+      };
+    }
+    if (a instanceof IsoDuration length && b instanceof Number number) {
+      return switch (operator) {
+        case MULTIPLY -> Durations.scaled(length, number, 1L);
+        case DIVIDE -> Durations.scaled(length, 1L, number);
+        default -> null;
+      };
+    }
+    return null;
+  }
+}
