@@ -175,6 +175,39 @@ class ReplicationTest {
     }
   }
 
+  /** With one log and one revision, only the digest tells them apart. Any of them may lead. */
+  @Test
+  void aVoterWithOtherRowsIsOutvotedBeforeItServesAnybody() throws Exception {
+    IntStream.range(0, 3).forEach(_ -> voters.add(freeAddress()));
+    Address wrong = voters.getFirst();
+    for (Address voter : voters) {
+      try (Graph graph = new Graph();
+          DataFolder folder = DataFolder.open(data(voter))) {
+        VertexId id = new VertexId(voter.equals(wrong) ? "Wrong" : "Right", 1);
+        Commit put = Commit.of(new Change.Put(id, Update.setting(Map.of())));
+        graph.apply(1, List.of(CommitCodec.encode(put)));
+        NewCluster.restore(folder, graph);
+        try (var founding = folder.checkpoints().latest();
+            var state = graph.checkpoint(true)) {
+          folder.checkpoints().write("shared", founding.label(), state::writeTo);
+        }
+        folder.reassign("shared");
+      }
+    }
+    for (Address voter : voters) {
+      start(voter);
+    }
+
+    Replication outvoted = nodes.get(wrong);
+    await(() -> outvoted.mustRestart().isDone() || outvoted.verified());
+
+    assertThat(outvoted.verified()).isFalse();
+    stop(wrong);
+    start(wrong);
+    awaitSameHistory();
+    assertThat(nodes.values()).noneMatch(node -> node.mustRestart().isDone());
+  }
+
   @Test
   void nodesLeftFromAClusterThatAnotherHasReplacedAnswerNothing() throws Exception {
     startVoters(2);
