@@ -19,6 +19,8 @@ after which the parent woke and passed on the first: 5 rounds of 5.
 Raw clients send no such field, so the node numbers commits itself. One sequence for each process serves all its connections, and
 the log keeps a number for each process instead of each connection. Numbering a node's routes would take fewer bytes, but misses a
 node higher in the tree that gives up and changes its own route. Each commit carries 16 more bytes in the log, and none in the feed.
+Applying one-property commits from eight writers took 0.3 to 0.5 µs longer with both kinds of order, in two runs on a busy machine,
+and each left about 56 bytes more in history, since the writer's record changes with it.
 After the change the paused parent overwrote nothing in 5 rounds.
 
 ## Time

@@ -155,6 +155,16 @@ async function levelsOf(nodes) {
   return Promise.all(nodes.map(async (node) => (await node.status())?.feature_level));
 }
 
+/**
+ * Commits a value that only the new feature level has, and returns the refusal's code, if any.
+ * @param {Node} node
+ * @returns {Promise<string | undefined>}
+ */
+async function commitDate(node) {
+  const body = JSON.stringify({ do: [{ put: ["Day", 1], set: { on: { $date: "2027-01-05" } } }] });
+  return (await (await fetch(`${node.url}/v1/commit`, { method: "POST", body })).json()).code;
+}
+
 /** @param {Node[]} voters @param {string} launcher */
 async function handLeadTo(voters, launcher) {
   await until("a leader of the right release", async () => {
@@ -176,15 +186,18 @@ async function upgrade(nodes) {
   await first.restart({ launcher: newLauncher });
   await handLeadTo(voters, oldLauncher);
   await first.restart({ empty: true });
+  assert.equal(await commitDate(replica), "unsupported");
   await second.restart({ launcher: newLauncher });
   await handLeadTo(voters, newLauncher);
   await third.restart({ empty: true });
   await straggler.restart({ empty: true });
+  assert.equal(await commitDate(replica), "unsupported");
   const [before] = await levelsOf([first]);
   await third.restart({ launcher: newLauncher });
   await until("the level to rise", async () =>
     (await levelsOf([...voters, replica])).every((level) => level > before),
   );
+  assert.equal(await commitDate(replica), undefined);
   await until("the old replica to say why it stops", () => /has format/.test(straggler.log()));
   await straggler.restart({ launcher: newLauncher });
 }
