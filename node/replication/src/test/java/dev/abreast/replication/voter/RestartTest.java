@@ -225,18 +225,9 @@ class RestartTest extends VotersTestBase {
     voters.start(count);
     Random random = new Random(Long.getLong("abreast.seed", count));
     Map<Node, Path> oldDisks = new HashMap<>();
-    AtomicBoolean done = new AtomicBoolean();
-    AtomicLong acknowledged = new AtomicLong();
-    Runnable write =
-        () -> {
-          while (!done.get()) {
-            assertThat(voters.commit(1, 1_000)).isEqualTo(acknowledged.incrementAndGet());
-          }
-        };
-    CompletableFuture<Void> writer =
-        CompletableFuture.runAsync(write, task -> new Thread(task).start());
 
-    for (int i = Integer.getInteger("abreast.restarts", 5); i > 0 && !writer.isDone(); i--) {
+    try (SteadyWriter writer = new SteadyWriter(voters)) {
+    for (int i = Integer.getInteger("abreast.restarts", 5); i > 0 && writer.isRunning(); i--) {
       List<Node> shuffled = new ArrayList<>(voters.all());
       Collections.shuffle(shuffled, random);
       List<Node> stopped = shuffled.subList(0, 1 + random.nextInt(count));
@@ -252,11 +243,9 @@ class RestartTest extends VotersTestBase {
         }
       }
       voters.startAll();
-      voters.awaitAll(acknowledged.get() + 20);
+      voters.awaitAll(writer.acknowledged() + 20);
     }
-
-    done.set(true);
-    writer.get();
+    }
   }
 
   private NewCluster recover(Node node) throws IOException {
