@@ -43,7 +43,7 @@ Each step of the model was traced to the code that takes it.
 | The model | The code |
 | --- | --- |
 | a silent voter takes no step of Raft | JRaft is not started until `Admission` ends |
-| `answer` flushes first | `RaftNode.flushedStanding` |
+| `answer` flushes first | `RaftNode.flushedStatus` |
 | a restart between the rounds spoils them | `RestartRules.judge` compares nonces |
 | `admit` counts the term as voted in | `RaftNode.takePart` stores a vote for itself |
 | `BACKS` | `Exchange` for votes asked and given, `Stores` for its own |

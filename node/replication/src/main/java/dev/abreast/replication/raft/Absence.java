@@ -49,12 +49,12 @@ final class Absence {
   private void ask(Address voter, Position own) {
     transport.call(
         voter,
-        Transport.Lane.CONTROL,
-        Wire.Ask.STANDING,
+        Transport.Channel.CONTROL,
+        Wire.Ask.STATUS,
         ASK_GAP_MILLIS,
         answer -> {
-          if (answer instanceof Standing standing && own.isBelow(standing.position())) {
-            laterVoters = standing.voters();
+          if (answer instanceof VoterStatus status && own.isBelow(status.position())) {
+            laterVoters = status.voters();
           }
         });
   }

@@ -38,7 +38,7 @@ final class Admission {
 
   private final RaftConfig config;
   private final Transport transport;
-  private final Supplier<Standing> own;
+  private final Supplier<VoterStatus> own;
   private final @Nullable StopToken token;
   private final Set<Address> honoured = new HashSet<>();
   private final Set<Address> unaskedHolders;
@@ -46,12 +46,15 @@ final class Admission {
   private final Set<Address> acquaintances = new LinkedHashSet<>();
   private final Set<Address> askedForBarrier = new HashSet<>();
   private final Map<Address, String> silences = new HashMap<>();
-  private Map<Address, Standing> previous = Map.of();
+  private Map<Address, VoterStatus> previous = Map.of();
   private volatile @Nullable Position floor;
   private volatile String reason = "asking the other voters what this one may have missed";
 
   Admission(
-      RaftConfig config, Transport transport, Supplier<Standing> own, @Nullable StopToken token) {
+      RaftConfig config,
+      Transport transport,
+      Supplier<VoterStatus> own,
+      @Nullable StopToken token) {
     this.token = token;
     unaskedHolders = new HashSet<>(token == null ? List.of() : token.holders());
     this.config = config;
@@ -76,31 +79,31 @@ final class Admission {
     return reason;
   }
 
-  private void askForBarrier(Address leader, Standing standing) {
+  private void askForBarrier(Address leader, VoterStatus status) {
     // A barrier would spend the token at holders that have yet to be asked for it.
     if (admitted.isDone() || !unaskedHolders.isEmpty() || !askedForBarrier.add(leader)) {
       return;
     }
     transport.call(
         leader,
-        Transport.Lane.CONTROL,
+        Transport.Channel.CONTROL,
         Wire.Ask.BARRIER,
         BARRIER_TIMEOUT_MILLIS,
         answer -> {
           askedForBarrier.remove(leader);
           // Once admitted, this voter may have helped to commit it, and it proves nothing.
           if (answer instanceof Position barrier && !admitted.isDone()) {
-            admit(new Admit(barrier.term(), barrier, standing.voters(), standing.clusterId()));
+            admit(new Admit(barrier.term(), barrier, status.voters(), status.clusterId()));
           }
         });
   }
 
-  private void redeem(StopToken left, Standing standing) {
+  private void redeem(StopToken left, VoterStatus status) {
     for (Address holder : left.holders()) {
       transport.call(
           holder,
-          Transport.Lane.CONTROL,
-          new Wire.Redeem(left.number(), standing.nonce()),
+          Transport.Channel.CONTROL,
+          new Wire.Redeem(left.number(), status.nonce()),
           ANSWER_TIMEOUT_MILLIS,
           answer -> {
             unaskedHolders.remove(holder);
@@ -109,11 +112,7 @@ final class Admission {
             }
             if (honoured.containsAll(left.holders()) && !admitted.isDone()) {
               admit(
-                  new Admit(
-                      standing.term(),
-                      standing.position(),
-                      standing.voters(),
-                      standing.clusterId()));
+                  new Admit(status.term(), status.position(), status.voters(), status.clusterId()));
             }
           });
     }
@@ -144,32 +143,32 @@ final class Admission {
 
   /** Asks everyone once. It ends as soon as the voter can be admitted, or when all have replied. */
   private final class Round {
-    private final Map<Address, Standing> answers = new LinkedHashMap<>();
+    private final Map<Address, VoterStatus> answers = new LinkedHashMap<>();
     private final boolean beganAdmitted = admitted.isDone();
     private int unanswered;
     private boolean over;
 
     void ask() {
-      Standing standing = own.get();
-      if (allows(standing.position())) {
+      VoterStatus status = own.get();
+      if (allows(status.position())) {
         // From here on the voter's own log is all that it has to stand up for.
         floor = Position.NONE;
         return;
       }
       if (token != null && !beganAdmitted) {
         // This goes first, because a holder spends the token on the question that follows.
-        redeem(token, standing);
+        redeem(token, status);
       }
-      answers.put(config.self(), standing);
+      answers.put(config.self(), status);
       acquaintances.addAll(config.voters());
-      acquaintances.addAll(standing.voters());
+      acquaintances.addAll(status.voters());
       acquaintances.remove(config.self());
       unanswered = acquaintances.size();
       for (Address voter : acquaintances) {
         transport.call(
             voter,
-            Transport.Lane.CONTROL,
-            Wire.Ask.STANDING,
+            Transport.Channel.CONTROL,
+            Wire.Ask.STATUS,
             ANSWER_TIMEOUT_MILLIS,
             answer -> hear(voter, answer));
       }
@@ -178,12 +177,12 @@ final class Admission {
 
     private void hear(Address voter, Object answer) {
       unanswered--;
-      if (answer instanceof Standing standing) {
+      if (answer instanceof VoterStatus status) {
         silences.remove(voter);
-        answers.put(voter, standing);
-        acquaintances.addAll(standing.voters());
-        if (standing.leads()) {
-          askForBarrier(voter, standing);
+        answers.put(voter, status);
+        acquaintances.addAll(status.voters());
+        if (status.leads()) {
+          askForBarrier(voter, status);
         }
       } else if (answer instanceof ErrorResponse refusal) {
         silences.put(voter, refusal.getErrorMsg());

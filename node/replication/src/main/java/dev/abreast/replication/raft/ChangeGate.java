@@ -120,7 +120,7 @@ final class ChangeGate {
     Consumer<Object> done = append.onAnswer();
     transport.call(
         to,
-        Transport.Lane.BULK,
+        Transport.Channel.BULK,
         append.request(),
         append.timeoutMillis(),
         answer -> {

@@ -33,7 +33,7 @@ final class Download extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(Download.class);
 
   /** Enough to cover a round trip, and too little to crowd out the leader's appends. */
-  private static final int CHUNKS_IN_FLIGHT = 8;
+  static final int CHUNKS_IN_FLIGHT = 8;
 
   private static final long CHUNK_TIMEOUT_MILLIS = 10_000;
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 500;
@@ -204,7 +204,7 @@ final class Download extends SnapshotCopier {
             .build();
     CompletableFuture<Object> answer = new CompletableFuture<>();
     transport.call(
-        offer.leader(), Transport.Lane.BULK, request, CHUNK_TIMEOUT_MILLIS, answer::complete);
+        offer.leader(), Transport.Channel.BULK, request, CHUNK_TIMEOUT_MILLIS, answer::complete);
     return answer;
   }
 

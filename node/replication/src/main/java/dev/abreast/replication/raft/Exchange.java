@@ -95,7 +95,7 @@ final class Exchange implements RpcPlugin.Outbox {
   @Override
   public void send(Address to, Object request, long timeoutMillis, InvokeCallback callback) {
     Consumer<Object> onAnswer = answer -> workers.execute(() -> callback.complete(answer, null));
-    Transport.Lane lane = Transport.Lane.CONTROL;
+    Transport.Channel channel = Transport.Channel.CONTROL;
     switch (request) {
       case RequestVoteRequest vote when !mayStand() || !mayBack(Position.of(vote)) -> {
         onAnswer.accept(Wire.refusal("this voter may not stand yet"));
@@ -119,14 +119,14 @@ final class Exchange implements RpcPlugin.Outbox {
         timeoutMillis = timeout.quorumTimeoutMillis();
         onAnswer = answer -> workers.execute(() -> completeInTurn(callback, answer));
       }
-      case InstallSnapshotRequest _ -> lane = Transport.Lane.BULK;
+      case InstallSnapshotRequest _ -> channel = Transport.Channel.BULK;
       // The vote timer says when a vote is too late.
       case RequestVoteRequest vote when !vote.getPreVote() -> timeoutMillis = VOTE_TIMEOUT_MILLIS;
       case RequestVoteRequest _ ->
           onAnswer = answer -> workers.execute(() -> callback.complete(unlessLed(answer), null));
       default -> {}
     }
-    transport.call(to, lane, request, timeoutMillis, onAnswer);
+    transport.call(to, channel, request, timeoutMillis, onAnswer);
   }
 
   /** Serves a request on the transport's thread, which keeps appends in order. */
@@ -160,8 +160,8 @@ final class Exchange implements RpcPlugin.Outbox {
   void announce(Position committed, List<Address> voters) {
     AppendEntriesRequest notice = steering.commitNotice(committed);
     for (Address voter : voters) {
-      if (transport.isOpen(voter, Transport.Lane.BULK)) {
-        transport.tell(voter, Transport.Lane.BULK, notice);
+      if (transport.isOpen(voter, Transport.Channel.BULK)) {
+        transport.tell(voter, Transport.Channel.BULK, notice);
       }
     }
   }

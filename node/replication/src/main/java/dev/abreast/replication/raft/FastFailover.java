@@ -68,8 +68,8 @@ final class FastFailover {
     nextKeepAliveNanos = System.nanoTime() + MILLISECONDS.toNanos(KEEP_ALIVE_MILLIS);
     for (Address voter : voters.get()) {
       if (!voter.equals(self) && !voter.equals(leader)) {
-        for (Transport.Lane lane : Transport.Lane.values()) {
-          transport.call(voter, lane, Wire.KEEP_ALIVE, KEEP_ALIVE_MILLIS, _ -> {});
+        for (Transport.Channel channel : Transport.Channel.values()) {
+          transport.call(voter, channel, Wire.KEEP_ALIVE, KEEP_ALIVE_MILLIS, _ -> {});
         }
       }
     }
@@ -85,7 +85,7 @@ final class FastFailover {
             if (voter.equals(self)) {
               onReport(self, loss);
             } else if (!voter.equals(leader)) {
-              transport.tell(voter, Transport.Lane.CONTROL, loss);
+              transport.tell(voter, Transport.Channel.CONTROL, loss);
             }
           }
         });

@@ -42,7 +42,7 @@ final class HeldTokens {
     if (unspent.isEmpty()) {
       return;
     }
-    if (request == Wire.Ask.STANDING) {
+    if (request == Wire.Ask.STATUS) {
       unspent.remove(from);
     } else if (request == Wire.Ask.BARRIER || mayHoldABarrier(request)) {
       unspent.clear();

@@ -123,9 +123,10 @@ public final class RaftNode implements AutoCloseable {
       return CompletableFuture.completedFuture(Optional.of(machine.abilities()));
     }
     CompletableFuture<Object> answer = new CompletableFuture<>();
-    transport.call(node, Transport.Lane.CONTROL, Wire.Ask.STANDING, FLUSH_MILLIS, answer::complete);
+    transport.call(
+        node, Transport.Channel.CONTROL, Wire.Ask.STATUS, FLUSH_MILLIS, answer::complete);
     return answer.thenApply(said ->
-        said instanceof Standing standing ? Optional.of(standing.abilities()) : Optional.empty());
+        said instanceof VoterStatus status ? Optional.of(status.abilities()) : Optional.empty());
   }
 
   /** Whether this voter leads a majority, and has committed entries left to apply. */
@@ -204,7 +205,7 @@ public final class RaftNode implements AutoCloseable {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
       }
       Admission asking =
-          new Admission(config, transport, () -> standing(opened), StopToken.read(opened));
+          new Admission(config, transport, () -> status(opened), StopToken.read(opened));
       admission = asking;
       CompletableFuture<RestartRules.Admit> admitted = asking.start();
       while (!admitted.isDone()) {
@@ -253,10 +254,10 @@ public final class RaftNode implements AutoCloseable {
     }
   }
 
-  private Standing standing(RaftDisk disk) {
+  private VoterStatus status(RaftDisk disk) {
     Membership members =
         Objects.requireNonNullElse(disk.membership(), new Membership(config.voters(), List.of()));
-    return new Standing(
+    return new VoterStatus(
         nonce,
         disk.vote().term(),
         disk.position(),
@@ -320,8 +321,8 @@ public final class RaftNode implements AutoCloseable {
       if (running != null) {
         running.tokens().onRequest(from, request);
       }
-      if (opened != null && request == Wire.Ask.STANDING) {
-        workers.execute(() -> reply.accept(flushedStanding(opened, running)));
+      if (opened != null && request == Wire.Ask.STATUS) {
+        workers.execute(() -> reply.accept(flushedStatus(opened, running)));
       } else if (running != null) {
         running.onRequest(from, request, reply);
       } else {
@@ -338,10 +339,10 @@ public final class RaftNode implements AutoCloseable {
     }
 
     /** A leader sends entries before it flushes them, and may still count an old answer to one. */
-    private Object flushedStanding(RaftDisk opened, @Nullable Consensus running) {
+    private Object flushedStatus(RaftDisk opened, @Nullable Consensus running) {
       try {
         return running == null || running.flush(FLUSH_MILLIS)
-            ? standing(opened)
+            ? status(opened)
             : Wire.refusal("its disk is slow");
       } catch (InterruptedException | IllegalStateException e) {
         return Wire.refusal("it is stopping");

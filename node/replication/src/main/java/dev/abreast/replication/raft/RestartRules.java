@@ -42,18 +42,18 @@ final class RestartRules {
   record Stuck(String reason) implements Verdict {}
 
   /**
-   * Judges two rounds, each of which includes the voter's own standing.
+   * Judges two rounds, each of which includes the voter's own status.
    *
    * @param configured the voters that it was started with
    */
   static Verdict judge(
       Address self,
       List<Address> configured,
-      Map<Address, Standing> first,
-      Map<Address, Standing> second) {
+      Map<Address, VoterStatus> first,
+      Map<Address, VoterStatus> second) {
     // The longest log knows the newest membership. On a tie, the voter's own word counts.
-    Standing highest = Objects.requireNonNull(second.get(self));
-    for (Standing other : second.values()) {
+    VoterStatus highest = Objects.requireNonNull(second.get(self));
+    for (VoterStatus other : second.values()) {
       if (highest.position().isBelow(other.position())) {
         highest = other;
       }
@@ -66,8 +66,8 @@ final class RestartRules {
     List<Address> unheard = new ArrayList<>();
     long term = highest.term();
     for (Address voter : needed) {
-      Standing before = first.get(voter);
-      Standing after = second.get(voter);
+      VoterStatus before = first.get(voter);
+      VoterStatus after = second.get(voter);
       if (before == null || after == null || before.nonce() != after.nonce()) {
         unheard.add(voter);
       } else {
@@ -79,7 +79,7 @@ final class RestartRules {
     }
     List<String> clusters =
         second.values().stream()
-            .map(Standing::clusterId)
+            .map(VoterStatus::clusterId)
             .filter(id -> !id.isEmpty())
             .distinct()
             .toList();
@@ -89,7 +89,7 @@ final class RestartRules {
               .formatted(String.join(", ", clusters)));
     }
     Stuck stuck =
-        second.values().stream().anyMatch(Standing::showsHistory)
+        second.values().stream().anyMatch(VoterStatus::showsHistory)
             ? lostMajority(voters, second)
             : disagreement(voters, second);
     return stuck != null
@@ -105,17 +105,18 @@ final class RestartRules {
    * Otherwise the log is trusted, so that a list that still names a dead voter stops nothing.
    */
   private static boolean mayBeOutgrown(
-      Standing highest, List<Address> configured, Map<Address, Standing> heard) {
+      VoterStatus highest, List<Address> configured, Map<Address, VoterStatus> heard) {
     long emptied =
         highest.voters().stream()
             .filter(voter -> !configured.contains(voter))
             .map(heard::get)
-            .filter(standing -> standing != null && !standing.whole())
+            .filter(status -> status != null && !status.whole())
             .count();
     return highest.quorum() - emptied <= Math.max(1, (configured.size() - 1) / 2);
   }
 
-  private static @Nullable Stuck lostMajority(List<Address> voters, Map<Address, Standing> heard) {
+  private static @Nullable Stuck lostMajority(
+      List<Address> voters, Map<Address, VoterStatus> heard) {
     List<Address> lost =
         voters.stream().filter(voter -> !Objects.requireNonNull(heard.get(voter)).whole()).toList();
     if (lost.size() < Peers.majorityOf(voters)) {
@@ -129,7 +130,8 @@ final class RestartRules {
   }
 
   /** A new cluster has no log to say who votes, so all must have been told the same. */
-  private static @Nullable Stuck disagreement(List<Address> voters, Map<Address, Standing> heard) {
+  private static @Nullable Stuck disagreement(
+      List<Address> voters, Map<Address, VoterStatus> heard) {
     for (Address voter : voters) {
       List<Address> theirs = Objects.requireNonNull(heard.get(voter)).voters();
       if (!Set.copyOf(theirs).equals(Set.copyOf(voters))) {

@@ -91,7 +91,7 @@ final class SlowLink {
   private void pad(Address to, Wire.Padding padding, Runnable onArrival) {
     transport.call(
         to,
-        Transport.Lane.BULK,
+        Transport.Channel.BULK,
         padding,
         PROBE_MILLIS,
         answer -> {
@@ -143,7 +143,7 @@ final class SlowLink {
     ping.sentNanos = now;
     transport.call(
         voter,
-        Transport.Lane.BULK,
+        Transport.Channel.BULK,
         steering.ping(term),
         ANSWER_MILLIS,
         answer -> {
@@ -162,7 +162,7 @@ final class SlowLink {
     for (Address voter : others) {
       transport.call(
           voter,
-          Transport.Lane.CONTROL,
+          Transport.Channel.CONTROL,
           new Wire.Probe(bytes),
           ANSWER_MILLIS,
           answer -> {

@@ -115,9 +115,13 @@ final class Snapshots implements SnapshotStorage {
     }
     try {
       ByteBuffer chunk = checkpoint.chunk(request.getOffset());
-      boolean last = request.getOffset() == checkpoint.chunks() - 1;
-      expectedUntilNanos = System.nanoTime() + (last ? 0 : RESUME_NANOS);
-      return GetFileResponse.newBuilder().setEof(last).setData(ByteString.copyFrom(chunk)).build();
+      // The last few chunks may be served in any order.
+      boolean ending = checkpoint.chunks() - request.getOffset() <= Download.CHUNKS_IN_FLIGHT;
+      expectedUntilNanos = System.nanoTime() + (ending ? 0 : RESUME_NANOS);
+      return GetFileResponse.newBuilder()
+          .setEof(request.getOffset() == checkpoint.chunks() - 1)
+          .setData(ByteString.copyFrom(chunk))
+          .build();
     } catch (IOException e) {
       if (e instanceof DamagedFileException && !damaged) {
         damaged = true;

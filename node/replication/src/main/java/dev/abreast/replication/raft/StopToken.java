@@ -49,7 +49,7 @@ record StopToken(long number, List<Address> holders, Membership members) {
       }
       transport.call(
           voter,
-          Transport.Lane.CONTROL,
+          Transport.Channel.CONTROL,
           deposit,
           DEPOSIT_MILLIS,
           answer -> {

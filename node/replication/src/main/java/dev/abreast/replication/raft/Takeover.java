@@ -55,21 +55,21 @@ final class Takeover {
     asking = true;
     transport.call(
         leader,
-        Transport.Lane.CONTROL,
-        Wire.Ask.STANDING,
+        Transport.Channel.CONTROL,
+        Wire.Ask.STATUS,
         ANSWER_TIMEOUT_MILLIS,
         answer -> {
           asking = false;
-          if (answer instanceof Standing standing && standing.term() == applied.term()) {
-            hear(leader, standing, applied);
+          if (answer instanceof VoterStatus status && status.term() == applied.term()) {
+            hear(leader, status, applied);
           }
         });
   }
 
-  private void hear(Address leader, Standing standing, Position applied) {
-    if (standing.leads()) {
-      openTerm = standing.term();
-    } else if (standing.position().equals(applied)) {
+  private void hear(Address leader, VoterStatus status, Position applied) {
+    if (status.leads()) {
+      openTerm = status.term();
+    } else if (status.position().equals(applied)) {
       closedAnswers = applied.equals(closedAt) ? closedAnswers + 1 : 1;
       closedAt = applied;
       if (closedAnswers == CLOSED_ANSWERS) {

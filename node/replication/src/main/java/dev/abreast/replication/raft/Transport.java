@@ -35,8 +35,8 @@ final class Transport implements AutoCloseable {
   private final AtomicLong calls = new AtomicLong();
   private volatile boolean muted;
 
-  /** Each lane is a connection of its own, so that no heartbeat waits behind a long entry. */
-  enum Lane {
+  /** Each channel is a connection of its own, so that no heartbeat waits behind a long entry. */
+  enum Channel {
     CONTROL,
     BULK
   }
@@ -52,7 +52,7 @@ final class Transport implements AutoCloseable {
     void onHangUp(Address from);
   }
 
-  private record Route(Address to, Lane lane) {}
+  private record Route(Address to, Channel channel) {}
 
   private record Call(long deadlineNanos, int bytes, Consumer<Object> onAnswer) {}
 
@@ -73,26 +73,27 @@ final class Transport implements AutoCloseable {
   }
 
   /** Sends a request. If no answer comes, {@code onAnswer} gets a {@link Wire#refusal} instead. */
-  void call(Address to, Lane lane, Object request, long timeoutMillis, Consumer<Object> onAnswer) {
+  void call(
+      Address to, Channel channel, Object request, long timeoutMillis, Consumer<Object> onAnswer) {
     long number = calls.incrementAndGet();
     byte[][] message = encode(number, request);
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
     Call call = new Call(deadlineNanos, message[1].length, onAnswer);
-    dialler(to, lane).send(message, number, call, request instanceof Wire.Deposit);
+    dialler(to, channel).send(message, number, call, request instanceof Wire.Deposit);
   }
 
   /** Sends a message that has no answer. */
-  void tell(Address to, Lane lane, Object message) {
-    dialler(to, lane).send(encode(0, message), 0, null, false);
+  void tell(Address to, Channel channel, Object message) {
+    dialler(to, channel).send(encode(0, message), 0, null, false);
   }
 
-  boolean isOpen(Address to, Lane lane) {
-    return dialler(to, lane).isOpen();
+  boolean isOpen(Address to, Channel channel) {
+    return dialler(to, channel).isOpen();
   }
 
   /** The size of the appends that a voter has been sent and has yet to answer. */
   long unansweredBytes(Address to) {
-    return dialler(to, Lane.BULK).unansweredBytes();
+    return dialler(to, Channel.BULK).unansweredBytes();
   }
 
   /** Runs a task on the transport's thread. */
@@ -118,8 +119,8 @@ final class Transport implements AutoCloseable {
     network.close();
   }
 
-  private Dialler dialler(Address to, Lane lane) {
-    return diallers.computeIfAbsent(new Route(to, lane), Dialler::new);
+  private Dialler dialler(Address to, Channel channel) {
+    return diallers.computeIfAbsent(new Route(to, channel), Dialler::new);
   }
 
   private byte[][] encode(long call, Object message) {
@@ -131,7 +132,7 @@ final class Transport implements AutoCloseable {
     after(SWEEP_MILLIS, this::sweep);
   }
 
-  /** One lane to one voter, dialled whenever there is something to send and no link. */
+  /** One channel to one voter, dialled whenever there is something to send and no link. */
   private final class Dialler implements Link.Listener {
     private final Route route;
     private final Map<Long, Call> pending = new LinkedHashMap<>();
@@ -194,9 +195,10 @@ final class Transport implements AutoCloseable {
         failed = List.copyOf(pending.values());
         pending.clear();
       }
-      if (route.lane() == Lane.CONTROL) {
-        // The other lane may be waiting for minutes on one answer, and wouldn't notice by itself.
-        dialler(route.to(), Lane.BULK).hangUp();
+      if (route.channel() == Channel.CONTROL) {
+        // The other channel may be waiting for minutes on one answer, and wouldn't notice by
+        // itself.
+        dialler(route.to(), Channel.BULK).hangUp();
       }
       failed.forEach(call -> call.onAnswer().accept(Wire.refusal(reason)));
     }
@@ -239,7 +241,7 @@ final class Transport implements AutoCloseable {
       } else if (!hello.to().equals(config.self())) {
         // One node under two names would have two votes.
         reply.accept(Wire.refusal("it calls itself " + config.self()));
-      } else if (frame.message() != Wire.Ask.STANDING && isUninvited(link, hello.from())) {
+      } else if (frame.message() != Wire.Ask.STATUS && isUninvited(link, hello.from())) {
         reply.accept(Wire.refusal("it was started with the voters " + Peers.list(config.voters())));
       } else if (!muted) {
         clock.hear(hello.from(), frame.clockMillis());

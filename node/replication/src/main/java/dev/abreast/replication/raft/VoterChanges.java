@@ -78,7 +78,8 @@ final class VoterChanges {
       next = new LinkedHashSet<>(Peers.addresses(node.listPeers()));
       alive =
           Peers.addresses(node.listAlivePeers()).stream()
-              .filter(each -> each.equals(self) || transport.isOpen(each, Transport.Lane.CONTROL))
+              .filter(
+                  each -> each.equals(self) || transport.isOpen(each, Transport.Channel.CONTROL))
               .toList();
     } catch (IllegalStateException notLeader) {
       return RaftNode.notLeader();
@@ -123,8 +124,8 @@ final class VoterChanges {
         " must be running on an empty folder, with itself and the present voters as its --voters";
     transport.call(
         voter,
-        Transport.Lane.CONTROL,
-        Wire.Ask.STANDING,
+        Transport.Channel.CONTROL,
+        Wire.Ask.STATUS,
         EXPLANATION_MILLIS,
         answer ->
             Consensus.settle(
@@ -144,7 +145,7 @@ final class VoterChanges {
     } else {
       Address to = Peers.address(leader.getEndpoint());
       transport.call(
-          to, Transport.Lane.CONTROL, Wire.Ask.REMOVAL, REMOVAL_MILLIS, answer::complete);
+          to, Transport.Channel.CONTROL, Wire.Ask.REMOVAL, REMOVAL_MILLIS, answer::complete);
     }
     return answer.thenCompose(said -> {
       if (!(said instanceof ErrorResponse refusal)) {

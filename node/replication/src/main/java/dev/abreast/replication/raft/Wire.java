@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The messages between voters: JRaft's, as protobuf, and a few of our own. Each travels as its kind
@@ -48,9 +49,9 @@ final class Wire {
           protobuf(GetFileResponse.getDefaultInstance()),
           protobuf(ErrorResponse.getDefaultInstance()),
           own(Hello.class, Wire::writeHello, in -> new Hello(readAddress(in), readAddress(in))),
-          own(Ask.class, (ask, out) -> out.writeUTF(ask.name()), in -> Ask.valueOf(in.readUTF())),
+          own(Ask.class, (ask, out) -> out.writeUTF(ask.onWire), Ask::read),
           own(Position.class, Wire::writePosition, Wire::readPosition),
-          own(Standing.class, Wire::writeStanding, Wire::readStanding),
+          own(VoterStatus.class, Wire::writeStatus, Wire::readStatus),
           own(
               LeaderLost.class,
               Wire::writeLoss,
@@ -82,11 +83,22 @@ final class Wire {
 
   /** What a voter asks of another. A barrier is answered with a {@link Position}. */
   enum Ask {
-    STANDING,
-    BARRIER,
+    STATUS("STANDING"),
+    BARRIER("BARRIER"),
 
     /** That the sender, which has just handed over, lose its vote. */
-    REMOVAL
+    REMOVAL("REMOVAL");
+
+    private final String onWire;
+
+    Ask(String onWire) {
+      this.onWire = onWire;
+    }
+
+    static Ask read(DataInputStream in) throws IOException {
+      String word = in.readUTF();
+      return Stream.of(values()).filter(ask -> ask.onWire.equals(word)).findAny().orElseThrow();
+    }
   }
 
   /** The leader of this term has closed its link to the sender, whose log ends here. */
@@ -226,26 +238,26 @@ final class Wire {
     out.writeLong(claim.nonce());
   }
 
-  private static void writeStanding(Standing standing, DataOutputStream out) throws IOException {
-    out.writeLong(standing.nonce());
-    out.writeLong(standing.term());
-    writePosition(standing.position(), out);
-    out.writeUTF(Peers.list(standing.voters()));
-    out.writeUTF(standing.clusterId());
-    out.writeBoolean(standing.whole());
-    out.writeBoolean(standing.leads());
-    out.writeInt(standing.abilities().level());
-    out.writeLong(standing.abilities().capacityBytes());
-    out.writeInt(standing.quorum());
+  private static void writeStatus(VoterStatus status, DataOutputStream out) throws IOException {
+    out.writeLong(status.nonce());
+    out.writeLong(status.term());
+    writePosition(status.position(), out);
+    out.writeUTF(Peers.list(status.voters()));
+    out.writeUTF(status.clusterId());
+    out.writeBoolean(status.whole());
+    out.writeBoolean(status.leads());
+    out.writeInt(status.abilities().level());
+    out.writeLong(status.abilities().capacityBytes());
+    out.writeInt(status.quorum());
   }
 
-  private static Standing readStanding(DataInputStream in) throws IOException {
+  private static VoterStatus readStatus(DataInputStream in) throws IOException {
     long nonce = in.readLong();
     long term = in.readLong();
     Position position = readPosition(in);
     List<Address> voters = Peers.parseList(in.readUTF());
     // Version 0.2.0 ends the message before the abilities, and ignores whatever follows.
-    return new Standing(
+    return new VoterStatus(
         nonce,
         term,
         position,

@@ -29,11 +29,11 @@ class HeldTokensTest {
 
   @Test
   void aTokenIsHonouredForOneProcessHoweverOftenThatAsks() {
-    tokens.onRequest(OTHER, Wire.Ask.STANDING);
+    tokens.onRequest(OTHER, Wire.Ask.STATUS);
     tokens.onRequest(OTHER, appendOf(100));
 
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
-    tokens.onRequest(OWNER, Wire.Ask.STANDING);
+    tokens.onRequest(OWNER, Wire.Ask.STATUS);
     assertThat(tokens.redeem(OWNER, new Wire.Redeem(7, 2), MEMBERS)).isFalse();
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
   }
@@ -48,7 +48,7 @@ class HeldTokensTest {
 
   static Stream<Object> whateverCouldAdmitItsOwnerSpendsIt() {
     return Stream.of(
-        Wire.Ask.STANDING,
+        Wire.Ask.STATUS,
         Wire.Ask.BARRIER,
         appendOf(OwnEntry.barrier().remaining()),
         InstallSnapshotRequest.getDefaultInstance());

@@ -122,8 +122,8 @@ abstract class PlayedVotersTestBase {
       } else if (request == Wire.Ask.BARRIER) {
         reply.accept(barrier);
       } else {
-        Standing standing =
-            new Standing(
+        VoterStatus status =
+            new VoterStatus(
                 nonce.getAsLong(),
                 term,
                 position,
@@ -133,7 +133,7 @@ abstract class PlayedVotersTestBase {
                 barrier != null,
                 Abilities.UNREPORTED,
                 Peers.majorityOf(everyone()));
-        reply.accept(up ? standing : Wire.refusal("down"));
+        reply.accept(up ? status : Wire.refusal("down"));
         asked.release();
       }
     }
@@ -213,7 +213,7 @@ abstract class PlayedVotersTestBase {
       CompletableFuture<Object> answer = new CompletableFuture<>();
       links.call(
           self,
-          Transport.Lane.CONTROL,
+          Transport.Channel.CONTROL,
           request,
           SECONDS.toMillis(PATIENCE_SECONDS),
           answer::complete);

@@ -32,11 +32,11 @@ class RestartRulesTest {
   void configuredVotersAreAskedIfAMinorityCouldHideAChange(
       String configured, String logged, String outgoing, String emptied, String unheard) {
     Membership members = new Membership(voters(logged), voters(outgoing));
-    Map<Address, Standing> answers = new HashMap<>();
+    Map<Address, VoterStatus> answers = new HashMap<>();
     for (Address voter : members.everyone()) {
       answers.put(
           voter,
-          new Standing(
+          new VoterStatus(
               1,
               2,
               new Position(2, 9),

@@ -30,7 +30,8 @@ class SteeringTest extends PlayedVotersTestBase {
     await(() -> {
       try (Transport links = first.newLinks()) {
         first.isFollowed(1, links);
-        second.transport.tell(self, Transport.Lane.CONTROL, new Wire.LeaderLost(1, Position.NONE));
+        second.transport.tell(
+            self, Transport.Channel.CONTROL, new Wire.LeaderLost(1, Position.NONE));
       }
       return second.requests.stream().anyMatch(asked -> isVote(asked.request(), false));
     });

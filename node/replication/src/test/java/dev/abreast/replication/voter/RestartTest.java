@@ -14,9 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -227,24 +224,24 @@ class RestartTest extends VotersTestBase {
     Map<Node, Path> oldDisks = new HashMap<>();
 
     try (SteadyWriter writer = new SteadyWriter(voters)) {
-    for (int i = Integer.getInteger("abreast.restarts", 5); i > 0 && writer.isRunning(); i--) {
-      List<Node> shuffled = new ArrayList<>(voters.all());
-      Collections.shuffle(shuffled, random);
-      List<Node> stopped = shuffled.subList(0, 1 + random.nextInt(count));
-      for (Node node : stopped) {
-        node.stop();
-      }
-      for (Node node : stopped.subList(0, Math.min(stopped.size(), count / 2))) {
-        Path older = oldDisks.put(node, node.saveDisk());
-        if (older == null || random.nextInt(3) == 0) {
-          node.wipe();
-        } else {
-          node.restoreDisk(older);
+      for (int i = Integer.getInteger("abreast.restarts", 5); i > 0 && writer.isRunning(); i--) {
+        List<Node> shuffled = new ArrayList<>(voters.all());
+        Collections.shuffle(shuffled, random);
+        List<Node> stopped = shuffled.subList(0, 1 + random.nextInt(count));
+        for (Node node : stopped) {
+          node.stop();
         }
+        for (Node node : stopped.subList(0, Math.min(stopped.size(), count / 2))) {
+          Path older = oldDisks.put(node, node.saveDisk());
+          if (older == null || random.nextInt(3) == 0) {
+            node.wipe();
+          } else {
+            node.restoreDisk(older);
+          }
+        }
+        voters.startAll();
+        voters.awaitAll(writer.acknowledged() + 20);
       }
-      voters.startAll();
-      voters.awaitAll(writer.acknowledged() + 20);
-    }
     }
   }
 

@@ -14,7 +14,7 @@ import java.util.List;
  * @param leads whether it is the leader
  * @param quorum the fewest of those voters that can have committed a change that it has missed
  */
-record Standing(
+record VoterStatus(
     long nonce,
     long term,
     Position position,
