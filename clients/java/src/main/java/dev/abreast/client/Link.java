@@ -206,7 +206,7 @@ final class Link {
     // In a storm of connections a healthy node may be slow to greet, so patience grows with
     // silences.
     int patience = Math.min(1 + silences / nodes.size(), MOST_HELLO_PATIENCE);
-    current = new Connection(node, SILENCE_MILLIS * patience);
+    current = new Connection(environment, this, node, SILENCE_MILLIS * patience);
   }
 
   private void present(String token) {
@@ -300,7 +300,7 @@ final class Link {
       settle(connection, hello);
     } else {
       spare = connection;
-      current = new Connection(home, SPREAD_MILLIS);
+      current = new Connection(environment, this, home, SPREAD_MILLIS);
     }
   }
 
@@ -318,95 +318,50 @@ final class Link {
     }
   }
 
-  /** One socket, from dialling to closing. Events of one that has been left are ignored. */
-  private final class Connection implements Environment.SocketListener {
-    final URI node;
-    final Environment.Socket socket;
-    boolean isOpen;
-    boolean hasSentToken;
-    Response.@Nullable Hello hello;
-    private Environment.Timer watchdog = Environment.Timer.NONE;
-    private long heardAtMillis = environment.monotonicMillis();
-    private @Nullable Long firstPartAtMillis;
-
-    Connection(URI node, long helloMillis) {
-      this.node = node;
-      socket = environment.open(node, this);
-      watchSilence(helloMillis);
+  void onOpen(Connection connection) {
+    String token = tokens == null ? null : tokens.current();
+    if (connection == current && token != null) {
+      present(token);
     }
+  }
 
-    void watchSilence(long limitMillis) {
-      watchdog.cancel();
-      long leftMillis = heardAtMillis + limitMillis - environment.monotonicMillis();
-      if (leftMillis > 0) {
-        watchdog = environment.schedule(leftMillis, () -> watchSilence(limitMillis));
-        return;
-      }
-      silences++;
-      if (hello == null && isOpen && tokens == null) {
-        end("sent no greeting in " + limitMillis + " ms; it may want a token");
-      } else {
-        end("was silent for " + limitMillis + " ms");
-      }
+  void onSlowMessage(Connection connection, long millis) {
+    if (connection == current && connection.hello != null) {
+      listener.onSlowMessage(millis);
     }
+  }
 
-    void close() {
-      watchdog.cancel();
-      socket.close();
+  /** The messages of a connection that has been left are ignored. */
+  void onMessage(Connection connection, byte[] message) {
+    if (connection != current) {
+      return;
     }
-
-    @Override
-    public void onOpen() {
-      isOpen = true;
-      String token = tokens == null ? null : tokens.current();
-      if (this == current && token != null) {
-        present(token);
-      }
+    try {
+      receive(connection, ResponseJson.decode(message, 0, message.length));
+    } catch (ProtocolViolation e) {
+      LOG.log(
+          System.Logger.Level.WARNING, connection.node + " broke the protocol: " + e.getMessage());
+      onEnd(connection, "broke the protocol: " + e.getMessage());
     }
+  }
 
-    @Override
-    public void onProgress() {
-      heardAtMillis = environment.monotonicMillis();
-      if (firstPartAtMillis == null) {
-        firstPartAtMillis = heardAtMillis;
-      }
-      onBacklog(heardAtMillis - firstPartAtMillis);
-    }
+  void onSilence(Connection connection, long millis) {
+    silences++;
+    boolean mayWantToken = connection.hello == null && connection.isOpen && tokens == null;
+    onEnd(
+        connection,
+        mayWantToken
+            ? "sent no greeting in " + millis + " ms; it may want a token"
+            : "was silent for " + millis + " ms");
+  }
 
-    @Override
-    public void onBacklog(long millis) {
-      if (this == current && hello != null) {
-        listener.onSlowMessage(millis);
-      }
-    }
-
-    @Override
-    public void onMessage(byte[] message) {
-      onProgress();
-      firstPartAtMillis = null;
-      if (this != current) {
-        return;
-      }
-      try {
-        receive(this, ResponseJson.decode(message, 0, message.length));
-      } catch (ProtocolViolation e) {
-        LOG.log(System.Logger.Level.WARNING, node + " broke the protocol: " + e.getMessage());
-        onClose("broke the protocol: " + e.getMessage());
-      }
-    }
-
-    @Override
-    public void onClose(String reason) {
-      heardAtMillis = environment.monotonicMillis();
-      end(reason);
-    }
-
-    private void end(String reason) {
-      if (this == current) {
-        move(reason, 0, null, hello == null ? null : new Loss(hello.node(), heardAtMillis), false);
-      } else if (this == spare) {
-        dropSpare();
-      }
+  void onEnd(Connection connection, String reason) {
+    if (connection == current) {
+      Response.Hello hello = connection.hello;
+      Loss loss = hello == null ? null : new Loss(hello.node(), connection.heardAtMillis);
+      move(reason, 0, null, loss, false);
+    } else if (connection == spare) {
+      dropSpare();
     }
   }
 }

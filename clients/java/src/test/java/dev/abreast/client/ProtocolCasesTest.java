@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -144,6 +149,13 @@ class ProtocolCasesTest {
         case "pause" -> groups.get(subject).pause();
         case "resume" -> groups.get(subject).resume();
         case "close" -> client.close();
+        case "bulk" -> {
+          Change put = new Change.Put(new VertexId("T", 1), Update.NONE);
+          var changes = Collections.nCopies(((Long) step.get("changes")).intValue(), put);
+          var revision = new Response.Revision((Long) step.get("revision"), 1, changes);
+          var changed = new Response.Changed((Long) bound(subject), List.of(revision));
+          world.socket().listener.onMessage(ResponseJson.encode(changed));
+        }
         case "part" -> world.socket().listener.onProgress();
         case "sync" ->
             outcomes.put(subject, groups.get(step.get("group")).sync((Long) step.get("min")));

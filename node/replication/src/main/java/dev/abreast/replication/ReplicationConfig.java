@@ -5,6 +5,7 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * What a node needs to take its place in a cluster.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param listen the client address that it binds; peers are served on the next two ports
  * @param advertise the client address that others know it by
  * @param voters the voters' advertised addresses; this node is a voter if it is among them
+ * @param clockMillis the time of day that it stamps on revisions while it leads
  */
 public record ReplicationConfig(
     String name,
@@ -23,4 +25,5 @@ public record ReplicationConfig(
     Address advertise,
     List<Address> voters,
     PeerSecurity security,
-    GraphOptions graphOptions) {}
+    GraphOptions graphOptions,
+    LongSupplier clockMillis) {}

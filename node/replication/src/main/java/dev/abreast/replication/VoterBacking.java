@@ -39,7 +39,8 @@ final class VoterBacking implements Backing, Consensus {
     feed = new VoterFeed(new SocketEnvironment(network), host, options, this);
     RaftConfig raft =
         new RaftConfig(
-            config.advertise(), config.listen(), config.voters(), folder, config.security());
+                config.advertise(), config.listen(), config.voters(), folder, config.security())
+            .withClock(config.clockMillis());
     voter = Voter.start(raft, config.graphOptions(), new Events(host));
   }
 

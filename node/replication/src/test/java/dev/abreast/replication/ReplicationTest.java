@@ -315,7 +315,8 @@ class ReplicationTest {
             address,
             voters,
             PeerSecurity.none(),
-            GraphOptions.DEFAULT);
+            GraphOptions.DEFAULT,
+            System::currentTimeMillis);
     nodes.put(address, Replication.start(config, new Deaf()));
     return nodes.get(address);
   }

@@ -79,7 +79,10 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> commit(Route.Body body) {
-    Commit commit = RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge());
+    return apply(RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge()));
+  }
+
+  CompletableFuture<Reply> apply(Commit commit) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     backend.commit(
         CommitCodec.encode(commit),

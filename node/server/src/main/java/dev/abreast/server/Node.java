@@ -5,6 +5,7 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.ReplicationConfig;
+import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.server.access.Gate;
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,11 @@ public final class Node implements AutoCloseable {
 
   /** Opens the data folder and the ports, and returns. Catching up goes on in the background. */
   public Node(NodeConfig config) throws IOException {
+    this(config, System::currentTimeMillis);
+  }
+
+  /** The same, with this time of day. Clients may set a {@link SettableClock}. */
+  public Node(NodeConfig config, LongSupplier clockMillis) throws IOException {
     Secret secret = config.secret();
     boolean isLocal = InetAddress.getByName(config.listen().host()).isLoopbackAddress();
     if (secret == null && !isLocal) {
@@ -66,9 +74,10 @@ public final class Node implements AutoCloseable {
                 config.advertise(),
                 config.voters(),
                 peerSecurity(config),
-                config.history()),
+                config.history(),
+                clockMillis),
             coupling);
-    LiveEngine engine = coupling.startEngine(replication, threads.host());
+    LiveEngine engine = coupling.startEngine(replication, threads.host(clockMillis));
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     Capacity capacity = new Capacity();
@@ -86,10 +95,12 @@ public final class Node implements AutoCloseable {
             traffic,
             threads.background(engine.context.work));
     port = new ClientPort(backend, threads.socketThreads());
-    port.listen(
-        config.listen(),
-        clientTls,
-        new Endpoints(backend, new Metrics(backend, registry)).routes());
+    var endpoints = new Endpoints(backend, new Metrics(backend, registry));
+    var routes = new ArrayList<>(endpoints.routes());
+    if (clockMillis instanceof SettableClock clock) {
+      routes.add(new ClockEndpoint(endpoints, clock).route());
+    }
+    port.listen(config.listen(), clientTls, routes);
     LOG.info(
         "{} serves clients at {}, with its data in {}",
         config.name(),

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** A node's own threads, sized from its cores. They start on first use. */
 final class Threads {
@@ -31,14 +32,14 @@ final class Threads {
     return Math.min(half(), MAX_SOCKET_THREADS);
   }
 
-  Host host() {
+  Host host(LongSupplier wallMillis) {
     return new Host(
         pool("coordinator", 1),
         pool("worker", Math.min(cores, MAX_WORKERS)),
         pool("slow-lane", half()),
         half(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        System::currentTimeMillis);
+        wallMillis);
   }
 
   Background background(WorkMemory account) {

@@ -27,6 +27,7 @@ import picocli.CommandLine.TypeConversionException;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      SandboxCommand.class,
       StatusCommand.class,
       QueryCommand.class,
       WatchCommand.class,

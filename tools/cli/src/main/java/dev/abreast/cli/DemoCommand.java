@@ -139,7 +139,7 @@ final class DemoCommand implements Callable<Integer> {
             state.rows(Panel.LATE_LOADS.memberName()).size());
   }
 
-  private static void delete(Path folder) throws IOException {
+  static void delete(Path folder) throws IOException {
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);

@@ -206,7 +206,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** A node in an unknown state must not answer again, nor run the hook that drains it. */
-  private static void halt(Thread thread, Throwable fault) {
+  static void halt(Thread thread, Throwable fault) {
     try {
       LoggerFactory.getLogger(Node.class)
           .error("Halting, after a fault on the thread {}", thread.getName(), fault);

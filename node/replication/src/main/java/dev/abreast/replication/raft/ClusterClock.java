@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final long TOLERANCE_MILLIS = 10_000;
 
-  private final SlewedClock slewed;
+  private final LongSupplier ownClock;
 
   /** Each voter's clock less our monotonic one, which a jump of our own clock leaves true. */
   private final Map<Address, Long> offsetsMillis = new ConcurrentHashMap<>();
@@ -30,11 +31,14 @@ final class ClusterClock {
   private final AtomicBoolean overruled = new AtomicBoolean();
 
   ClusterClock(LongSupplier ownMillis) {
-    slewed = new SlewedClock(ownMillis, ClusterClock::monotonicMillis);
+    ownClock =
+        ownMillis instanceof SettableClock
+            ? ownMillis
+            : new SlewedClock(ownMillis, ClusterClock::monotonicMillis)::millis;
   }
 
   long ownMillis() {
-    return slewed.millis();
+    return ownClock.getAsLong();
   }
 
   void hear(Address voter, long clockMillis) {

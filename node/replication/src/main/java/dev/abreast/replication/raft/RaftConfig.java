@@ -40,4 +40,8 @@ public record RaftConfig(
         System::currentTimeMillis,
         CheckpointSchedule.LEAST_LOG_BYTES);
   }
+
+  public RaftConfig withClock(LongSupplier clock) {
+    return new RaftConfig(self, listen, voters, folder, security, clock, checkpointLogBytes);
+  }
 }

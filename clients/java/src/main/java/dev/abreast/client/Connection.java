@@ -1,0 +1,82 @@
+package dev.abreast.client;
+
+import dev.abreast.protocol.Response;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** One socket of a link, from dialling to closing, which notices when the node falls silent. */
+final class Connection implements Environment.SocketListener {
+  final URI node;
+  final Environment.Socket socket;
+  boolean isOpen;
+  boolean hasSentToken;
+  Response.@Nullable Hello hello;
+
+  /** When the node last gave a sign of life. Closing the socket is one. */
+  long heardAtMillis;
+
+  private final Environment environment;
+  private final Link link;
+  private Environment.Timer watchdog = Environment.Timer.NONE;
+  private @Nullable Long firstPartAtMillis;
+
+  Connection(Environment environment, Link link, URI node, long helloMillis) {
+    this.environment = environment;
+    this.link = link;
+    this.node = node;
+    heardAtMillis = environment.monotonicMillis();
+    socket = environment.open(node, this);
+    watchSilence(helloMillis);
+  }
+
+  void watchSilence(long limitMillis) {
+    watchdog.cancel();
+    long leftMillis = heardAtMillis + limitMillis - environment.monotonicMillis();
+    if (leftMillis > 0) {
+      watchdog = environment.schedule(leftMillis, () -> watchSilence(limitMillis));
+    } else {
+      link.onSilence(this, limitMillis);
+    }
+  }
+
+  void close() {
+    watchdog.cancel();
+    socket.close();
+  }
+
+  @Override
+  public void onOpen() {
+    isOpen = true;
+    link.onOpen(this);
+  }
+
+  @Override
+  public void onProgress() {
+    heardAtMillis = environment.monotonicMillis();
+    if (firstPartAtMillis == null) {
+      firstPartAtMillis = heardAtMillis;
+    }
+    link.onSlowMessage(this, heardAtMillis - firstPartAtMillis);
+  }
+
+  @Override
+  public void onBacklog(long millis) {
+    link.onSlowMessage(this, millis);
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    heardAtMillis = environment.monotonicMillis();
+    if (firstPartAtMillis != null) {
+      onProgress();
+      firstPartAtMillis = null;
+    }
+    link.onMessage(this, message);
+  }
+
+  @Override
+  public void onClose(String reason) {
+    heardAtMillis = environment.monotonicMillis();
+    link.onEnd(this, reason);
+  }
+}
