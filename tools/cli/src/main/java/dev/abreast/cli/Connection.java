@@ -127,7 +127,7 @@ final class Connection {
   }
 
   /** A node that wants a token says so at once over HTTP, but on a WebSocket waits for one. */
-  private void requireOpenCluster() throws IOException {
+  private void requireOpenCluster() {
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(1));
     try {
       readAll(exchange(request, urls.subList(0, 1), "/v1/status"));
@@ -137,6 +137,8 @@ final class Connection {
         throw new AbreastException(
             e.code(), "this cluster needs a token: set ABREAST_TOKEN; see 'abreast token --help'");
       }
+    } catch (IOException e) {
+      // So is an answer that breaks off, as when its second runs out on a busy machine.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
