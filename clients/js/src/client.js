@@ -95,10 +95,12 @@ export class Client {
    * @param {Members<Name>} members
    * @param {(state: GroupState<Name>) => void} onState
    * @param {ErrorListener} [onError] hears of a faulty query or token; by default that is thrown
+   * @param {{ everyMs?: number }} [options] with `everyMs`, pushes are at least that far apart
    * @returns {Group<Name>}
    */
-  watch(members, onState, onError = report) {
-    const watch = new Watch(this.#session, members, onState, onError);
+  watch(members, onState, onError = report, { everyMs = 0, ...others } = {}) {
+    refuseOthers("watch", others);
+    const watch = new Watch(this.#session, members, onState, onError, everyMs);
     this.#session.add(watch);
     return {
       get state() {

@@ -34,6 +34,7 @@ export class Watch {
   #members;
   #onState;
   #onError;
+  #everyMs;
   /** @type {string | undefined} */
   #fingerprint;
   /** @type {(Waiter & { set: Members, drop: readonly string[] })[]} */
@@ -53,8 +54,10 @@ export class Watch {
    * @param {Members} members
    * @param {(state: GroupState) => void} onState
    * @param {ErrorListener} onError
+   * @param {number} everyMs
    */
-  constructor(session, members, onState, onError) {
+  constructor(session, members, onState, onError, everyMs) {
+    this.#everyMs = everyMs;
     this.#session = session;
     this.#members = copy({ members }).members;
     this.#onState = onState;
@@ -65,7 +68,9 @@ export class Watch {
   attempt() {
     const id = this.#session.newId();
     const resume = { after: this.state?.revision, fingerprint: this.#fingerprint };
-    return [id, encode({ op: "subscribe", id, ...resume, members: this.#members })];
+    const gap =
+      this.#everyMs && this.#session.link.hasFeature("every_ms") ? { every_ms: this.#everyMs } : {};
+    return [id, encode({ op: "subscribe", id, ...resume, ...gap, members: this.#members })];
   }
 
   /** @param {Message} message */
@@ -193,7 +198,8 @@ export class Watch {
     this.#members = next;
     this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
     const { revision, time } = push;
-    const isNews = this.#caughtUp && !modify && Object.keys(push.members ?? {}).length > 0;
+    const isNews =
+      this.#caughtUp && !this.#everyMs && !modify && Object.keys(push.members ?? {}).length > 0;
     const turnsLate = this.#session.delay.onPush(time, isNews);
     if (modify || !this.#modifies[0]) this.suspicion.answered();
     this.#caughtUp = true;

@@ -84,11 +84,11 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   }
 
   const actions = {
-    watch(name, { members }) {
+    watch(name, { members, every_ms }) {
       states.set(name, []);
       const onState = (state) => states.get(name).push(state);
       const given = structuredClone(members);
-      groups.set(name, client.watch(given, onState, failedAs(name)));
+      groups.set(name, client.watch(given, onState, failedAs(name), { everyMs: every_ms }));
       spoil(given);
     },
     query: (name, { members, min }) => track(name, client.query(members, { min })),

@@ -11,6 +11,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -105,8 +106,13 @@ public final class Client implements AutoCloseable {
    * revision again whenever it turns stale or live. Revisions never go back.
    */
   public Group watch(Map<String, Member> members, Consumer<GroupState> listener) {
+    return watch(members, Duration.ZERO, listener);
+  }
+
+  /** The same, with pushes at least {@code every} apart, which may be up to a minute. */
+  public Group watch(Map<String, Member> members, Duration every, Consumer<GroupState> listener) {
     encode(new Request.Subscribe(0, members));
-    return new Group(subscribe(new Watch(session, Parameters.detach(members), listener)));
+    return new Group(subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)));
   }
 
   /**

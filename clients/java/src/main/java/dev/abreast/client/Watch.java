@@ -35,6 +35,7 @@ final class Watch extends Subscription {
 
   private record Sync(long min, CompletableFuture<GroupState> done, Environment.Timer timeout) {}
 
+  private final long everyMillis;
   private final Consumer<GroupState> listener;
   private final ArrayDeque<Modify> modifies = new ArrayDeque<>();
   private final List<Sync> syncs = new ArrayList<>();
@@ -52,9 +53,10 @@ final class Watch extends Subscription {
   private Response.@Nullable Lagging lag;
   private long lagHeardAtMillis;
 
-  Watch(Session session, Map<String, Member> members, Consumer<GroupState> listener) {
+  Watch(Session session, Map<String, Member> members, long everyMillis, Consumer<GroupState> listener) {
     super(session, true);
     this.members = members;
+    this.everyMillis = everyMillis;
     this.listener = listener;
   }
 
@@ -68,7 +70,7 @@ final class Watch extends Subscription {
     GroupState held = state;
     long after = held == null ? Protocol.NONE : held.revision();
     return new Request.Subscribe(
-        id, members, Protocol.NONE, after, fingerprint, Freshness.DEFAULT_WAIT_MILLIS);
+        id, members, Protocol.NONE, after, fingerprint, Freshness.DEFAULT_WAIT_MILLIS, session.link.hasFeature("every_ms") ? everyMillis : 0);
   }
 
   @Override
@@ -118,7 +120,7 @@ final class Watch extends Subscription {
       fingerprint = modify == null ? heldFingerprint : delta.fingerprint();
       hasChanges = !delta.members().isEmpty();
     }
-    boolean isNews = caughtUp && modify == null && hasChanges;
+    boolean isNews = caughtUp && everyMillis == 0 && modify == null && hasChanges;
     boolean turnsLate = session.delay.onPush(push.timeMillis(), isNews);
     if (modify != null || modifies.isEmpty()) {
       markAnswered();

@@ -19,6 +19,7 @@ import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -109,7 +110,7 @@ class ProtocolCasesTest {
         case "watch" -> {
           states.put(subject, new ArrayDeque<>());
           Map<String, Member> given = members(step.get("members"));
-          groups.put(subject, client.watch(given, states.get(subject)::add));
+          groups.put(subject, client.watch(given, Duration.ofMillis((Long) step.getOrDefault("every_ms", 0L)), states.get(subject)::add));
           spoil(given);
           outcomes.put(subject, groups.get(subject).ended());
         }

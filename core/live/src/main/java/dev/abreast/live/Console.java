@@ -59,8 +59,7 @@ public final class Console {
   }
 
   /**
-   * Tells each group that lags so, now. Call it every second and before each {@code alive}: the
-   * lane's own sweep waits behind its pushes, and other messages would make old data look live.
+   * Tells each group that lags so, now. While the lane's own sweep is late, call it every second and before each {@code alive}, or other messages would make old data look live.
    */
   public void checkLag() {
     if (!closed && !groups.isEmpty()) {

@@ -1,15 +1,18 @@
 package dev.abreast.live;
 
+import dev.abreast.live.console.Backlog;
+import dev.abreast.live.console.Holds;
 import dev.abreast.live.console.Subscription;
 import dev.abreast.live.cut.Mailbox;
-import dev.abreast.live.route.Router;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.PushWriter;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -33,11 +36,22 @@ public final class Lane {
   public final LiveEngine engine;
   public final PushWriter writer = new PushWriter();
   public final byte[][] bodies = new byte[Limits.MEMBERS_IN_GROUP][];
+  public final Holds holds = new Holds();
   private final Executor thread;
   private final ArrayDeque<Console> unflushed = new ArrayDeque<>();
   private final List<Set<Subscription>> groups =
       Stream.<Set<Subscription>>generate(ObjectLinkedOpenHashSet::new).limit(SWEEP_PARTS).toList();
   private final AtomicBoolean sweepAsked = new AtomicBoolean();
+  private final long[] sweptMillis = new long[SWEEP_PARTS];
+
+  /** A mailbox is posted again only once it has been emptied, or has failed. */
+  private final Queue<List<Mailbox>> arrivals = new ConcurrentLinkedQueue<>();
+
+  private final Backlog<Subscription> backlog = new Backlog<>();
+  private final List<Subscription> turn = new ArrayList<>();
+  private final AtomicBoolean turnAsked = new AtomicBoolean();
+  private final Runnable takeTurn = this::takeTurn;
+  private final Runnable turnTask = () -> run(takeTurn);
   private volatile boolean hasGroups;
   private long groupsAdded;
   private int sweeps;
@@ -107,21 +121,38 @@ public final class Lane {
     if (!post.isEmpty()) {
       List<Mailbox> filled = post;
       post = new ArrayList<>();
-      execute(() -> deliver(filled));
+      arrivals.add(filled);
+      askForTurn();
     }
   }
 
-  /** Brings the consoles into the processor's cache first, as {@link Router} does its keys. */
-  private void deliver(List<Mailbox> filled) {
-    long read = 0;
-    for (Mailbox mailbox : filled) {
-      read += mailbox.subscription.readAhead();
+  private void askForTurn() {
+    if (!turnAsked.get() && turnAsked.compareAndSet(false, true)) {
+      thread.execute(turnTask);
     }
-    for (Mailbox mailbox : filled) {
-      read += mailbox.subscription.console.isWritable() ? 1 : 0;
+  }
+
+  /** Only one turn is ever queued, so the lane's other tasks never wait for many pushes. */
+  private void takeTurn() {
+    turnAsked.set(false);
+    for (List<Mailbox> filled; (filled = arrivals.poll()) != null; ) {
+      for (Mailbox mailbox : filled) {
+        backlog.add(mailbox.subscription, taskMillis - mailbox.waitingMillis(taskMillis));
+      }
+    }
+    holds.release(taskMillis, group -> backlog.add(group, taskMillis));
+    backlog.takeTurn(POST_SIZE, turn);
+    // Brings the consoles into the processor's cache first, many at a time.
+    long read = 0;
+    for (Subscription group : turn) {
+      read += group.readAhead() + (group.console.isWritable() ? 1 : 0);
     }
     readAhead = read;
-    filled.forEach(mailbox -> mailbox.subscription.deliver());
+    turn.forEach(Subscription::deliver);
+    turn.clear();
+    if (!backlog.isEmpty()) {
+      askForTurn();
+    }
   }
 
   public void sampleFreshness(Mailbox mailbox) {
@@ -147,6 +178,13 @@ public final class Lane {
     }
   }
 
+  /** Whether some group may be overdue a notice of lag, so that {@link Console#checkLag} is needed. */
+  public boolean isSweepLate() {
+    long oldestMillis = sweptMillis[(sweeps + 1) % SWEEP_PARTS];
+    return hasGroups
+        && engine.context.nowMillis() - oldestMillis > (SWEEP_PARTS + 2) * LiveEngine.TIMER_MILLIS;
+  }
+
   private void sweep() {
     sweepAsked.set(false);
     if (engine.isCutOff()) {
@@ -154,8 +192,12 @@ public final class Lane {
       all.forEach(group -> group.fail(Refusals.unavailable()));
       return;
     }
+    if (holds.isAnyOver(taskMillis)) {
+      askForTurn();
+    }
     long revision = engine.context.graph.revision();
     sweeps = (sweeps + 1) % SWEEP_PARTS;
+    sweptMillis[sweeps] = taskMillis;
     // A copy, since a send that fails may close its console.
     for (Subscription group : groups.get(sweeps).toArray(Subscription[]::new)) {
       group.sweep(revision);

@@ -19,6 +19,8 @@ import dev.abreast.protocol.Response.Subscribed;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import dev.abreast.model.Member;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,30 @@ final class ResumeTest {
     assertThat(delta.base()).isEqualTo(held.revision());
     assertThat(delta.members()).containsOnlyKeys("trucks");
     assertThat(((MemberUpdate.Edit) delta.members().get("trucks")).add()).hasSize(1);
+  }
+
+  @Test
+  void aLongLeapLeavesTheLaneAndGoesWholeIfThatIsShorter() {
+    node.commit(trucks(3000, 1));
+    screen.subscribe(1, Map.of("trucks", new Member("MATCH (t:Truck) RETURN t.id, t.fuel")));
+    node.settle();
+    var _ = screen.read();
+    screen.setWritable(false);
+    node.commit(trucks(2900, 2));
+    node.commit(trucks(2900, 3));
+
+    node.slowLane.paused = true;
+    screen.setWritable(true);
+    node.settle();
+    assertThat(screen.read()).isEmpty();
+
+    node.slowLane.paused = false;
+    node.settle();
+    assertThat(screen.readOnly(Delta.class).members().get("trucks")).isInstanceOf(MemberUpdate.Whole.class);
+  }
+
+  private static String[] trucks(int count, int fuel) {
+    return IntStream.range(0, count).mapToObj(id -> truck(id, fuel)).toArray(String[]::new);
   }
 
   @Test

@@ -176,6 +176,31 @@ final class WatchTest {
   }
 
   @Test
+  void aGroupThatAsksForAGapGetsOneMergedPushAfterItAndIsNotToldThatItLags() {
+    Screen calm = node.connect();
+    calm.send(new Request.Subscribe(1, Map.of("fuel", fuelOf(1)), NONE, NONE, null, 2000, 3000));
+    node.settle();
+    assertThat(calm.read()).hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Snapshot.class);
+
+    for (int fuel = 1; fuel <= 29; fuel++) {
+      node.commit(truck(1, fuel));
+      node.pass(100);
+    }
+    assertThat(calm.read()).isEmpty();
+    node.pass(100);
+    assertThat(calm.readOnly(Delta.class).revision()).isEqualTo(node.revision());
+
+    node.commit(truck(1, 30));
+    calm.send(new Request.Sync(1, node.revision()));
+    node.settle();
+    assertThat(calm.readOnly(Delta.class).revision()).isEqualTo(node.revision());
+
+    calm.send(new Request.Modify(1, Map.of("other", fuelOf(2)), List.of()));
+    node.settle();
+    assertThat(calm.readOnly(Delta.class).version()).isEqualTo(1);
+  }
+
+  @Test
   void aBadQueryIsRefusedByItsMembersName() {
     screen.subscribe(8, Map.of("fine", TRUCKS, "typo", BROKEN));
     node.settle();

@@ -34,6 +34,7 @@ public sealed interface Request {
    * @param min the least revision of the first push, or {@link Protocol#NONE}
    * @param after the last revision that the client received, or {@link Protocol#NONE}
    * @param fingerprint the last fingerprint that the client received; only beside {@code after}
+   * @param everyMillis the least gap between pushes
    */
   record Subscribe(
       long id,
@@ -41,8 +42,14 @@ public sealed interface Request {
       long min,
       long after,
       @Nullable String fingerprint,
-      long waitMillis)
+      long waitMillis,
+      long everyMillis)
       implements Request {
+    /** A group that is pushed as soon as it changes. */
+    public Subscribe(long id, Map<String, Member> members, long min, long after, @Nullable String fingerprint, long waitMillis) {
+      this(id, members, min, after, fingerprint, waitMillis, 0);
+    }
+
     /** A new group, as fresh as a read with no minimum. */
     public Subscribe(long id, Map<String, Member> members) {
       this(id, members, Protocol.NONE, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS);

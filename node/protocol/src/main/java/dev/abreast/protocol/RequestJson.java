@@ -158,6 +158,9 @@ public final class RequestJson {
         out.writeStringProperty("fingerprint", subscribe.fingerprint());
       }
       patience(out, subscribe.waitMillis());
+      if (subscribe.everyMillis() != 0) {
+        JsonOutput.field(out, "every_ms", subscribe.everyMillis());
+      }
       members(out, "members", subscribe.members());
     } else if (request instanceof Request.Sync sync) {
       JsonOutput.field(out, "min", sync.min());

@@ -26,7 +26,7 @@ final class RequestReader {
       Map.of(
           "commit", List.of("do", "if", "writer", "seq", "follows", "deadline"),
           "query", List.of("members", "min", "at", "wait_ms"),
-          "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms"),
+          "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
           "modify", List.of("set", "drop"),
           "unsubscribe", List.of(),
@@ -51,6 +51,7 @@ final class RequestReader {
   private long at = Protocol.NONE;
   private long after = Protocol.NONE;
   private long waitMillis = Freshness.DEFAULT_WAIT_MILLIS;
+  private long everyMillis;
   private @Nullable String fingerprint;
   private String token = "";
 
@@ -117,6 +118,12 @@ final class RequestReader {
       case "at" -> at = in.natural();
       case "after" -> after = in.natural();
       case "wait_ms" -> waitMillis = Math.min(in.natural(), Integer.MAX_VALUE);
+      case "every_ms" -> {
+        everyMillis = in.natural();
+        if (everyMillis > Protocol.MOST_EVERY_MILLIS) {
+          throw in.bad("must be at most " + Protocol.MOST_EVERY_MILLIS);
+        }
+      }
       case "fingerprint" -> fingerprint = in.string();
       case "token" -> token = in.string();
       default -> throw in.unknownField(fields());
@@ -144,7 +151,7 @@ final class RequestReader {
         if (fingerprint != null) {
           require("after");
         }
-        yield new Request.Subscribe(id, members, min, after, fingerprint, waitMillis);
+        yield new Request.Subscribe(id, members, min, after, fingerprint, waitMillis, everyMillis);
       }
       case "sync" -> {
         require("min");

@@ -30,6 +30,7 @@ class RequestJsonTest {
       {"op":"query","id":2,"min":3,"wait_ms":5,"members":{"a":{"query":"Q","params":{"p":{"k":[1,null,40.0]}}}}}
       {"op":"query","id":2,"at":0,"members":{}}
       {"op":"subscribe","id":3,"min":1,"after":2,"fingerprint":"f","members":{"b":{"query":"Q"},"a":{"query":"R"}}}
+      {"op":"subscribe","id":3,"every_ms":250,"members":{"a":{"query":"Q"}}}
       {"op":"sync","id":3,"min":7}
       {"op":"modify","id":3,"set":{"a":{"query":"Q"}},"drop":["b"]}
       {"op":"unsubscribe","id":-3}

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /** A node's own threads, sized from its cores. They start on first use. */
 final class Threads {
-  private static final int MAX_SOCKET_THREADS = 4;
+  private static final int FEW_SOCKET_THREADS = 4;
   private static final int MAX_WORKERS = 6;
 
   private final int cores;
@@ -29,7 +29,7 @@ final class Threads {
 
   /** More threads shorten a hot commit, but each ordinary batch then has more of them to wake. */
   int socketThreads() {
-    return Math.min(half(), MAX_SOCKET_THREADS);
+    return Math.max(Math.min(half(), FEW_SOCKET_THREADS), cores / 4);
   }
 
   Host host(LongSupplier wallMillis) {

@@ -126,11 +126,12 @@ final class Cursor {
     return versions == null;
   }
 
-  /** How many rows of members that go whole the push for a cut would have to encode. */
+  /** At most how many rows the push for a cut would have to compare or encode. */
   long rowsToEncode(Cut cut) {
     long rows = 0;
     for (int slot = 0; slot < names.length && cut.revision() > revision; slot++) {
-      rows += versions == null || versions[slot] == null ? cut.versions()[slot].rowsToEncode() : 0;
+      Version held = versions == null ? null : versions[slot];
+      rows += cut.versions()[slot] == held ? 0 : cut.versions()[slot].rowsToEncode(held);
     }
     return rows;
   }

@@ -48,6 +48,11 @@ public final class Subscription {
   private @Nullable Modifies modifies;
   private @Nullable Syncs syncs;
   private @Nullable Notices notices;
+  private Holds.@Nullable Hold hold;
+
+  /** The least gap between pushes that the console asked for. */
+  private long everyMillis;
+
   private long reservedBytes;
   private long pushedMillis;
   private boolean starting = true;
@@ -76,6 +81,7 @@ public final class Subscription {
       fail(Refusals.outOfMemory());
       return;
     }
+    everyMillis = request.everyMillis();
     opening = new Call(failure -> onLane(() -> fail(Refusals.unlessCompacted(failure))), () -> {});
     new Opening(context, lane.engine.reads, request, opening, c -> onLane(() -> opened(c))).start();
   }
@@ -100,6 +106,9 @@ public final class Subscription {
     syncs = syncs == null ? new Syncs() : syncs;
     if (syncs.add(min) && mailbox != null) {
       coordinator.want(mailbox, min);
+      if (hold != null) {
+        deliver();
+      }
     }
   }
 
@@ -135,6 +144,8 @@ public final class Subscription {
     Failure failure = from.failure();
     if (failure != null) {
       fail(failure);
+    } else if (gapEndMillis(at) > lane.nowMillis()) {
+      holdUntil(gapEndMillis(at));
     } else if (!console.isWritable()) {
       console.block(this);
     } else if (longPush == null) {
@@ -151,6 +162,26 @@ public final class Subscription {
     }
   }
 
+  /** When the next push may go. The first, and one that a sync or a modify asks for, may at once. */
+  private long gapEndMillis(Cursor at) {
+    boolean waits = everyMillis > 0 && !starting && syncs == null && !at.isOwedPush();
+    return waits ? pushedMillis + everyMillis : Long.MIN_VALUE;
+  }
+
+  private void holdUntil(long millis) {
+    if (hold == null || hold.untilMillis() != millis) {
+      dropHold();
+      hold = lane.holds.add(this, millis);
+    }
+  }
+
+  private void dropHold() {
+    if (hold != null) {
+      lane.holds.remove(hold);
+      hold = null;
+    }
+  }
+
   private void takeCut(Cursor at, Mailbox from) {
     Cut cut = from.take();
     if (cut == null) {
@@ -160,7 +191,9 @@ public final class Subscription {
       encodeAside(cut, at, from);
       return;
     }
-    lane.sampleFreshness(from);
+    if (everyMillis == 0) {
+      lane.sampleFreshness(from);
+    }
     try {
       at.encode(cut, lane.bodies);
     } catch (AbreastException tooLarge) {
@@ -266,9 +299,11 @@ public final class Subscription {
     if (longPush != null) {
       sinceMillis = Math.min(sinceMillis, longPush.dueSinceMillis);
     }
-    return Math.max(
-        Math.max(from.behindMillis(nowMillis), from.waitingMillis(nowMillis)),
-        nowMillis - sinceMillis);
+    long waitingMillis = Math.max(from.waitingMillis(nowMillis), nowMillis - sinceMillis);
+    if (everyMillis > 0 && !starting) {
+      waitingMillis = Math.min(waitingMillis, nowMillis - pushedMillis - everyMillis);
+    }
+    return Math.max(from.behindMillis(nowMillis), waitingMillis);
   }
 
   private void tellOfLag(long lagMillis) {
@@ -306,6 +341,7 @@ public final class Subscription {
     context.counters.groups.decrementAndGet();
     context.counters.groupsStarting.addAndGet(starting ? -1 : 0);
     noteBehind(false);
+    dropHold();
     release(reservedBytes);
     if (opening != null) {
       var _ = opening.end();

@@ -1,6 +1,7 @@
 package dev.abreast.live.cut;
 
 import dev.abreast.live.budget.EncodedCache;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.MemberUpdate;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Version {
   public static final byte[] UNCHANGED = {};
+
+  /** A member with fewer rows is always edited. A longer one goes whole if that is shorter. */
+  private static final int MANY_ROWS = 64;
 
   public final Result result;
   private final Token token = new Token();
@@ -94,9 +98,22 @@ public final class Version {
     return json;
   }
 
-  /** How many rows {@code jsonFrom(null)} has yet to encode. */
-  public int rowsToEncode() {
-    return jsonOf(whole) == null ? result.rowCount() : 0;
+  /** At most how many rows {@link #jsonFrom} would have to look at, or 0 if it is known to be few. */
+  public long rowsToEncode(@Nullable Version base) {
+    if (base == null) {
+      return jsonOf(whole) == null ? result.rowCount() : 0;
+    }
+    if (base == this) {
+      return 0;
+    }
+    Leap leap = lastLeap;
+    EncodedCache.Entry step = stepFromPrevious;
+    // A step that took much work was encoded ahead, though the cache may have dropped it since.
+    boolean isQuick =
+        base.token == previousToken
+            ? step == null || step.json() != null
+            : leap != null && leap.baseToken == base.token && leap.kept.json() != null;
+    return isQuick ? 0 : (long) result.rowCount() + base.result.rowCount();
   }
 
   private byte[] whole() {
@@ -120,11 +137,26 @@ public final class Version {
     if (diff.isEmpty()) {
       return UNCHANGED;
     }
+    if (diff.added().size() == result.rowCount() && result.rowCount() >= MANY_ROWS) {
+      return whole();
+    }
     var inserts = new ArrayList<MemberUpdate.Insert>(diff.added().size());
     for (int i = 0; i < diff.added().size(); i++) {
       inserts.add(new MemberUpdate.Insert(diff.addedAt().getInt(i), diff.added().get(i)));
     }
-    return MemberJson.encode(new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()));
+    byte[] edit = MemberJson.encode(new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()));
+    int edited = diff.removed().size() + inserts.size();
+    boolean isLong = Math.max(result.rowCount(), base.result.rowCount()) >= MANY_ROWS;
+    return isLong && edited >= result.rowCount() / 2 ? shorter(edit) : edit;
+  }
+
+  private byte[] shorter(byte[] edit) {
+    try {
+      byte[] all = whole();
+      return all.length < edit.length ? all : edit;
+    } catch (AbreastException tooLargeWhole) {
+      return edit;
+    }
   }
 
   private EncodedCache.Entry keep(byte[] json) {

@@ -65,7 +65,7 @@ public final class ClientPort implements AutoCloseable {
             threadCount, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
     group.forEach(executor ->
         threads.put(
-            (EventLoop) executor, new SocketThread((EventLoop) executor, backend.engine())));
+            (EventLoop) executor, new SocketThread((EventLoop) executor, backend)));
   }
 
   /** Returns once clients can connect. */

@@ -28,6 +28,7 @@ final class Session {
   private static final int MAX_OPEN_COMMITS = 8192;
   private static final long MAX_OPEN_COMMIT_BYTES = 16 << 20;
   private static final long AUTH_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CALM_MILLIS = 10_000;
   private static final long FULL_RETRY_MILLIS = 1000;
   private static final Failure NO_TOKEN =
       new Failure(ErrorCode.UNAUTHORIZED, "send {\"op\":\"auth\",\"token\":\"...\"} first");
@@ -40,7 +41,7 @@ final class Session {
     /** Flushes after the thread's other queued tasks, so that a run of answers is one write. */
     void flushSoon();
 
-    /** The client has a grant, so it may send long requests. */
+    /** The client has a new grant: it may send long requests, and its timer must see the expiry. */
     void trust();
 
     void close(WebSocketCloseStatus status);
@@ -158,10 +159,10 @@ final class Session {
   void accept(Grant accepted) {
     boolean greeted = grant != null;
     grant = accepted;
+    socket.trust();
     if (greeted) {
       return;
     }
-    socket.trust();
     long revision = backend.replication().status().revision();
     toldEpoch = backend.replication().epoch();
     List<String> others = backend.replication().hints();
@@ -191,8 +192,8 @@ final class Session {
     }
   }
 
-  /** Called at least once a second. */
-  void onTimer(boolean silent) {
+  /** Returns for how many nanoseconds nothing but a silence needs another call. */
+  long onTimer(boolean silent) {
     if (grant == null) {
       if (System.nanoTime() - openedNanos > AUTH_NANOS) {
         fail(
@@ -200,7 +201,9 @@ final class Session {
             WebSocketCloseStatus.POLICY_VIOLATION);
       }
     } else if (!endIfExpired(Protocol.NO_ID)) {
-      console.checkLag();
+      if (thread.lane().isSweepLate()) {
+        console.checkLag();
+      }
       if (backend.replication().epoch() > toldEpoch) {
         toldEpoch = backend.replication().epoch();
         send(ResponseJson.encode(new Response.Alive(toldEpoch)));
@@ -208,6 +211,8 @@ final class Session {
         console.keepAlive();
       }
     }
+    long leftMillis = grant == null ? 0 : grant.expiresMillis() - System.currentTimeMillis();
+    return TimeUnit.MILLISECONDS.toNanos(Math.min(leftMillis, CALM_MILLIS));
   }
 
   private boolean endIfExpired(long id) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * each connection would outlive every young collection, and cost several cache misses to reorder.
  */
 final class Silences {
-  /** Called at least once a second. */
+  /**
+   * Called when a connection has been silent, and otherwise once a second. A visit costs a dozen
+   * cache misses, so one that has said it needs none is left alone, unless the lane's sweep is late
+   * or the cluster's epoch has changed.
+   */
   interface Listener {
-    void onTimer(boolean silent);
+    /** Returns for how many nanoseconds it needs no visit. */
+    long onTimer(boolean silent);
   }
 
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(20);
@@ -26,14 +32,18 @@ final class Silences {
   private static final long MOST_NANOS = MILLISECONDS.toNanos(920);
 
   private final SocketThread thread;
+  private final LongSupplier epoch;
   private final IntArrayList freeSlots = new IntArrayList();
   private @Nullable Listener[] listeners = new Listener[16];
   private long[] silentAtNanos = new long[16];
+  private long[] calmUntilNanos = new long[16];
+  private long seenEpoch;
   private int slots;
   private int phase;
   private boolean sweeping;
 
-  Silences(SocketThread thread) {
+  Silences(SocketThread thread, LongSupplier epoch) {
+    this.epoch = epoch;
     this.thread = thread;
   }
 
@@ -43,8 +53,10 @@ final class Silences {
     if (slot == listeners.length) {
       listeners = Arrays.copyOf(listeners, slot * 2);
       silentAtNanos = Arrays.copyOf(silentAtNanos, slot * 2);
+      calmUntilNanos = Arrays.copyOf(calmUntilNanos, slot * 2);
     }
     listeners[slot] = listener;
+    visitSoon(slot);
     spoke(slot);
     if (!sweeping) {
       sweepLater();
@@ -57,6 +69,10 @@ final class Silences {
     freeSlots.add(slot);
   }
 
+  void visitSoon(int slot) {
+    calmUntilNanos[slot] = System.nanoTime();
+  }
+
   void spoke(int slot) {
     silentAtNanos[slot] =
         System.nanoTime() + ThreadLocalRandom.current().nextLong(LEAST_NANOS, MOST_NANOS);
@@ -65,14 +81,21 @@ final class Silences {
   private void sweep() {
     long now = System.nanoTime();
     phase = (phase + 1) % SWEEPS_A_CALL;
+    if (epoch.getAsLong() != seenEpoch) {
+      seenEpoch = epoch.getAsLong();
+      Arrays.fill(calmUntilNanos, now);
+    }
+    boolean visitAll = thread.lane().isSweepLate();
     for (int slot = 0; slot < slots; slot++) {
+      boolean due = slot % SWEEPS_A_CALL == phase && (visitAll || now - calmUntilNanos[slot] >= 0);
       boolean silent = now - silentAtNanos[slot] >= 0;
       Listener listener = listeners[slot];
-      if (listener != null && (silent || slot % SWEEPS_A_CALL == phase)) {
+      if (listener != null && (silent || due)) {
         if (silent) {
           spoke(slot);
         }
-        listener.onTimer(silent);
+        long calmNanos = listener.onTimer(silent);
+        calmUntilNanos[slot] = now + calmNanos;
       }
     }
     sweepLater();

@@ -143,7 +143,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     outlet =
         new SocketOutlet(
             encoder,
-            thread.silences(),
+            thread,
             timerSlot,
             backend.traffic().answers,
             inParts,
@@ -226,7 +226,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   public void resume() {
     while (!waiting.isEmpty()
-        && (closing || (!busy && session.hasRoom() && channel.isWritable()))) {
+        && (closing || (!busy && session.hasRoom() && outlet.socketHasRoom()))) {
       WebSocketFrame frame = waiting.remove();
       try {
         take(frame);
@@ -245,6 +245,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   public void trust() {
     intake.onLongRequest(null);
+    thread.silences().visitSoon(timerSlot);
     backend.traffic().seats.admit(channel);
   }
 
@@ -292,9 +293,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     }
     switch (frame) {
       case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE);
-      case PingWebSocketFrame ping -> {
-        var _ = channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
-      }
+      case PingWebSocketFrame ping -> outlet.sendPong(ping.content());
       default -> decode(frame.content());
     }
   }
@@ -325,9 +324,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
             });
   }
 
-  private void onTimer(boolean silent) {
-    if (!closing) {
-      session.onTimer(silent && channel.isWritable());
-    }
+  private long onTimer(boolean silent) {
+    return closing ? 0 : session.onTimer(silent && outlet.socketHasRoom());
   }
 }

@@ -5,15 +5,23 @@ import dev.abreast.protocol.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames messages straight into one buffer, so that a run of them costs one write. Only the
- * connection's socket thread calls it.
+ * Frames messages straight into one buffer, so that a run of them costs one write. While Netty holds
+ * nothing of the connection's, that write goes straight to the socket, and touches none of the
+ * channel's many objects. Only the connection's socket thread calls it.
  */
 final class SocketOutlet implements Outlet {
   private static final int FINAL_TEXT_FRAME = 0x81;
   private static final int PING_FRAME = 0x89;
+  private static final int PONG_FRAME = 0x8a;
 
   /** Room for a frame's header and a ping. */
   private static final int FRAMING_BYTES = 12 + Receipts.PING_BYTES;
@@ -22,12 +30,19 @@ final class SocketOutlet implements Outlet {
 
   private final Channel channel;
   private final ChannelHandlerContext encoder;
-  private final Silences silences;
+  private final SocketThread thread;
   private final int timerSlot;
   private final Allowance allowance;
   private final Runnable onNoRoom;
   private final boolean inParts;
   private final Receipts receipts = new Receipts(System.nanoTime());
+
+  /** Null under TLS, where every byte must pass through the pipeline. */
+  private final @Nullable Socket socket;
+
+  /** Whether Netty may hold bytes, which nothing may overtake. The first are the handshake's. */
+  private boolean queued = true;
+
   private @Nullable ByteBuf gathered;
   private boolean unflushed;
   private boolean ended;
@@ -40,14 +55,16 @@ final class SocketOutlet implements Outlet {
    */
   SocketOutlet(
       ChannelHandlerContext encoder,
-      Silences silences,
+      SocketThread thread,
       int timerSlot,
       Allowance allowance,
       boolean inParts,
       Runnable onNoRoom) {
     this.channel = encoder.channel();
     this.encoder = encoder;
-    this.silences = silences;
+    this.thread = thread;
+    boolean isPlain = channel.pipeline().get(SslHandler.class) == null;
+    socket = isPlain ? (Socket) ((UnixChannel) channel).fd() : null;
     this.timerSlot = timerSlot;
     this.allowance = allowance;
     this.inParts = inParts;
@@ -56,7 +73,19 @@ final class SocketOutlet implements Outlet {
 
   @Override
   public boolean isWritable() {
-    return !ended && receipts.hasRoom() && channel.isWritable();
+    return !ended && receipts.hasRoom() && socketHasRoom();
+  }
+
+  /** Whether the connection takes more, whatever the client has received. */
+  boolean socketHasRoom() {
+    return !queued || channel.isWritable();
+  }
+
+  void sendPong(ByteBuf payload) {
+    if (!ended) {
+      frames(0).writeByte(PONG_FRAME).writeByte(payload.readableBytes()).writeBytes(payload);
+      flush();
+    }
   }
 
   @Override
@@ -92,18 +121,13 @@ final class SocketOutlet implements Outlet {
     handOver();
     ByteBuf frame = gather(bytes, offset, length);
     gathered = null;
+    queued = true;
     var _ = encoder.write(frame).addListener(_ -> share.release());
   }
 
   private ByteBuf gather(byte[] bytes, int offset, int length) {
     boolean split = inParts && length > Protocol.PART_BYTES;
-    ByteBuf frames = gathered;
-    if (frames == null) {
-      int framing =
-          split ? FRAMING_BYTES * (2 + length / (Protocol.PART_BYTES / 2)) : FRAMING_BYTES;
-      frames = gathered = channel.alloc().ioBuffer(framing + length);
-    }
-    unflushed = true;
+    ByteBuf frames = frames(length + (split ? length / (Protocol.PART_BYTES / 2) * FRAMING_BYTES : 0));
     if (split) {
       writeParts(frames, bytes, offset, offset + length);
     } else {
@@ -111,6 +135,14 @@ final class SocketOutlet implements Outlet {
       count(frames, length);
     }
     return frames;
+  }
+
+  private ByteBuf frames(int moreBytes) {
+    unflushed = true;
+    if (gathered == null) {
+      gathered = thread.buffers().take(2 * FRAMING_BYTES + moreBytes);
+    }
+    return gathered;
   }
 
   /** A browser shows nothing of a message until it is whole, and would take that for silence. */
@@ -150,10 +182,41 @@ final class SocketOutlet implements Outlet {
   public void flush() {
     if (unflushed) {
       unflushed = false;
-      silences.spoke(timerSlot);
-      handOver();
-      encoder.flush();
+      thread.silences().spoke(timerSlot);
+      if (!writeStraight()) {
+        handOver();
+        encoder.flush();
+      }
     }
+  }
+
+  /** Says whether all went. Netty gets the rest, and meets any error again and closes. */
+  private boolean writeStraight() {
+    ByteBuf frames = gathered;
+    // A closed descriptor's number may already be another connection's.
+    if (frames == null || socket == null || !socket.isOpen() || nettyHoldsBytes()) {
+      return false;
+    }
+    try {
+      ByteBuffer bytes = frames.internalNioBuffer(0, frames.writerIndex());
+      frames.skipBytes(socket.send(bytes, bytes.position(), bytes.limit()));
+    } catch (IOException lost) {
+      return false;
+    }
+    if (frames.isReadable()) {
+      return false;
+    }
+    gathered = null;
+    thread.buffers().giveBack(frames);
+    return true;
+  }
+
+  private boolean nettyHoldsBytes() {
+    if (queued) {
+      ChannelOutboundBuffer held = channel.unsafe().outboundBuffer();
+      queued = held == null || held.totalPendingWriteBytes() > 0;
+    }
+    return queued;
   }
 
   /** Writes what was queued, and drops whatever is sent later: no message may follow a close. */
@@ -167,7 +230,8 @@ final class SocketOutlet implements Outlet {
     ByteBuf frames = gathered;
     if (frames != null) {
       gathered = null;
-      var _ = encoder.write(frames, encoder.voidPromise());
+      queued = true;
+      var _ = encoder.write(thread.buffers().fit(frames), encoder.voidPromise());
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.abreast.server.port;
 
 import dev.abreast.live.Lane;
-import dev.abreast.live.LiveEngine;
 import dev.abreast.replication.peer.Fatal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -28,16 +27,22 @@ final class SocketThread implements Executor {
   private final EventLoop loop;
   private final Lane lane;
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
-  private final Silences silences = new Silences(this);
+  private final Silences silences;
+  private final Buffers buffers = new Buffers();
   private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
 
-  SocketThread(EventLoop loop, LiveEngine engine) {
+  SocketThread(EventLoop loop, Backend backend) {
     this.loop = loop;
-    this.lane = engine.lane(new LaneTasks(this));
+    this.lane = backend.engine().lane(new LaneTasks(this));
+    this.silences = new Silences(this, backend.replication()::epoch);
   }
 
   Lane lane() {
     return lane;
+  }
+
+  Buffers buffers() {
+    return buffers;
   }
 
   Silences silences() {

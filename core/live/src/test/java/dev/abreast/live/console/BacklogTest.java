@@ -1,0 +1,49 @@
+package dev.abreast.live.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class BacklogTest {
+  private final Backlog<String> backlog = new Backlog<>();
+  private final List<String> sent = new ArrayList<>();
+
+  @Test
+  void aSmallCommitsPushesPassAHotOnes() {
+    Collections.nCopies(5000, "hot").forEach(push -> backlog.add(push, 1));
+    backlog.add("small", 2);
+    Collections.nCopies(5000, "hot").forEach(push -> backlog.add(push, 1));
+
+    takeTurn();
+    takeTurn();
+    assertThat(sent).contains("small");
+
+    while (!backlog.isEmpty()) {
+      takeTurn();
+    }
+    assertThat(sent).hasSize(10_001);
+  }
+
+  @Test
+  void aHotCommitGetsHalfOfALaneThatSmallOnesWouldFill() {
+    Collections.nCopies(5000, "hot").forEach(push -> backlog.add(push, 0));
+    for (long millis = 1; millis <= 100; millis++) {
+      for (int i = 0; i < 40; i++) {
+        backlog.add("small", millis);
+      }
+      takeTurn();
+    }
+
+    assertThat(Collections.frequency(sent, "hot")).isEqualTo(sent.size() / 2);
+  }
+
+  private void takeTurn() {
+    var turn = new ArrayList<String>();
+    backlog.takeTurn(32, turn);
+    assertThat(turn).isNotEmpty();
+    sent.addAll(turn);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.abreast.server.port;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+
+/**
+ * The buffers in which one socket thread's messages wait for their flush. Most come back within
+ * microseconds, so the same few stay in the processor's cache.
+ */
+final class Buffers {
+  private static final int BYTES = 4 << 10;
+  private static final int MOST_SPARE = 64;
+
+  private final ArrayDeque<ByteBuf> spare = new ArrayDeque<>();
+
+  ByteBuf take(int leastBytes) {
+    return leastBytes <= BYTES && !spare.isEmpty()
+        ? spare.pop()
+        : ByteBufAllocator.DEFAULT.directBuffer(Math.max(BYTES, leastBytes));
+  }
+
+  void giveBack(ByteBuf buffer) {
+    if (buffer.capacity() == BYTES && spare.size() < MOST_SPARE) {
+      spare.push(buffer.clear());
+    } else {
+      buffer.release();
+    }
+  }
+
+  /** The same bytes, in a buffer that a stalled connection may keep: one with little spare room. */
+  ByteBuf fit(ByteBuf buffer) {
+    int length = buffer.readableBytes();
+    if (length >= BYTES / 2) {
+      return buffer;
+    }
+    ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(length).writeBytes(buffer);
+    giveBack(buffer);
+    return copy;
+  }
+}
