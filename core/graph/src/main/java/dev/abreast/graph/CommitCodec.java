@@ -21,15 +21,14 @@ import dev.abreast.model.RetryKey;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call it.
+ * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call its static methods, and one thread may reuse an instance.
  *
  * <pre>
  * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards trailer
@@ -80,16 +79,16 @@ public final class CommitCodec {
   public static final int ANY_TO = 2;
   public static final int ANY_KEY = 4;
 
-  private final Object2IntMap<String> namePlaces = new Object2IntOpenHashMap<>(8);
-  private final Object2IntMap<VertexId> vertexPlaces = new Object2IntOpenHashMap<>(4);
+  private Map<String, Integer> namePlaces = new HashMap<>();
   private final Bytes names = new Bytes();
-  private final Bytes vertices = new Bytes();
+  private final Listing vertices = new Listing();
   private final Bytes steps = new Bytes(128);
+  private final Bytes content = new Bytes(0);
+  private final Bytes header = new Bytes();
+  private int changes;
 
   /** The level that the commit needs. Whatever writes a newer feature raises it. */
   private FeatureLevel level = FeatureLevel.ONE;
-
-  private CommitCodec() {}
 
   /**
    * Checks all that can be checked without the data, and encodes.
@@ -97,11 +96,26 @@ public final class CommitCodec {
    * @throws AbreastException {@code bad_request} or {@code too_large}
    */
   public static byte[] encode(Commit commit) {
-    if (commit.changes().size() > Limits.CHANGES_IN_COMMIT) {
+    return new CommitCodec().finish(commit);
+  }
+
+  /** Starts another commit in the same buffers. */
+  public void reset() {
+    namePlaces = new HashMap<>();
+    names.clear();
+    vertices.clear();
+    steps.clear();
+    changes = 0;
+    level = FeatureLevel.ONE;
+  }
+
+  /** Encodes the next change, so that a decoder need not keep it. It throws as {@link #encode} does. */
+  public void add(Change change) {
+    if (++changes > Limits.CHANGES_IN_COMMIT) {
       throw new AbreastException(
           TOO_LARGE, "a commit has at most " + Limits.CHANGES_IN_COMMIT + " changes");
     }
-    return new CommitCodec().write(commit);
+    writeChange(change);
   }
 
   /**
@@ -172,20 +186,20 @@ public final class CommitCodec {
     return envelope.writeLong(-level.number()).writeSized(new byte[3]).writeVarint(0);
   }
 
-  private byte[] write(Commit commit) {
-    steps.writeVarint(commit.changes().size());
-    commit.changes().forEach(this::writeChange);
+  /** Encodes a commit, whose changes follow those that were added. */
+  public byte[] finish(Commit commit) {
+    commit.changes().forEach(this::add);
     int changesLength = steps.length;
     steps.writeVarint(commit.guards().size());
     commit.guards().forEach(this::writeGuard);
 
-    Bytes content = new Bytes(names.length + vertices.length + steps.length + 20);
-    content.writeVarint(namePlaces.size()).write(names);
-    content.writeVarint(vertexPlaces.size()).write(vertices);
+    content.clear().writeVarint(namePlaces.size()).write(names);
+    content.writeVarint(vertices.count()).write(vertices.bytes).writeVarint(changes);
     int bodyLength = content.length + changesLength;
     content.write(steps);
 
-    Bytes header = header(commit, content).writeVarint(bodyLength);
+    writeHeader(commit);
+    header.writeVarint(bodyLength);
     RetryKey key = commit.retryKey();
     if (key != null && key.follows() != RetryKey.UNORDERED) {
       header.data[1] |= (byte) HAS_FOLLOWS;
@@ -200,10 +214,10 @@ public final class CommitCodec {
    * The hash leaves out the deadline and the trailer, which a client may change when it tries
    * again.
    */
-  private static Bytes header(Commit commit, Bytes content) {
+  private void writeHeader(Commit commit) {
     RetryKey key = commit.retryKey();
     boolean hasDeadline = commit.deadlineMillis() != Commit.NO_DEADLINE;
-    Bytes header = new Bytes().writeByte(VERSION);
+    header.clear().writeByte(VERSION);
     header.writeByte((hasDeadline ? HAS_DEADLINE : 0) | (key != null ? HAS_RETRY_KEY : 0));
     if (hasDeadline) {
       header.writeLong(commit.deadlineMillis());
@@ -212,7 +226,6 @@ public final class CommitCodec {
       header.writeSized(utf8(key.writer(), "a writer", Limits.NAME_BYTES));
       header.writeVarint(key.seq()).writeLong(content.hash());
     }
-    return header;
   }
 
   private void writeChange(Change change) {
@@ -333,8 +346,8 @@ public final class CommitCodec {
   }
 
   private int place(String name, String what) {
-    int place = namePlaces.getOrDefault(name, -1);
-    if (place < 0) {
+    Integer place = namePlaces.get(name);
+    if (place == null) {
       place = namePlaces.size();
       namePlaces.put(name, place);
       names.writeSized(utf8(name, what, Limits.NAME_BYTES));
@@ -343,18 +356,13 @@ public final class CommitCodec {
   }
 
   private int place(VertexId vertex) {
-    int place = vertexPlaces.getOrDefault(vertex, -1);
-    if (place < 0) {
-      place = vertexPlaces.size();
-      vertexPlaces.put(vertex, place);
-      vertices.writeVarint(place(vertex.label(), "a label"));
-      if (vertex.id() instanceof String id) {
-        vertices.writeByte(Values.STRING).writeSized(utf8(id, "a vertex id", Limits.ID_BYTES));
-      } else {
-        writeScalar(vertex.id(), "id", vertices);
-      }
+    Bytes out = vertices.bytes.writeVarint(place(vertex.label(), "a label"));
+    if (vertex.id() instanceof String id) {
+      out.writeByte(Values.STRING).writeSized(utf8(id, "a vertex id", Limits.ID_BYTES));
+    } else {
+      writeScalar(vertex.id(), "id", out);
     }
-    return place;
+    return vertices.place();
   }
 
   private static byte[] utf8(String text, String what, int maxBytes) {

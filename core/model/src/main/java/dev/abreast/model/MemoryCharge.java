@@ -7,6 +7,6 @@ public interface MemoryCharge {
   /** For work that is small, or that no client causes. */
   MemoryCharge NONE = bytes -> {};
 
-  /** Throws to stop the work, if it may not have this much more. */
+  /** Throws to stop the work, if it may not have this much more. A negative amount is freed. */
   void add(long bytes);
 }

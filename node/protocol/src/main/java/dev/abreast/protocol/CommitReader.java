@@ -12,7 +12,7 @@ import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -24,24 +24,31 @@ final class CommitReader {
   private CommitReader() {}
 
   static List<Guard> guards(JsonInput in) {
-    return steps(in, CommitReader::guard);
+    var guards = new ArrayList<Guard>();
+    steps(in, () -> guards.add(guard(in)));
+    return guards;
   }
 
-  static List<Change> changes(JsonInput in) {
-    return steps(in, CommitReader::change);
+  /** Hands on each change as it is read. An eighth of its memory stays charged, for its encoding. */
+  static void changes(JsonInput in, Consumer<Change> changes) {
+    steps(
+        in,
+        () -> {
+          long before = in.chargedBytes();
+          changes.accept(change(in));
+          in.refund((in.chargedBytes() - before) / 8 * 7);
+        });
   }
 
-  private static <T> List<T> steps(JsonInput in, Function<JsonInput, T> step) {
+  private static void steps(JsonInput in, Runnable step) {
     in.beginList();
-    var steps = new ArrayList<T>();
-    while (in.nextElement()) {
-      if (steps.size() == Limits.CHANGES_IN_COMMIT) {
+    for (int count = 0; in.nextElement(); count++) {
+      if (count == Limits.CHANGES_IN_COMMIT) {
         throw in.refuse(
             ErrorCode.TOO_LARGE, "is past the limit of " + Limits.CHANGES_IN_COMMIT + " a commit");
       }
-      steps.add(step.apply(in));
+      step.run();
     }
-    return steps;
   }
 
   private static Guard guard(JsonInput in) {

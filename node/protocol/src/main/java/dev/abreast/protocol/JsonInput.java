@@ -50,6 +50,7 @@ final class JsonInput {
 
   private final JsonParser parser;
   private final MemoryCharge charge;
+  private long chargedBytes;
 
   private JsonInput(JsonParser parser, MemoryCharge charge) {
     this.parser = parser;
@@ -112,6 +113,20 @@ final class JsonInput {
         : "%s (line %d, column %d)".formatted(problem, at.getLineNr(), at.getColumnNr());
   }
 
+  private void charge(long bytes) {
+    chargedBytes += bytes;
+    charge.add(bytes);
+  }
+
+  long chargedBytes() {
+    return chargedBytes;
+  }
+
+  /** Some of what was read is no longer kept. */
+  void refund(long bytes) {
+    charge(-bytes);
+  }
+
   JsonToken token() {
     return parser.currentToken();
   }
@@ -145,13 +160,13 @@ final class JsonInput {
 
   /** Moves to a list's next element, if it has one. */
   boolean nextElement() {
-    charge.add(ELEMENT_BYTES);
+    charge(ELEMENT_BYTES);
     return parser.nextToken() != JsonToken.END_ARRAY;
   }
 
   <T extends @Nullable Object> List<T> list(Function<JsonInput, T> element) {
     beginList();
-    charge.add(LIST_BYTES);
+    charge(LIST_BYTES);
     var list = new ArrayList<T>();
     while (nextElement()) {
       list.add(element.apply(this));
@@ -166,16 +181,16 @@ final class JsonInput {
     if (name == null) {
       return Collections.emptyMap();
     }
-    charge.add(ENTRY_BYTES);
+    charge(ENTRY_BYTES);
     Map<String, T> first = Collections.singletonMap(wellFormed(name), value.apply(this));
     if ((name = nextField()) == null) {
       return first;
     }
-    charge.add(MAP_BYTES);
+    charge(MAP_BYTES);
     var map = new LinkedHashMap<String, T>(4);
     map.putAll(first);
     for (; name != null; name = nextField()) {
-      charge.add(ENTRY_BYTES);
+      charge(ENTRY_BYTES);
       int size = map.size();
       map.put(wellFormed(name), value.apply(this));
       once(map.size() > size);
@@ -204,7 +219,7 @@ final class JsonInput {
 
   String string() {
     expect(JsonToken.VALUE_STRING, "a string");
-    charge.add(STRING_BYTES);
+    charge(STRING_BYTES);
     return wellFormed(parser.getString());
   }
 

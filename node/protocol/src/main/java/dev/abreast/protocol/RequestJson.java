@@ -1,6 +1,7 @@
 package dev.abreast.protocol;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
@@ -8,6 +9,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemoryCharge;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -39,14 +41,19 @@ public final class RequestJson {
 
   /** Reads a WebSocket message. Bad input gives a {@link Request.Invalid}, never an exception. */
   public static Request decode(byte[] json, int offset, int length, @Nullable String cluster) {
-    return decode(json, offset, length, cluster, MemoryCharge.NONE);
+    return decode(json, offset, length, cluster, MemoryCharge.NONE, null);
   }
 
-  /** The same, for a message that may be large. */
+  /**
+   * The same, for a message that may be large.
+   *
+   * @param changes if given, takes a commit's changes one at a time, and the commit then has none.
+   *     What it has taken means nothing unless a commit is returned
+   */
   public static Request decode(
-      byte[] json, int offset, int length, @Nullable String cluster, MemoryCharge charge) {
+      byte[] json, int offset, int length, @Nullable String cluster, MemoryCharge charge, @Nullable Consumer<Change> changes) {
     try {
-      return read(null, json, offset, length, cluster, charge);
+      return read(null, json, offset, length, cluster, charge, changes);
     } catch (AbreastException e) {
       return Salvage.refuse(json, offset, length, e.failure());
     }
@@ -58,13 +65,13 @@ public final class RequestJson {
    * @throws AbreastException if it is refused
    */
   public static Commit decodeCommit(byte[] json, int offset, int length, @Nullable String cluster) {
-    return ((Request.Commit) read("commit", json, offset, length, cluster, MemoryCharge.NONE))
+    return ((Request.Commit) read("commit", json, offset, length, cluster, MemoryCharge.NONE, null))
         .commit();
   }
 
-  /** The same, for a body that may be large. */
-  public static Commit decodeCommit(byte[] json, @Nullable String cluster, MemoryCharge charge) {
-    return ((Request.Commit) read("commit", json, 0, json.length, cluster, charge)).commit();
+  /** The same, for a body that may be large. Its changes go to {@code changes}, not into the commit. */
+  public static Commit decodeCommit(byte[] json, @Nullable String cluster, MemoryCharge charge, Consumer<Change> changes) {
+    return ((Request.Commit) read("commit", json, 0, json.length, cluster, charge, changes)).commit();
   }
 
   /**
@@ -74,13 +81,13 @@ public final class RequestJson {
    */
   public static Request.Query decodeQuery(
       byte[] json, int offset, int length, @Nullable String cluster) {
-    return (Request.Query) read("query", json, offset, length, cluster, MemoryCharge.NONE);
+    return (Request.Query) read("query", json, offset, length, cluster, MemoryCharge.NONE, null);
   }
 
   /** The same, for a body that may be large. */
   public static Request.Query decodeQuery(
       byte[] json, @Nullable String cluster, MemoryCharge charge) {
-    return (Request.Query) read("query", json, 0, json.length, cluster, charge);
+    return (Request.Query) read("query", json, 0, json.length, cluster, charge, null);
   }
 
   private static Request read(
@@ -89,14 +96,15 @@ public final class RequestJson {
       int offset,
       int length,
       @Nullable String cluster,
-      MemoryCharge charge) {
+      MemoryCharge charge,
+      @Nullable Consumer<Change> changes) {
     if (length > Limits.REQUEST_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
           "the request has %d bytes, past the limit of %d".formatted(length, Limits.REQUEST_BYTES));
     }
     charge.add((long) TEXT_COPIES * length);
-    var reader = new RequestReader(bodyOp);
+    var reader = new RequestReader(bodyOp, changes);
     Request request =
         JsonInput.read(JsonInput.REQUESTS, json, offset, length, charge, reader::read);
     String named = reader.cluster();

@@ -12,6 +12,7 @@ import dev.abreast.model.RetryKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,12 @@ final class RequestReader {
 
   private final List<String> given = new ArrayList<>();
   private final boolean isBody;
+  private final Consumer<Change> changeSink;
   private @Nullable String op;
   private long id = Protocol.NO_ID;
   private @Nullable String cluster;
   private List<Guard> guards = List.of();
-  private List<Change> changes = List.of();
+  private final List<Change> changes = new ArrayList<>(0);
   private @Nullable String writer;
   private long seq;
   private long follows = RetryKey.UNORDERED;
@@ -55,8 +57,9 @@ final class RequestReader {
   private @Nullable String fingerprint;
   private String token = "";
 
-  /** {@code bodyOp} is the op of an HTTP body, which names none itself; null for a message. */
-  RequestReader(@Nullable String bodyOp) {
+  /** {@code bodyOp} is the op of an HTTP body, which names none itself; null for a message. A commit's changes go to {@code changeSink} if there is one, and otherwise into the commit. */
+  RequestReader(@Nullable String bodyOp, @Nullable Consumer<Change> changeSink) {
+    this.changeSink = changeSink == null ? changes::add : changeSink;
     op = bodyOp;
     isBody = bodyOp != null;
   }
@@ -107,7 +110,7 @@ final class RequestReader {
       }
       case "cluster" -> cluster = in.string();
       case "if" -> guards = CommitReader.guards(in);
-      case "do" -> changes = CommitReader.changes(in);
+      case "do" -> CommitReader.changes(in, changeSink);
       case "writer" -> writer = in.name();
       case "seq" -> seq = in.natural();
       case "follows" -> follows = in.natural();

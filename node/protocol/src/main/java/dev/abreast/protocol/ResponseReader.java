@@ -4,6 +4,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ final class ResponseReader {
   private @Nullable String fingerprint;
   private @Nullable Map<String, MemberUpdate> members;
   private List<Response.Revision> revisions = List.of();
-  private List<Change> changes = List.of();
+  private final List<Change> changes = new ArrayList<>(0);
   private Map<String, @Nullable Object> plans = Map.of();
   private @Nullable String code;
   private @Nullable String request;
@@ -95,7 +96,7 @@ final class ResponseReader {
       case "fingerprint" -> fingerprint = in.string();
       case "members" -> members = in.map(MemberJson::read);
       case "revisions" -> revisions = in.list(ResponseReader::feedRevision);
-      case "do" -> changes = CommitReader.changes(in);
+      case "do" -> CommitReader.changes(in, changes::add);
       case "plans" -> plans = in.<@Nullable Object>map(ValueJson::readResult);
       case "code" -> code = in.string();
       case "request" -> request = in.string();
@@ -108,7 +109,7 @@ final class ResponseReader {
   private static Response.Revision feedRevision(JsonInput in) {
     var fields = new ResponseReader(null);
     fields.readFields(in);
-    return new Response.Revision(fields.revision(), fields.timeMillis, fields.changes);
+    return new Response.Revision(fields.revision(), fields.timeMillis, List.copyOf(fields.changes));
   }
 
   private Response build(String op) {

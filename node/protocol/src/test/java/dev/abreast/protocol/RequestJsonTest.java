@@ -109,7 +109,7 @@ class RequestJsonTest {
           }
         };
 
-    assertThat(RequestJson.decode(json, 0, json.length, "here", tight))
+    assertThat(RequestJson.decode(json, 0, json.length, "here", tight, null))
         .isEqualTo(new Request.Invalid(7, "query", new Failure(ErrorCode.OVERLOADED, "full")));
   }
 

@@ -79,13 +79,19 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> commit(Route.Body body) {
-    return apply(RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge()));
+    var codec = new CommitCodec();
+    Commit rest = RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge(), codec::add);
+    return apply(codec.finish(rest));
   }
 
   CompletableFuture<Reply> apply(Commit commit) {
+    return apply(CommitCodec.encode(commit));
+  }
+
+  private CompletableFuture<Reply> apply(byte[] commit) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     backend.commit(
-        CommitCodec.encode(commit),
+        commit,
         outcome -> {
           reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome), MemoryCharge.NONE));
         });

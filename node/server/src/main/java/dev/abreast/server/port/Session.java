@@ -76,12 +76,13 @@ final class Session {
     feeds = new ChangeFeeds(outlet, backend, thread);
   }
 
-  /** Any thread may call this. */
-  Decoded decode(byte[] json, int length, MemoryCharge charge) {
-    Request request = RequestJson.decode(json, 0, length, cluster, charge);
+  /** Any thread may call this, with a codec that no other is using. */
+  Decoded decode(byte[] json, int length, MemoryCharge charge, CommitCodec codec) {
+    codec.reset();
+    Request request = RequestJson.decode(json, 0, length, cluster, charge, codec::add);
     try {
       return new Decoded(
-          request, request instanceof Request.Commit c ? CommitCodec.encode(c.commit()) : null);
+          request, request instanceof Request.Commit c ? codec.finish(c.commit()) : null);
     } catch (AbreastException e) {
       return new Decoded(new Request.Invalid(request.id(), null, e.failure()), null);
     }

@@ -2,6 +2,7 @@ package dev.abreast.server.port;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -302,7 +303,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     int length = message.readableBytes();
     if (length < Backend.LARGE_REQUEST_BYTES) {
       message.readBytes(thread.scratch(), 0, length);
-      session.handle(session.decode(thread.scratch(), length, MemoryCharge.NONE));
+      session.handle(session.decode(thread.scratch(), length, MemoryCharge.NONE, thread.codec()));
       return;
     }
     byte[] bytes = ByteBufUtil.getBytes(message);
@@ -310,7 +311,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     backend
         .background()
         .decode(
-            charge -> session.decode(bytes, length, charge),
+            charge -> session.decode(bytes, length, charge, new CommitCodec()),
             thread,
             (decoded, problem) -> {
               busy = false;

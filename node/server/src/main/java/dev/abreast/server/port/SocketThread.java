@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.Lane;
 import dev.abreast.replication.peer.Fatal;
 import io.netty.channel.Channel;
@@ -28,6 +29,7 @@ final class SocketThread implements Executor {
   private final Lane lane;
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
   private final Silences silences;
+  private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
   private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
 
@@ -52,6 +54,11 @@ final class SocketThread implements Executor {
   /** The WebSockets that have not been asked to leave, oldest first. */
   SequencedSet<SocketConnection> sockets() {
     return sockets;
+  }
+
+  /** For commits that are not large. */
+  CommitCodec codec() {
+    return codec;
   }
 
   /** Room for one message that is not large. */
