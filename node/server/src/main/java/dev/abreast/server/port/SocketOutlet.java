@@ -45,6 +45,10 @@ final class SocketOutlet implements Outlet {
 
   private @Nullable ByteBuf gathered;
   private boolean unflushed;
+
+  /** Whether that is more than pings and pongs, which break no silence: a browser hides them. */
+  private boolean hasMessage;
+
   private boolean ended;
 
   /**
@@ -97,6 +101,10 @@ final class SocketOutlet implements Outlet {
   boolean onPong(ByteBuf payload) {
     boolean hadRoom = receipts.hasRoom();
     receipts.onPong(payload, System.nanoTime());
+    if (!ended && receipts.isPingDue()) {
+      writePing(frames(0));
+      flush();
+    }
     return !hadRoom && receipts.hasRoom();
   }
 
@@ -132,7 +140,11 @@ final class SocketOutlet implements Outlet {
       writeParts(frames, bytes, offset, offset + length);
     } else {
       writeHeader(frames, length).writeBytes(bytes, offset, length);
-      count(frames, length);
+    }
+    hasMessage = true;
+    receipts.sent(length);
+    if (receipts.isPingDue()) {
+      writePing(frames);
     }
     return frames;
   }
@@ -156,7 +168,6 @@ final class SocketOutlet implements Outlet {
       writeHeader(frames, 1 + end - start)
           .writeByte(end < to ? Protocol.MORE_PARTS : Protocol.LAST_PART)
           .writeBytes(bytes, start, end - start);
-      count(frames, end - start);
     }
   }
 
@@ -171,18 +182,19 @@ final class SocketOutlet implements Outlet {
         : frames.writeByte(127).writeLong(length);
   }
 
-  private void count(ByteBuf frames, int length) {
-    if (receipts.sent(length)) {
-      frames.writeByte(PING_FRAME).writeByte(Receipts.PING_BYTES);
-      receipts.writePing(frames, System.nanoTime());
-    }
+  private void writePing(ByteBuf frames) {
+    frames.writeByte(PING_FRAME).writeByte(Receipts.PING_BYTES);
+    receipts.writePing(frames, System.nanoTime());
   }
 
   @Override
   public void flush() {
     if (unflushed) {
       unflushed = false;
-      thread.silences().spoke(timerSlot);
+      if (hasMessage) {
+        hasMessage = false;
+        thread.silences().spoke(timerSlot);
+      }
       if (!writeStraight()) {
         handOver();
         encoder.flush();

@@ -19,6 +19,7 @@ class ReceiptsTest {
   private double linkFreeMillis;
   private double longestQueueMillis;
   private long sentBytes;
+  private int roundTripMillis;
 
   @Test
   void aSlowLinkIsKeptBusyWithLessThanASecondQueued() {
@@ -45,6 +46,20 @@ class ReceiptsTest {
   }
 
   @Test
+  void aClientWhosePongsWaitGetsFewPingsAndThenItsWindowBack() {
+    send(10_000, 20, 100);
+    pass(100);
+    for (int answer = 0; answer < 100_000; answer++) {
+      send(10_000, 20, 70);
+    }
+    assertThat(pongs).hasSizeLessThan(20);
+    assertThat(receipts.hasRoom()).isFalse();
+
+    pass(2000);
+    assertThat(receipts.hasRoom()).isTrue();
+  }
+
+  @Test
   void aLateAnswerIsADelay() {
     send(100, 20, 100);
     pass(100);
@@ -61,7 +76,7 @@ class ReceiptsTest {
   void pongsThatAnswerNoPingSetNoWindow() {
     send(100, 20, 1_000_000);
     receipts.onPong(Unpooled.EMPTY_BUFFER, 1);
-    receipts.onPong(Unpooled.copyLong(2_000_000, 0), 1);
+    receipts.onPong(Unpooled.copyLong(2_000_000, 1, 0), 1);
 
     assertThat(receipts.hasRoom()).isTrue();
     assertThat(receipts.isAwaiting()).isFalse();
@@ -84,10 +99,16 @@ class ReceiptsTest {
     linkFreeMillis = Math.max(linkFreeMillis, (double) nowMillis) + (double) bytes / bytesInMilli;
     longestQueueMillis = Math.max(longestQueueMillis, linkFreeMillis - (double) nowMillis);
     sentBytes += bytes;
-    if (receipts.sent(bytes)) {
+    receipts.sent(bytes);
+    this.roundTripMillis = roundTripMillis;
+    pingIfDue();
+  }
+
+  private void pingIfDue() {
+    if (receipts.isPingDue()) {
       ByteBuf payload = Unpooled.buffer();
       receipts.writePing(payload, nowMillis * NANOS_IN_MILLI);
-      pongs.add(new Pong((long) linkFreeMillis + roundTripMillis, payload));
+      pongs.add(new Pong(Math.max((long) linkFreeMillis, nowMillis) + roundTripMillis, payload));
     }
   }
 
@@ -96,6 +117,7 @@ class ReceiptsTest {
       nowMillis++;
       while (!pongs.isEmpty() && pongs.element().dueMillis <= nowMillis) {
         receipts.onPong(pongs.remove().payload, nowMillis * NANOS_IN_MILLI);
+        pingIfDue();
       }
     }
   }
