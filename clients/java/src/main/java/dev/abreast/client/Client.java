@@ -112,7 +112,8 @@ public final class Client implements AutoCloseable {
   /** The same, with pushes at least {@code every} apart, which may be up to a minute. */
   public Group watch(Map<String, Member> members, Duration every, Consumer<GroupState> listener) {
     encode(new Request.Subscribe(0, members));
-    return new Group(subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)));
+    return new Group(
+        subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)));
   }
 
   /**

@@ -53,7 +53,11 @@ final class Watch extends Subscription {
   private Response.@Nullable Lagging lag;
   private long lagHeardAtMillis;
 
-  Watch(Session session, Map<String, Member> members, long everyMillis, Consumer<GroupState> listener) {
+  Watch(
+      Session session,
+      Map<String, Member> members,
+      long everyMillis,
+      Consumer<GroupState> listener) {
     super(session, true);
     this.members = members;
     this.everyMillis = everyMillis;
@@ -70,7 +74,13 @@ final class Watch extends Subscription {
     GroupState held = state;
     long after = held == null ? Protocol.NONE : held.revision();
     return new Request.Subscribe(
-        id, members, Protocol.NONE, after, fingerprint, Freshness.DEFAULT_WAIT_MILLIS, session.link.hasFeature("every_ms") ? everyMillis : 0);
+        id,
+        members,
+        Protocol.NONE,
+        after,
+        fingerprint,
+        Freshness.DEFAULT_WAIT_MILLIS,
+        session.link.hasFeature("every_ms") ? everyMillis : 0);
   }
 
   @Override

@@ -110,7 +110,12 @@ class ProtocolCasesTest {
         case "watch" -> {
           states.put(subject, new ArrayDeque<>());
           Map<String, Member> given = members(step.get("members"));
-          groups.put(subject, client.watch(given, Duration.ofMillis((Long) step.getOrDefault("every_ms", 0L)), states.get(subject)::add));
+          groups.put(
+              subject,
+              client.watch(
+                  given,
+                  Duration.ofMillis((Long) step.getOrDefault("every_ms", 0L)),
+                  states.get(subject)::add));
           spoil(given);
           outcomes.put(subject, groups.get(subject).ended());
         }

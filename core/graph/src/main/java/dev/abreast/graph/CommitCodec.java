@@ -28,7 +28,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call its static methods, and one thread may reuse an instance.
+ * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call its
+ * static methods, and one thread may reuse an instance.
  *
  * <pre>
  * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards trailer
@@ -109,7 +110,9 @@ public final class CommitCodec {
     level = FeatureLevel.ONE;
   }
 
-  /** Encodes the next change, so that a decoder need not keep it. It throws as {@link #encode} does. */
+  /**
+   * Encodes the next change, so that a decoder need not keep it. It throws as {@link #encode} does.
+   */
   public void add(Change change) {
     if (++changes > Limits.CHANGES_IN_COMMIT) {
       throw new AbreastException(

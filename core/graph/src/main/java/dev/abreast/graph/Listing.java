@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The vertices of one encoded commit, each listed once. It keeps only their bytes, and
- * hashes them with a key, so a client can't choose ones that collide.
+ * The vertices of one encoded commit, each listed once. It keeps only their bytes, and hashes them
+ * with a key, so a client can't choose ones that collide.
  */
 final class Listing {
   /** Up to this many are compared one by one, which is quicker than hashing. */

@@ -59,7 +59,8 @@ public final class Console {
   }
 
   /**
-   * Tells each group that lags so, now. While the lane's own sweep is late, call it every second and before each {@code alive}, or other messages would make old data look live.
+   * Tells each group that lags so, now. While the lane's own sweep is late, call it every second
+   * and before each {@code alive}, or other messages would make old data look live.
    */
   public void checkLag() {
     if (!closed && !groups.isEmpty()) {

@@ -178,7 +178,9 @@ public final class Lane {
     }
   }
 
-  /** Whether some group may be overdue a notice of lag, so that {@link Console#checkLag} is needed. */
+  /**
+   * Whether some group may be overdue a notice of lag, so that {@link Console#checkLag} is needed.
+   */
   public boolean isSweepLate() {
     long oldestMillis = sweptMillis[(sweeps + 1) % SWEEP_PARTS];
     return hasGroups

@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import dev.abreast.model.Member;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,7 +69,8 @@ final class ResumeTest {
 
     node.slowLane.paused = false;
     node.settle();
-    assertThat(screen.readOnly(Delta.class).members().get("trucks")).isInstanceOf(MemberUpdate.Whole.class);
+    assertThat(screen.readOnly(Delta.class).members().get("trucks"))
+        .isInstanceOf(MemberUpdate.Whole.class);
   }
 
   private static String[] trucks(int count, int fuel) {

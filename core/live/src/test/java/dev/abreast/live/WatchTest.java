@@ -180,7 +180,8 @@ final class WatchTest {
     Screen calm = node.connect();
     calm.send(new Request.Subscribe(1, Map.of("fuel", fuelOf(1)), NONE, NONE, null, 2000, 3000));
     node.settle();
-    assertThat(calm.read()).hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Snapshot.class);
+    assertThat(calm.read())
+        .hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Snapshot.class);
 
     for (int fuel = 1; fuel <= 29; fuel++) {
       node.commit(truck(1, fuel));

@@ -29,7 +29,9 @@ final class CommitReader {
     return guards;
   }
 
-  /** Hands on each change as it is read. An eighth of its memory stays charged, for its encoding. */
+  /**
+   * Hands on each change as it is read. An eighth of its memory stays charged, for its encoding.
+   */
   static void changes(JsonInput in, Consumer<Change> changes) {
     steps(
         in,

@@ -46,7 +46,13 @@ public sealed interface Request {
       long everyMillis)
       implements Request {
     /** A group that is pushed as soon as it changes. */
-    public Subscribe(long id, Map<String, Member> members, long min, long after, @Nullable String fingerprint, long waitMillis) {
+    public Subscribe(
+        long id,
+        Map<String, Member> members,
+        long min,
+        long after,
+        @Nullable String fingerprint,
+        long waitMillis) {
       this(id, members, min, after, fingerprint, waitMillis, 0);
     }
 

@@ -9,8 +9,8 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemoryCharge;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -51,7 +51,12 @@ public final class RequestJson {
    *     What it has taken means nothing unless a commit is returned
    */
   public static Request decode(
-      byte[] json, int offset, int length, @Nullable String cluster, MemoryCharge charge, @Nullable Consumer<Change> changes) {
+      byte[] json,
+      int offset,
+      int length,
+      @Nullable String cluster,
+      MemoryCharge charge,
+      @Nullable Consumer<Change> changes) {
     try {
       return read(null, json, offset, length, cluster, charge, changes);
     } catch (AbreastException e) {
@@ -69,9 +74,13 @@ public final class RequestJson {
         .commit();
   }
 
-  /** The same, for a body that may be large. Its changes go to {@code changes}, not into the commit. */
-  public static Commit decodeCommit(byte[] json, @Nullable String cluster, MemoryCharge charge, Consumer<Change> changes) {
-    return ((Request.Commit) read("commit", json, 0, json.length, cluster, charge, changes)).commit();
+  /**
+   * The same, for a body that may be large. Its changes go to {@code changes}, not into the commit.
+   */
+  public static Commit decodeCommit(
+      byte[] json, @Nullable String cluster, MemoryCharge charge, Consumer<Change> changes) {
+    return ((Request.Commit) read("commit", json, 0, json.length, cluster, charge, changes))
+        .commit();
   }
 
   /**

@@ -57,7 +57,10 @@ final class RequestReader {
   private @Nullable String fingerprint;
   private String token = "";
 
-  /** {@code bodyOp} is the op of an HTTP body, which names none itself; null for a message. A commit's changes go to {@code changeSink} if there is one, and otherwise into the commit. */
+  /**
+   * {@code bodyOp} is the op of an HTTP body, which names none itself; null for a message. A
+   * commit's changes go to {@code changeSink} if there is one, and otherwise into the commit.
+   */
   RequestReader(@Nullable String bodyOp, @Nullable Consumer<Change> changeSink) {
     this.changeSink = changeSink == null ? changes::add : changeSink;
     op = bodyOp;

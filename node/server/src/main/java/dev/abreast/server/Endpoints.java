@@ -80,7 +80,8 @@ final class Endpoints {
 
   private CompletableFuture<Reply> commit(Route.Body body) {
     var codec = new CommitCodec();
-    Commit rest = RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge(), codec::add);
+    Commit rest =
+        RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge(), codec::add);
     return apply(codec.finish(rest));
   }
 

@@ -32,7 +32,9 @@ class StreamedCommitTest {
          'do':[{'set':{'b':[1.5,'x'],'a':null},'add':{'A':1},'put':['A',1]},
                {'link':[['A',1],'T',['B','é'],'k']},{'unlink':[null,'T',['A',1]]}]}
         """;
-    assertThat(HexFormat.of().formatHex(streamed(bytes(json)))).isEqualTo("01020177036eb1122ded9e9c413a0601410161016201540142017a02000302040502c3a903000003020004060c04000000000000f83f0501780103020200000301016b0003050300010101010a0302");
+    assertThat(HexFormat.of().formatHex(streamed(bytes(json))))
+        .isEqualTo(
+            "01020177036eb1122ded9e9c413a0601410161016201540142017a02000302040502c3a903000003020004060c04000000000000f83f0501780103020200000301016b0003050300010101010a0302");
   }
 
   @Test

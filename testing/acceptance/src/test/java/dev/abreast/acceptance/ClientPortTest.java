@@ -144,7 +144,8 @@ class ClientPortTest {
   @Test
   void aMapThatWouldReadAsANumberIsNeverSent() throws Exception {
     String literal = "{\"members\":{\"m\":{\"query\":\"RETURN [{`$double`: '5'}] AS x\"}}}";
-    assertThat(http(VOTER, "/v1/query", literal).body()).contains("unsupported", "$double=5");
+    assertThat(http(VOTER, "/v1/query", literal).body())
+        .contains("unsupported", "one key is $double");
     String members = "\"members\":{\"m\":{\"query\":\"MATCH (o:Odd) RETURN o\"}}}";
     try (Wire client = new Wire(VOTER)) {
       client.expect("hello");

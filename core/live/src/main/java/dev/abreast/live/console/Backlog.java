@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * The pushes that wait for one lane, by when the node learnt of their revisions. A hot commit's are
- * thousands with one time. Turns go alternately to the oldest pushes and to the oldest few, so small
- * commits pass a hot one, and it still gets half of the lane. The lane's thread owns it.
+ * thousands with one time. Turns go alternately to the oldest pushes and to the oldest few, so
+ * small commits pass a hot one, and it still gets half of the lane. The lane's thread owns it.
  */
 public final class Backlog<T> {
   /** More pushes than this with one time are not few. */

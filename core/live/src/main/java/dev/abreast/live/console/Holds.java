@@ -4,7 +4,9 @@ import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** The groups of one lane whose next push waits for the gap that they asked for. Its thread owns it. */
+/**
+ * The groups of one lane whose next push waits for the gap that they asked for. Its thread owns it.
+ */
 public final class Holds {
   record Hold(long untilMillis, long serial, Subscription group) {}
 

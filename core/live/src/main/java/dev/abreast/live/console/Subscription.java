@@ -162,7 +162,9 @@ public final class Subscription {
     }
   }
 
-  /** When the next push may go. The first, and one that a sync or a modify asks for, may at once. */
+  /**
+   * When the next push may go. The first, and one that a sync or a modify asks for, may at once.
+   */
   private long gapEndMillis(Cursor at) {
     boolean waits = everyMillis > 0 && !starting && syncs == null && !at.isOwedPush();
     return waits ? pushedMillis + everyMillis : Long.MIN_VALUE;

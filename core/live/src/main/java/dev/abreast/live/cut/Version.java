@@ -98,7 +98,9 @@ public final class Version {
     return json;
   }
 
-  /** At most how many rows {@link #jsonFrom} would have to look at, or 0 if it is known to be few. */
+  /**
+   * At most how many rows {@link #jsonFrom} would have to look at, or 0 if it is known to be few.
+   */
   public long rowsToEncode(@Nullable Version base) {
     if (base == null) {
       return jsonOf(whole) == null ? result.rowCount() : 0;
@@ -144,7 +146,8 @@ public final class Version {
     for (int i = 0; i < diff.added().size(); i++) {
       inserts.add(new MemberUpdate.Insert(diff.addedAt().getInt(i), diff.added().get(i)));
     }
-    byte[] edit = MemberJson.encode(new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()));
+    byte[] edit =
+        MemberJson.encode(new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()));
     int edited = diff.removed().size() + inserts.size();
     boolean isLong = Math.max(result.rowCount(), base.result.rowCount()) >= MANY_ROWS;
     return isLong && edited >= result.rowCount() / 2 ? shorter(edit) : edit;

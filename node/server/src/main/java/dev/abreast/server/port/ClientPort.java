@@ -64,8 +64,7 @@ public final class ClientPort implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
     group.forEach(executor ->
-        threads.put(
-            (EventLoop) executor, new SocketThread((EventLoop) executor, backend)));
+        threads.put((EventLoop) executor, new SocketThread((EventLoop) executor, backend)));
   }
 
   /** Returns once clients can connect. */

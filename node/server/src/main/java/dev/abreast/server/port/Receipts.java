@@ -58,7 +58,8 @@ final class Receipts {
   boolean isPingDue() {
     double spacingBytes = Math.max(PING_SPACING_BYTES, recentBytes / 8);
     return pings == 0
-        || ((double) (sentBytes - pingedBytes) >= spacingBytes && pings - answeredPings < MOST_UNANSWERED);
+        || ((double) (sentBytes - pingedBytes) >= spacingBytes
+            && pings - answeredPings < MOST_UNANSWERED);
   }
 
   void writePing(ByteBuf payload, long nowNanos) {

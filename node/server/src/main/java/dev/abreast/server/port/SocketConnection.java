@@ -143,12 +143,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     timerSlot = thread.silences().add(this::onTimer);
     outlet =
         new SocketOutlet(
-            encoder,
-            thread,
-            timerSlot,
-            backend.traffic().answers,
-            inParts,
-            this::onNoRoom);
+            encoder, thread, timerSlot, backend.traffic().answers, inParts, this::onNoRoom);
     session = new Session(this, outlet, cluster, backend, thread);
   }
 

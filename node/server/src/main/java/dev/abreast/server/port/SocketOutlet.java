@@ -14,9 +14,9 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames messages straight into one buffer, so that a run of them costs one write. While Netty holds
- * nothing of the connection's, that write goes straight to the socket, and touches none of the
- * channel's many objects. Only the connection's socket thread calls it.
+ * Frames messages straight into one buffer, so that a run of them costs one write. While Netty
+ * holds nothing of the connection's, that write goes straight to the socket, and touches none of
+ * the channel's many objects. Only the connection's socket thread calls it.
  */
 final class SocketOutlet implements Outlet {
   private static final int FINAL_TEXT_FRAME = 0x81;
@@ -135,7 +135,8 @@ final class SocketOutlet implements Outlet {
 
   private ByteBuf gather(byte[] bytes, int offset, int length) {
     boolean split = inParts && length > Protocol.PART_BYTES;
-    ByteBuf frames = frames(length + (split ? length / (Protocol.PART_BYTES / 2) * FRAMING_BYTES : 0));
+    ByteBuf frames =
+        frames(length + (split ? length / (Protocol.PART_BYTES / 2) * FRAMING_BYTES : 0));
     if (split) {
       writeParts(frames, bytes, offset, offset + length);
     } else {
