@@ -50,8 +50,6 @@ public final class Lane {
   private final Backlog<Subscription> backlog = new Backlog<>();
   private final List<Subscription> turn = new ArrayList<>();
   private final AtomicBoolean turnAsked = new AtomicBoolean();
-  private final Runnable takeTurn = this::takeTurn;
-  private final Runnable turnTask = () -> run(takeTurn);
   private volatile boolean hasGroups;
   private long groupsAdded;
   private int sweeps;
@@ -128,7 +126,7 @@ public final class Lane {
 
   private void askForTurn() {
     if (!turnAsked.get() && turnAsked.compareAndSet(false, true)) {
-      thread.execute(turnTask);
+      execute(this::takeTurn);
     }
   }
 
