@@ -153,7 +153,7 @@ public final class Checkpoint implements AutoCloseable {
         writeUnchangedCells(table, channel);
       }
       // The scan may have met a change that is not published yet.
-      writeChangedCells(awaitUndoHead(channel), channel);
+      writeChangedCells(lock.get(store.undo::head), channel);
       frames.start(Frames.END);
       write(channel);
     } finally {
@@ -200,7 +200,7 @@ public final class Checkpoint implements AutoCloseable {
       outcomes.read(from, length, frames.start(Frames.OUTCOMES));
       check(outcomesHold);
       write(channel);
-      writeChangedCells(store.history.settledPosition(), channel);
+      writeChangedCells(publishedPosition(), channel);
     }
     outcomesHold.moveTo(Long.MAX_VALUE);
   }
@@ -216,19 +216,13 @@ public final class Checkpoint implements AutoCloseable {
         }
       }
       write(channel);
-      writeChangedCells(store.history.settledPosition(), channel);
+      writeChangedCells(publishedPosition(), channel);
     }
   }
 
-  /** Waits for the block in progress to end, and keeps up with it meanwhile. */
-  private long awaitUndoHead(WritableByteChannel channel) throws IOException {
-    while (true) {
-      Long head = lock.getSoon(store.undo::head);
-      if (head != null) {
-        return head;
-      }
-      writeChangedCells(store.history.settledPosition(), channel);
-    }
+  /** Unlike the undo log's head, this can be had without waiting for the writer. */
+  private long publishedPosition() {
+    return store.history.pinNewest().position;
   }
 
   /** Follows the undo log, and so the cells that the scan finds changed, as far as {@code end}. */

@@ -17,6 +17,7 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.io.IOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,13 +64,16 @@ class CostTest {
     assertThat(Graphs.contents(graph.pinNewest()).vertices().get(HUB)).isEqualTo(many);
   }
 
-  /** At the first level each of these commits copies the body, which makes 1 GiB of history. */
+  /**
+   * At the first level each of these commits copies the body, which would make 2 GiB of history.
+   */
   @Test
-  void historyKeepsToItsLimitWithinABlock() {
+  void historyKeepsToItsLimitWithinABlockWhileReadsAndACheckpointGoOn() throws IOException {
     graph = new Graph(new GraphOptions(60_000, 64 << 20), FeatureLevel.ONE);
     apply(put(HUB, "body", BODY));
     byte[] small = CommitCodec.encode(Commit.of(add(HUB, "n", 1L)));
     byte[] refused = CommitCodec.encode(Commit.of(add(HUB, "n", 1L), add(HUB, "body", 1L)));
+    Checkpoint checkpoint = graph.checkpoint(false);
     LongSummaryStatistics memory = new LongSummaryStatistics();
     graph.apply(
         0,
@@ -77,16 +81,21 @@ class CostTest {
           @Override
           public byte[] get(int index) {
             memory.accept(graph.stats().memoryBytes());
-            return index < 250 ? small : refused;
+            assertThat(Graphs.property(graph.pinNewest(), HUB, "n")).isNull();
+            return index % 2 == 0 ? small : refused;
           }
 
           @Override
           public int size() {
-            return 500;
+            return 1000;
           }
         });
-    assertThat(memory.getMax()).isBetween(64L << 20, 80L << 20);
-    assertThat(Graphs.property(graph.pinNewest(), HUB, "n")).isEqualTo(250L);
+    assertThat(memory.getMax()).isBetween(64L << 20, 84L << 20);
+    assertThat(Graphs.property(graph.pinNewest(), HUB, "n")).isEqualTo(500L);
+    assertThat(graph.oldestRevision()).isEqualTo(graph.revision());
+    try (Graph backup = Graphs.load(Graphs.bytes(checkpoint), GraphOptions.DEFAULT)) {
+      assertThat(Graphs.contents(backup.pinNewest()).vertices().get(HUB)).containsOnlyKeys("body");
+    }
   }
 
   /** Walking the hub for each key would take this test many minutes. */

@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Equality;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -32,7 +33,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dabreast.seeds=N} runs more seeds.
  */
 class ModelTest {
-  private static final GraphOptions SHORT_HISTORY = new GraphOptions(300, 1 << 20);
+  private static final GraphOptions SHORT_HISTORY =
+      new GraphOptions(300, Scale.of(1 << 20, 16 << 10));
   private static final Name LABEL = Name.of("A");
   private static final List<Name> INDEXED = List.of(Name.of("n"), Name.of("m"), Name.of("l"));
 

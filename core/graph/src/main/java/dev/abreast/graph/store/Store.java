@@ -12,7 +12,6 @@ import dev.abreast.graph.layout.ListOwners;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Allocator;
-import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.HashIndex;
 import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.version.Cells;
@@ -61,8 +60,6 @@ public final class Store {
   /** The checkpoint that an increment would add to, or null. */
   public volatile Checkpoint.@Nullable Parent parent;
 
-  private final Bytes saved = new Bytes();
-
   public Store(GraphOptions options, Head head, FeatureLevel level, long expectedEntities) {
     this.level = level;
     entities = newEntities(Cells.ENTITIES, expectedEntities);
@@ -102,16 +99,13 @@ public final class Store {
   }
 
   public void undoStep() {
-    for (long entry = undo.stepStart(); entry < undo.head(); ) {
-      int length = undo.length(entry);
-      undo.readValue(entry, length, saved.clear());
-      if (undo.table(entry) == Cells.PARTS) {
-        parts.write(undo.cell(entry), saved);
+    undo.visitStep((table, cell, value) -> {
+      if (table == Cells.PARTS) {
+        parts.write(cell, value);
       } else {
-        entities.restore(undo.cell(entry), saved);
+        entities.restore(cell, value);
       }
-      entry = UndoLog.next(entry, length);
-    }
+    });
     touches.undoStep();
     endStep(false);
   }

@@ -3,6 +3,7 @@ package dev.abreast.graph.version;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.memory.PagedLog;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 
@@ -17,14 +18,14 @@ public final class History {
   private static final int RECORD_BYTES = 24;
 
   /**
-   * Refused commits and an unfinished block add undo entries after the newest revision. Past this
-   * many bytes of them, or the limit on history if that is more, snapshots of that revision are
-   * cancelled, and must be pinned again.
+   * Refused commits and an unfinished block add undo entries after the newest revision. They may
+   * take this many bytes, or the limit on history if that is more. Past that, a block's revisions
+   * are merged into its last, and after refusals the newest revision must be pinned again.
    */
-  private static final long MIN_BYTES_AFTER_NEWEST = 64 << 20;
+  private static final long MIN_BYTES_AFTER_NEWEST = Scale.of(64 << 20, 16 << 10);
 
   /** How far a block may overshoot before it trims, so that few of its commits pay for that. */
-  private static final long SLACK_BYTES = 4 << 20;
+  private static final long SLACK_BYTES = Scale.of(4 << 20, 0);
 
   private record Newest(Head head, StoreSnapshot snapshot) {}
 
@@ -33,7 +34,10 @@ public final class History {
   private final PagedLog records;
   private final long firstRevision;
   private volatile Newest newest;
-  private volatile long settledPosition;
+
+  /** Revisions before this one may have been merged, and can't be pinned any more. */
+  private volatile long firstUnmerged;
+
   private final long maxBytesInBlock;
   private long bytes;
 
@@ -66,6 +70,9 @@ public final class History {
       throw new IllegalArgumentException(
           "revision " + revision + " is past the newest, " + last.revision());
     }
+    if (revision < Math.min(firstUnmerged, last.revision())) {
+      throw store.horizon.compacted("revision " + revision);
+    }
     StoreSnapshot snapshot =
         revision == last.revision()
             ? last
@@ -92,28 +99,36 @@ public final class History {
     return lastRevision + 1;
   }
 
-  /** How far any thread may follow the undo log. It moves on within a long block too. */
-  public long settledPosition() {
-    return Math.max(settledPosition, pinNewest().position);
-  }
-
   /** Publishes the revisions added so far, and forgets those that are past the bounds. */
   public void publish(Head head) {
+    if (store.undo.isMerging()) {
+      store.undo.endMerging();
+      firstUnmerged = lastRevision;
+    }
     if (head.revision() != head().revision()) {
       newest = newest(head);
     }
+    forgetBefore(firstUnmerged);
     trim(options.historyBytes(), head.timeMillis() - options.historyMillis());
+    if (bytes > maxBytesInBlock) {
+      // All that is left is what refused commits wrote and took back.
+      newest = newest(head);
+      moveHorizon(head.revision(), store.undo.head());
+    }
   }
 
   /**
-   * Keeps history to its limit between two commits of a block. If the block alone outgrows that, no
-   * revision can be read until it is published.
+   * Keeps history to its limit between two commits of a block. The newest revision stays readable.
+   * Once the block alone has outgrown the limit, each cell is saved only once more.
    */
   public void trimWithinBlock() {
     Horizon horizon = store.horizon;
-    if (bytesSince(horizon.revision(), horizon.position()) - SLACK_BYTES > maxBytesInBlock) {
-      settledPosition = store.undo.head();
+    if (bytesSince(horizon.revision(), horizon.position()) - SLACK_BYTES > maxBytesInBlock
+        && !store.undo.isMerging()) {
       trim(maxBytesInBlock, Long.MIN_VALUE);
+      if (bytes > maxBytesInBlock) {
+        store.undo.beginMerging();
+      }
     }
   }
 
@@ -128,19 +143,11 @@ public final class History {
   private void trim(long maxBytes, long keepFromMillis) {
     long oldest = store.horizon.revision();
     long position = store.horizon.position();
-    while (oldest < lastRevision
+    while (oldest < head().revision()
         && (get(oldest + 1, TIME_AT) < keepFromMillis || bytesSince(oldest, position) > maxBytes)) {
       position = get(++oldest, UNDO_AT);
     }
-    if (bytesSince(oldest, position) > maxBytesInBlock) {
-      // All that is left is what refused commits wrote and took back.
-      position = store.undo.head();
-      records.set(recordAt(oldest) + UNDO_AT, position);
-      if (oldest == head().revision()) {
-        newest = newest(head());
-      }
-    }
-    if (oldest != store.horizon.revision() || position != store.horizon.position()) {
+    if (oldest != store.horizon.revision()) {
       moveHorizon(oldest, position);
     }
     bytes = bytesSince(oldest, position);
@@ -151,6 +158,7 @@ public final class History {
     store.undo.dropBefore(position);
     store.touches.dropBefore(touchesEnd(oldest));
     records.dropBefore(recordAt(oldest));
+    bytes = bytesSince(oldest, position);
   }
 
   public long bytes() {

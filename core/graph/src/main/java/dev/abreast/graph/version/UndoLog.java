@@ -14,6 +14,9 @@ import dev.abreast.graph.memory.Scale;
  * <p>A cell's entries form a list from newest to oldest. Each also has a jump that passes over
  * 2<sup>rank</sup> - 1 entries, as in Myers' applicative random-access stack, so a search takes
  * O(log versions) steps.
+ *
+ * <p>Steps can be <b>merged</b>: each cell then gets one entry for all of them, and the positions
+ * between them stand for no state.
  */
 public final class UndoLog {
   private static final int PREVIOUS_AT = 0;
@@ -33,16 +36,27 @@ public final class UndoLog {
    */
   private static final long NEAR_BYTES = Scale.of(2 << 20, 4096);
 
+  private static final long NOT_MERGING = Long.MAX_VALUE;
+
   private final Memory memory;
   private final Bytes straddling = new Bytes();
   private final PagedLog log;
   private final Horizon horizon;
+  private final StepCopies stepCopies;
+  private final Bytes oldValue = new Bytes();
   private long stepStart;
+  private long mergedFrom = NOT_MERGING;
+
+  /** Receives what a cell held before the step. */
+  public interface OldValues {
+    void accept(int table, int cell, Bytes value);
+  }
 
   public UndoLog(Memory memory, Horizon horizon) {
     this.memory = memory;
     this.log = new PagedLog(memory);
     this.horizon = horizon;
+    this.stepCopies = new StepCopies(memory);
     log.append(0); // so that position 0 means "no entry"
   }
 
@@ -53,14 +67,47 @@ public final class UndoLog {
   /** Starts a run of writes inside which nobody reads, so each cell needs only one entry. */
   public void beginStep() {
     stepStart = log.head();
+    stepCopies.clear();
   }
 
-  public long stepStart() {
+  long stepStart() {
     return stepStart;
   }
 
-  /** Saves a cell's value, which is at {@code address}, and returns the new entry. */
+  /** Gives the old value of each cell that the step has written. The visitor may write it back. */
+  public void visitStep(OldValues visitor) {
+    for (long entry = stepStart; entry < head(); entry = next(entry, length(entry))) {
+      readValue(entry, length(entry), oldValue.clear());
+      visitor.accept(table(entry), cell(entry), oldValue);
+    }
+    stepCopies.forEach(visitor);
+  }
+
+  void beginMerging() {
+    mergedFrom = log.head();
+  }
+
+  void endMerging() {
+    mergedFrom = NOT_MERGING;
+  }
+
+  boolean isMerging() {
+    return mergedFrom != NOT_MERGING;
+  }
+
+  /** Saves a cell's value, which is at {@code address}, and returns the cell's newest entry. */
   long save(int table, int cell, long previous, long address, int length) {
+    if (previous < mergedFrom) {
+      return append(table, cell, previous, address, length);
+    }
+    // A step that is taken back has written no other table.
+    if (table == Cells.ENTITIES || table == Cells.PARTS) {
+      stepCopies.save(table, cell, address, length);
+    }
+    return previous;
+  }
+
+  private long append(int table, int cell, long previous, long address, int length) {
     long entry = log.head();
     long jump = previous;
     long rank = 0;
