@@ -40,7 +40,8 @@ final class OneThreadNode implements ClusterLink, AutoCloseable {
   OneThreadNode(Graph graph) {
     this.graph = graph;
     Executor thread = tasks::add;
-    var host = new Host(thread, thread, thread, 1, () -> nowMillis, () -> START_MILLIS + nowMillis);
+    var host =
+        new Host(thread, thread, 1, thread, 1, () -> nowMillis, () -> START_MILLIS + nowMillis);
     engine =
         new LiveEngine(graph, LiveOptions.forHeap(Runtime.getRuntime().maxMemory()), host, this);
     lane = engine.lane(thread);

@@ -165,16 +165,6 @@ public final class Graph implements AutoCloseable {
   }
 
   /**
-   * Reports the keys touched by the revisions after {@code after}, up to and with {@code upTo}.
-   *
-   * @throws dev.abreast.model.AbreastException {@code compacted} if {@code after} has left history,
-   *     which may happen part of the way through
-   */
-  public void changes(long after, long upTo, KeyVisitor visitor) {
-    store.touches.visitKeys(after, store.history.pin(upTo), visitor);
-  }
-
-  /**
    * What a revision did, as changes that would turn the revision before into it: vertices first, no
    * additions, and nothing that left a value as it was. The edges of a deleted vertex are implied.
    *

@@ -8,10 +8,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the things that a reader can wait on. {@link Graph#changes} reports a key for each subject
- * that changed, with a mask of the aspects that did: {@link #EXISTENCE}, and {@linkplain
- * Snapshot#mask one bit for each property}. Something that comes or goes also touches each property
- * that it has. A write that leaves a value as it was touches nothing.
+ * Names the things that a reader can wait on. A change to one comes with a mask of the aspects that
+ * it touched: {@link #EXISTENCE}, and {@linkplain Snapshot#mask one bit for each property}.
+ * Something that comes or goes also touches each property that it has. A write that leaves a value
+ * as it was touches nothing.
  *
  * <p>Keys are well-mixed 64-bit hashes, and work for names and ids that no graph holds yet. Keys
  * and bits may collide, so a reader checks each detail against a snapshot.
@@ -28,6 +28,10 @@ public final class Keys {
 
   private static final int SHRUNK_BITS = 5;
 
+  public static final int FAMILIES = 1 << 10;
+  private static final int FAMILY_SHIFT = 21;
+  private static final long FAMILY_BITS = (FAMILIES - 1L) << FAMILY_SHIFT;
+
   private enum Kind {
     VERTEX,
     OUT_EDGES,
@@ -35,8 +39,7 @@ public final class Keys {
     VERTEX_ID,
     LABEL,
     INDEX_VALUE,
-    PROPERTY_NAME,
-    RUN
+    BETWEEN
   }
 
   private Keys() {}
@@ -67,31 +70,27 @@ public final class Keys {
     return key(Kind.VERTEX_ID, hashOfValue(id), label);
   }
 
-  /**
-   * Which vertices of a label have this value, where 5 equals 5.0. It is reported after any
-   * revision whose snapshot {@linkplain Snapshot#hasIndex has the index}, as {@link #EXISTENCE}.
-   * The detail is the vertex that came or went.
-   */
+  /** Which vertices of a label have this value, where 5 equals 5.0. The detail is the vertex. */
   public static long indexValue(Name label, Name property, Object value) {
     return key(Kind.INDEX_VALUE, combine(property.hash(), hashOfValue(value)), label);
   }
 
-  /**
-   * The first use of a property name, as {@link #EXISTENCE}, with no detail. From then on its
-   * {@linkplain Snapshot#mask mask} is a single bit.
-   */
-  public static long propertyName(Name property) {
-    return key(Kind.PROPERTY_NAME, 0, property);
+  /** The edges from one vertex to another, of one type or of any. The detail is the edge. */
+  public static long between(int from, @Nullable Name type, int to) {
+    return key(Kind.BETWEEN, ((long) from << Integer.SIZE) | to, type);
   }
 
-  /** Whether the key is one of {@link #edges}, so that its detail is an edge. This is exact. */
+  /** A number below {@link #FAMILIES}, which is the same for all keys of one kind and name. */
+  public static int family(long key) {
+    return (int) (key >>> FAMILY_SHIFT) & (FAMILIES - 1);
+  }
+
+  /**
+   * Whether the key is one of {@link #edges} or {@link #between}, so that its detail is an edge.
+   * This is exact.
+   */
   public static boolean concernsEdges(long key) {
     return (key & OF_EDGES) != 0;
-  }
-
-  /** One of the {@link Ranges#keys}. */
-  static long run(Name label, Name property, long run) {
-    return key(Kind.RUN, combine(property.hash(), run), label);
   }
 
   /** The bit of the property with this number in the graph's dictionary. */
@@ -101,13 +100,14 @@ public final class Keys {
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
   private static long key(Kind kind, long subject, @Nullable Name name) {
-    long hash = combine((name == null ? 0 : name.hash()) + kind.ordinal(), subject);
-    hash = Scale.hash(hash, SHRUNK_BITS);
-    return kind == Kind.OUT_EDGES || kind == Kind.IN_EDGES ? hash | OF_EDGES : hash & ~OF_EDGES;
+    long family = (name == null ? 0 : name.hash()) + kind.ordinal();
+    long hash = Scale.hash(combine(family, subject), SHRUNK_BITS) & ~(FAMILY_BITS | OF_EDGES);
+    boolean ofEdges = kind == Kind.OUT_EDGES || kind == Kind.IN_EDGES || kind == Kind.BETWEEN;
+    return hash | ((family << FAMILY_SHIFT) & FAMILY_BITS) | (ofEdges ? OF_EDGES : 0);
   }
 
   /** Values that are equal in Cypher have the same hash. */
-  private static long hashOfValue(@Nullable Object value) {
+  public static long hashOfValue(@Nullable Object value) {
     return switch (value) {
       case Long number -> number;
       case Double number ->

@@ -6,6 +6,8 @@ import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,39 @@ public interface Snapshot {
 
   long timeMillis();
 
+  /**
+   * The same graph at another revision, up to its newest.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if that has left history
+   */
+  Snapshot at(long revision);
+
+  /** Whether both are of one {@link Graph} object, so that their handles mean the same. */
+  boolean isSameGraph(Snapshot other);
+
+  /**
+   * Reports what the revisions after {@code after} touched, up to and with this one.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if {@code after} has left history,
+   *     which may happen part of the way through
+   */
+  void changes(long after, ChangeVisitor visitor);
+
+  /** Fetches vertices that this thread is about to read, so that their cache misses overlap. */
+  void prefetch(int count, IntUnaryOperator vertices);
+
+  /** Visits the names of a vertex's properties, which costs less than reading them. */
+  void propertyNames(int vertex, Consumer<Name> visitor);
+
+  /** For planning: a vertex of the label, picked about evenly by a seed, or {@link #NONE}. */
+  int sampleVertex(Name label, long seed);
+
   /** Whether the revision is still in history. */
   boolean isReadable();
 
   /**
    * The aspects that a write to this property touches. It is one bit, which stays the same for this
-   * graph, or {@link Keys#ALL_PROPERTIES} until the graph has {@linkplain Keys#propertyName seen
-   * the name}.
+   * graph, or {@link Keys#ALL_PROPERTIES} until the graph has seen the name.
    */
   long mask(Name property);
 

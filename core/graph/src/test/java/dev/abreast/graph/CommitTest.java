@@ -111,8 +111,10 @@ class CommitTest {
     graph.apply(0, Commit.of(put(LOAD, "a", 1L), put(LOAD, "b", 1.0), put(LOAD, "c", null)));
     graph.apply(0, Commit.of(put(LOAD), Graphs.add(LOAD, "a", 0L)));
     List<Long> masks = new ArrayList<>();
-    graph.changes(1, 3, (_, mask, _, _) -> masks.add(mask));
-    assertThat(masks).containsOnly(graph.pinNewest().mask(Name.of("b"))).hasSize(3);
+    var reported = new TouchCheck.Masks();
+    graph.pin(3).changes(1, reported);
+    masks.addAll(reported.masks.values());
+    assertThat(masks).containsOnly(graph.pinNewest().mask(Name.of("b"))).hasSize(1);
     assertThat(graph.pinNewest().mask(Name.of("c"))).isEqualTo(Keys.ALL_PROPERTIES);
   }
 

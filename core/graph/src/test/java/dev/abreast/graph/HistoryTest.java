@@ -39,7 +39,7 @@ class HistoryTest {
     assertThat(first.isReadable()).isFalse();
     assertCompacted(() -> Graphs.property(first, DEPOT, "open"));
     assertCompacted(() -> graph.pin(1));
-    assertCompacted(() -> graph.changes(1, 2, (_, _, _, _) -> {}));
+    assertCompacted(() -> graph.pinNewest().changes(1, new TouchCheck.Masks()));
   }
 
   @Test

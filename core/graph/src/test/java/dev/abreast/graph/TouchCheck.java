@@ -1,6 +1,5 @@
 package dev.abreast.graph;
 
-import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,25 +8,42 @@ import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveGraph;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Checks that each difference between two revisions of the model was reported under its keys. */
+/** Checks that each difference between two revisions of the model was reported . */
 final class TouchCheck {
-  private record Touch(long key, long detail) {}
 
-  private final Map<Touch, Long> masks = new HashMap<>();
+  /** The aspects that were reported for each subject. */
+  static final class Masks implements ChangeVisitor {
+    final Map<Object, Long> masks = new HashMap<>();
+
+    @Override
+    public void vertex(int vertex, Name label, long mask, long revision) {
+      masks.merge(List.of(vertex, label), mask, (a, b) -> a | b);
+    }
+
+    @Override
+    public void edge(long edge, long mask, long revision) {
+      masks.merge(edge, mask, (a, b) -> a | b);
+    }
+
+    @Override
+    public void id(long key, int vertex, long revision) {
+      masks.put(List.of(vertex, key), Keys.EXISTENCE);
+    }
+  }
+
+  private final Masks reported = new Masks();
   private final Snapshot before;
   private final Snapshot after;
 
   private TouchCheck(Graph graph, long from, long to) {
     before = graph.pin(from);
     after = graph.pin(to);
-    graph.changes(
-        from,
-        to,
-        (key, mask, detail, _) -> masks.merge(new Touch(key, detail), mask, (a, b) -> a | b));
+    after.changes(from, reported);
   }
 
   static void check(Graph graph, NaiveGraph from, NaiveGraph to) {
@@ -47,21 +63,8 @@ final class TouchCheck {
     assertThat(before.vertexId(vertex)).isEqualTo(after.vertexId(vertex)).isEqualTo(id);
     Name label = Name.of(id.label());
     long mask = difference(was, is);
-    expect(Keys.vertex(vertex), vertex, mask);
-    expect(Keys.label(label), vertex, mask);
-    expect(Keys.label(null), vertex, mask);
-    expect(Keys.vertexId(label, id.id()), vertex, mask & Keys.EXISTENCE);
-    for (String name : union(orEmpty(was), orEmpty(is))) {
-      Object old = orEmpty(was).get(name);
-      Object now = orEmpty(is).get(name);
-      if (before.hasIndex(label, Name.of(name)) && !Objects.equals(old, now)) {
-        for (Object value : new Object[] {old, now}) {
-          if (value != null) {
-            expect(Keys.indexValue(label, Name.of(name), value), vertex, Keys.EXISTENCE);
-          }
-        }
-      }
-    }
+    expect(List.of(vertex, label), mask);
+    expect(List.of(vertex, Keys.vertexId(label, id.id())), mask & Keys.EXISTENCE);
   }
 
   private void edge(EdgeId id, Map<String, Object> was, Map<String, Object> is) {
@@ -82,10 +85,7 @@ final class TouchCheck {
     assertThat(after.hasEdge(edge)).isEqualTo(is != null);
     assertThat(before.edgeId(edge)).isEqualTo(after.edgeId(edge)).isEqualTo(id);
     assertThat(Keys.concernsEdges(Keys.edges(from, type, OUT))).isTrue();
-    expect(Keys.edges(from, type, OUT), edge, mask);
-    expect(Keys.edges(from, null, OUT), edge, mask);
-    expect(Keys.edges(to, type, IN), edge, mask);
-    expect(Keys.edges(to, null, IN), edge, mask);
+    expect(edge, mask);
   }
 
   private long difference(Map<String, Object> was, Map<String, Object> is) {
@@ -98,8 +98,8 @@ final class TouchCheck {
     return mask;
   }
 
-  private void expect(long key, long detail, long mask) {
-    assertThat(masks.getOrDefault(new Touch(key, detail), 0L) & mask).isEqualTo(mask);
+  private void expect(Object subject, long mask) {
+    assertThat(reported.masks.getOrDefault(subject, 0L) & mask).isEqualTo(mask);
   }
 
   private static Map<String, Object> orEmpty(Map<String, Object> properties) {

@@ -1,17 +1,18 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.live.budget.Crew;
 import dev.abreast.live.budget.EncodedCache;
 import dev.abreast.live.budget.MemoryMeter;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.budget.WorkMemory;
-import dev.abreast.live.route.WatchIndex;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.view.Planner;
 import dev.abreast.view.ViewLimits;
+import dev.abreast.view.watch.WatchIndex;
 import org.jspecify.annotations.Nullable;
 
 /** What all parts of one engine share. Any thread may use any of it. */
@@ -23,6 +24,7 @@ public final class Context {
   public final ClusterLink cluster;
   public final Planner planner;
   public final SlowLane slowLane;
+  public final Crew crew;
   public final MemoryMeter memory;
   public final RequestMemory requests;
   public final EncodedCache encoded;
@@ -50,7 +52,10 @@ public final class Context {
     planner =
         new Planner(
             new ViewLimits(
-                Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()));
+                Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()),
+            options.pacing().tuning(),
+            watches.interest);
+    crew = new Crew(host.workers(), host.workerThreads() - 1);
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
     requests = new RequestMemory(options.memoryBytes() / 4);
     encoded = new EncodedCache(options.memoryBytes() / 8);

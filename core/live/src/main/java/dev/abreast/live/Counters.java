@@ -1,5 +1,6 @@
 package dev.abreast.live;
 
+import dev.abreast.view.watch.Router;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -21,8 +22,23 @@ public final class Counters {
   public final LongAdder mergedCuts = new LongAdder();
   public final LongAdder resyncs = new LongAdder();
   public final LongAdder laggingNotices = new LongAdder();
+  private final LongAdder events = new LongAdder();
+  private final LongAdder candidates = new LongAdder();
+  private final LongAdder sifts = new LongAdder();
+  private final LongAdder relayed = new LongAdder();
   final LongAdder refusals = new LongAdder();
   final LongAdder tooExpensive = new LongAdder();
+
+  /** Takes over the counts of a router that has ended a stretch. */
+  public void routed(Router router) {
+    events.add(router.events.size());
+    candidates.add(router.probe.candidates);
+    sifts.add(router.probe.sifts);
+    relayed.add(router.edgesWalked);
+    router.probe.candidates = 0;
+    router.probe.sifts = 0;
+    router.edgesWalked = 0;
+  }
 
   LiveStats read(long memoryBytes) {
     return new LiveStats(
@@ -43,6 +59,7 @@ public final class Counters {
         resyncs.sum(),
         laggingNotices.sum(),
         refusals.sum(),
-        tooExpensive.sum());
+        tooExpensive.sum(),
+        new LiveStats.Routing(events.sum(), candidates.sum(), sifts.sum(), relayed.sum()));
   }
 }

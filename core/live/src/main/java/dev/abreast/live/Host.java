@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
  * a broken invariant, and should halt the node.
  *
  * @param coordinator one thread of its own, on which every push waits
- * @param workers a first-in, first-out pool of a few threads, for large batches
+ * @param workers a first-in, first-out pool for large batches
+ * @param workerThreads the size of that pool
  * @param slowLane a first-in, first-out pool for reads, first evaluations and expensive views,
  *     which run in short slices. About half of the cores leaves room for the rest
  * @param slowLaneThreads the size of that pool
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
 public record Host(
     Executor coordinator,
     Executor workers,
+    int workerThreads,
     Executor slowLane,
     int slowLaneThreads,
     LongSupplier monotonicMillis,

@@ -1,6 +1,7 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Reads;
 import dev.abreast.live.read.Waits;
 import dev.abreast.live.upkeep.Coordinator;
@@ -34,8 +35,9 @@ public final class LiveEngine {
   public LiveEngine(Graph graph, LiveOptions options, Host host, ClusterLink cluster) {
     context = new Context(graph, options, host, cluster);
     var waits = new Waits(context);
-    coordinator = new Coordinator(context, waits);
-    reads = new Reads(context, waits);
+    var indexes = new IndexBuilder(context);
+    coordinator = new Coordinator(context, waits, indexes);
+    reads = new Reads(context, waits, indexes);
   }
 
   /** Makes the lane of one socket thread, whose executor must queue tasks and run them in order. */
@@ -83,7 +85,8 @@ public final class LiveEngine {
   }
 
   public LiveStats stats() {
-    return context.counters.read(context.memory.bytes() + context.requests.bytes());
+    return context.counters.read(
+        context.memory.bytes() + context.requests.bytes() + context.planner.cacheBytes());
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.abreast.live;
 
+import dev.abreast.view.operator.Tuning;
+
 /**
  * The limits of one node.
  *
@@ -35,9 +37,37 @@ public record LiveOptions(
    * @param sliceWork what a view may do before it goes to the back of the slow lane
    * @param chunkViews how many views a worker takes at once
    * @param inboxChanges how many changes a view may fall behind before it is run again instead
+   * @param stretchChanges how many changes of a batch one thread routes at once
+   * @param mergedRevisions a batch of more revisions than this is routed as one change
    */
   public record Pacing(
-      long viewWork, long batchWork, long sliceWork, int chunkViews, int inboxChanges) {
+      long viewWork,
+      long batchWork,
+      long sliceWork,
+      int chunkViews,
+      int inboxChanges,
+      int stretchChanges,
+      int mergedRevisions,
+      Tuning tuning) {
     public static final Pacing DEFAULT = new Pacing(500, 4_000, 5_000, 16, 1 << 18);
+
+    /** With the usual routing. */
+    public Pacing(long viewWork, long batchWork, long sliceWork, int chunkViews, int inboxChanges) {
+      this(viewWork, batchWork, sliceWork, chunkViews, inboxChanges, 128, 2_000, Tuning.DEFAULT);
+    }
+
+    /** These budgets, with routing and operators at one of the small settings that a seed picks. */
+    public Pacing shrunk(long seed) {
+      int pick = Math.floorMod(seed, 12);
+      return new Pacing(
+          viewWork,
+          batchWork,
+          sliceWork,
+          chunkViews,
+          inboxChanges,
+          1 + pick % 4,
+          pick % 3 == 0 ? 1 : mergedRevisions,
+          Tuning.small(pick / 2));
+    }
   }
 }

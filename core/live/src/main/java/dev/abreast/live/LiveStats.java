@@ -40,4 +40,15 @@ public record LiveStats(
     long resyncs,
     long laggingNotices,
     long refusals,
-    long tooExpensive) {}
+    long tooExpensive,
+    Routing routing) {
+  /**
+   * The work of finding the views that changes concern.
+   *
+   * @param events look-ups in the watch index
+   * @param candidates the watches that those came to
+   * @param sifts times that a view's conditions were run to spare it an advance
+   * @param relayedEdges edges that were walked back from written vertices
+   */
+  public record Routing(long events, long candidates, long sifts, long relayedEdges) {}
+}

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Consoles that subscribe, modify, sync, read, stall and reconnect, as a seed decides. */
 final class RandomClients {
@@ -41,6 +42,7 @@ final class RandomClients {
     for (int i = 0; i < 8; i++) {
       queries.add(generator.next());
     }
+    Stream.generate(generator::nextOfPanels).limit(queries.size()).forEach(queries::add);
     String withPart =
         "MATCH (a)-[r]->() WITH a, count(r) AS n WHERE n > $least RETURN a.id AS id, n";
     LongStream.range(0, 3).forEach(n -> queries.add(new Member(withPart, Map.of("least", n))));

@@ -25,13 +25,17 @@ final class RandomScheduleTest {
   }
 
   static LiveOptions tinyBudgets(Random random) {
-    return TestNode.OPTIONS.withPacing(
+    var pacing =
         new LiveOptions.Pacing(
             1L << random.nextInt(12),
             1L << random.nextInt(4, 16),
             1L << random.nextInt(3, 11),
             random.nextInt(1, 6),
-            1 << random.nextInt(2, 12)));
+            1 << random.nextInt(2, 12));
+    return TestNode.OPTIONS.withPacing(
+        pacing.chunkViews() == 2
+            ? pacing
+            : pacing.shrunk(Long.numberOfTrailingZeros(pacing.viewWork()) + pacing.inboxChanges()));
   }
 
   @ParameterizedTest(name = "seed {0}")

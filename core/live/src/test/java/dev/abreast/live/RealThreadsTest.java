@@ -49,7 +49,7 @@ final class RealThreadsTest {
   @Timeout(300)
   void everyPushEqualsTheOracleAndEveryGroupEndsUpToDate(long seed) {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
-    var host = new Host(pool(1), pool(3), pool(2), 2, () -> wallMillis, () -> wallMillis);
+    var host = new Host(pool(1), pool(3), 3, pool(2), 2, () -> wallMillis, () -> wallMillis);
     var engine = new LiveEngine(graph, RandomScheduleTest.tinyBudgets(random), host, cluster);
     List<Executor> laneThreads = List.of(pool(1), pool(1));
     List<Lane> lanes = laneThreads.stream().map(engine::lane).toList();

@@ -51,7 +51,13 @@ final class TestNode implements AutoCloseable {
     slowLane = threads.pool(2);
     var host =
         new Host(
-            coordinator, workers, slowLane, 2, () -> wallMillis - START_MILLIS, () -> wallMillis);
+            coordinator,
+            workers,
+            3,
+            slowLane,
+            2,
+            () -> wallMillis - START_MILLIS,
+            () -> wallMillis);
     engine = new LiveEngine(graph, options, host, cluster);
     laneThreads = List.of(threads.pool(1), threads.pool(1));
     laneThreads.forEach(thread -> lanes.add(engine.lane(thread)));

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
   "JavaLocalTimeGetNano"
 }) // They go with the seconds since 1970.
 public final class Ranks {
+  /** The rank of null, which sorts last. */
+  public static final long NULL = Long.MAX_VALUE;
+
   /** The characters that fit in a rank, and the first that is too large for its byte. */
   private static final int RANKED_CHARS = 7;
 
@@ -53,6 +56,14 @@ public final class Ranks {
       return inBand(STRINGS, prefix);
     }
     return value == null ? Long.MAX_VALUE : value instanceof Boolean ? -1 : ofOther(value);
+  }
+
+  /** About the number that has this rank, or NaN if none has. */
+  public static double numberAt(long rank) {
+    long bits = rank << 1;
+    return rank < 0
+        ? Double.NaN
+        : Double.longBitsToDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
   }
 
   public static long ofNumber(double number) {

@@ -9,10 +9,9 @@ import java.util.Queue;
  * keeps the plan that it runs. Any thread may call it.
  */
 final class PlannedShapes {
-  private record Entry(Shape shape, Shape.Planning planning) {}
 
   private final long limitBytes;
-  private final Queue<Entry> entries = new ArrayDeque<>();
+  private final Queue<Planning> entries = new ArrayDeque<>();
   private long bytes;
 
   PlannedShapes(long limitBytes) {
@@ -20,13 +19,13 @@ final class PlannedShapes {
   }
 
   /** The newest always stays. */
-  synchronized void add(Shape shape, Shape.Planning planning) {
-    entries.add(new Entry(shape, planning));
+  synchronized void add(Planning planning) {
+    entries.add(planning);
     bytes += planning.bytes();
     while (bytes > limitBytes && entries.size() > 1) {
-      Entry oldest = entries.remove();
-      bytes -= oldest.planning().bytes();
-      oldest.shape().forget(oldest.planning());
+      Planning oldest = entries.remove();
+      bytes -= oldest.bytes();
+      oldest.shape.forget(oldest);
     }
   }
 }

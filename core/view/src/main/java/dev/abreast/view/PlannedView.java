@@ -8,6 +8,7 @@ import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Touches;
+import dev.abreast.view.watch.Watches;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +17,35 @@ final class PlannedView implements View {
   private static final Touches NO_TOUCHES = new Touches();
 
   private final ShapeKey key;
-  private final Pipeline pipeline;
-  private final Plan plan;
-  private final int rowLimit;
+  private final Planner planner;
+  private final @Nullable Watches watches;
+  private volatile Planning planning;
+  private Pipeline pipeline;
+
+  /** The work of the pipelines before this one. */
+  private long earlierWork;
+
   private @Nullable Touches touches;
   private @Nullable SortedResult result;
 
-  PlannedView(ShapeKey key, Pipeline pipeline, Plan plan, int rowLimit) {
+  PlannedView(Planner planner, ShapeKey key, Snapshot statistics, @Nullable Watches watches) {
+    this.planner = planner;
     this.key = key;
-    this.pipeline = pipeline;
-    this.plan = plan;
-    this.rowLimit = rowLimit;
+    this.watches = watches;
+    planning = planner.plans(key, statistics);
+    pipeline = start();
+  }
+
+  private Pipeline start() {
+    if (watches != null) {
+      planner.count(planning, 1);
+    }
+    return new Pipeline(plan(), key.arguments, planner.setting(), watches);
+  }
+
+  @Override
+  public boolean isOutdated() {
+    return planning.isOutdated;
   }
 
   @Override
@@ -36,12 +55,12 @@ final class PlannedView implements View {
 
   @Override
   public List<WantedIndex> indexes() {
-    return plan.indexes();
+    return plan().indexes();
   }
 
   @Override
   public Plan plan() {
-    return plan;
+    return (watches == null ? planning.alone : planning.sharing).plan();
   }
 
   @Override
@@ -60,6 +79,13 @@ final class PlannedView implements View {
 
   @Override
   public void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts) {
+    if (from == null && isOutdated()) {
+      Planning fresh = planner.plans(key, to);
+      close();
+      earlierWork = work();
+      planning = fresh;
+      pipeline = start();
+    }
     Output part = parts.isEmpty() ? null : (SortedResult) parts.getFirst();
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, part);
     touches = null;
@@ -76,6 +102,7 @@ final class PlannedView implements View {
       throw failure;
     }
     if (pipeline.mayHaveChanged()) {
+      int rowLimit = key.isPart() ? Integer.MAX_VALUE : planner.setting().limits().rows();
       SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
       if (result == null || !next.isSameAs(result)) {
         result = next;
@@ -96,7 +123,7 @@ final class PlannedView implements View {
 
   @Override
   public long work() {
-    return pipeline.work();
+    return earlierWork + pipeline.work();
   }
 
   @Override
@@ -107,5 +134,8 @@ final class PlannedView implements View {
   @Override
   public void close() {
     pipeline.clear();
+    if (watches != null) {
+      planner.count(planning, -1);
+    }
   }
 }

@@ -6,10 +6,18 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
-import dev.abreast.view.operator.Pipeline;
-import dev.abreast.view.operator.Plan;
+import dev.abreast.view.hub.Hubs;
+import dev.abreast.view.operator.Setting;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.plan.Samples;
+import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.watch.Interest;
+import dev.abreast.view.watch.Watches;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +31,16 @@ public final class Planner {
   private static final int MAX_TEXT_CHARS = 1 << 20;
 
   private final ViewLimits limits;
-  private final Tuning tuning;
+  private final Setting setting;
+  private final Interest interest;
+  private final Samples samples = new Samples();
+
+  /** How many views run each planning. */
+  private final Map<Planning, Integer> running = new ConcurrentHashMap<>();
+
+  /** Every shape that anything still holds, so that a query in use is never planned twice. */
+  private final Map<Shape, WeakReference<Shape>> inUse = new WeakHashMap<>();
+
   private final PlannedShapes planned;
   private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
 
@@ -45,13 +62,15 @@ public final class Planner {
     }
   }
 
+  /** A planner whose views nothing routes changes to. */
   public Planner(ViewLimits limits) {
-    this(limits, Tuning.DEFAULT);
+    this(limits, Tuning.DEFAULT, new Interest());
   }
 
-  Planner(ViewLimits limits, Tuning tuning) {
+  public Planner(ViewLimits limits, Tuning tuning, Interest interest) {
     this.limits = limits;
-    this.tuning = tuning;
+    this.interest = interest;
+    setting = new Setting(limits, tuning, new Hubs(limits.memoryBytes() / 2));
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 
@@ -70,12 +89,12 @@ public final class Planner {
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
   public View watch(ViewKey key, Snapshot statistics, Watches watches) {
-    return view((ShapeKey) key, plans(key, statistics).sharing().plan(), watches);
+    return new PlannedView(this, (ShapeKey) key, statistics, watches);
   }
 
   /** A view to be advanced once. It watches nothing, keeps no state, and needs no parts. */
   public View read(ViewKey key, Snapshot statistics) {
-    return view((ShapeKey) key, plans(key, statistics).alone().plan(), null);
+    return new PlannedView(this, (ShapeKey) key, statistics, null);
   }
 
   /** The plan for people to read: its steps, what each watches, and what is shared. */
@@ -83,9 +102,9 @@ public final class Planner {
     StringBuilder text = new StringBuilder();
     for (ViewKey part : key.parts()) {
       text.append("shared by every view that begins this way:\n");
-      text.append(plans(part, statistics).alone().explanation().indent(2));
+      text.append(plans(part, statistics).alone.explanation().indent(2));
     }
-    text.append(plans(key, statistics).sharing().explanation());
+    text.append(plans(key, statistics).sharing.explanation());
     @Nullable Object[] arguments = ((ShapeKey) key).arguments;
     for (int i = 0; i < arguments.length; i++) {
       Object shown = arguments[i] instanceof String string ? "\"" + string + "\"" : arguments[i];
@@ -104,18 +123,80 @@ public final class Planner {
       } else if (shapesByInstance.size() >= MAX_SHAPES) {
         shapesByInstance.clear();
       }
-      shape = shapes.computeIfAbsent(tree, _ -> new Shape(tree, false));
+      shape = shapes.computeIfAbsent(tree, _ -> interned(new Shape(tree, false)));
       shapesByInstance.put(new Instance(tree), shape);
     }
     return shape;
   }
 
-  private Shape.Planning plans(ViewKey key, Snapshot statistics) {
-    return ((ShapeKey) key).shape.plans(statistics, limits.rows(), planned);
+  private synchronized Shape interned(Shape shape) {
+    WeakReference<Shape> known = inUse.get(shape);
+    Shape same = known == null ? null : known.get();
+    if (same == null) {
+      inUse.put(shape, new WeakReference<>(shape));
+    }
+    return same == null ? shape : same;
   }
 
-  private View view(ShapeKey key, Plan plan, @Nullable Watches watches) {
-    Pipeline pipeline = new Pipeline(plan, key.arguments, limits, tuning, watches);
-    return new PlannedView(key, pipeline, plan, key.isPart() ? Integer.MAX_VALUE : limits.rows());
+  /** The indexes that a view of this key would start from. */
+  public List<WantedIndex> indexes(ViewKey key, Snapshot statistics) {
+    return plans(key, statistics).alone.plan().indexes();
+  }
+
+  /** The memory of the copies that speed up first evaluations. */
+  public long cacheBytes() {
+    return setting.hubs().bytes();
+  }
+
+  /** Call this a few times a second. */
+  public void tidy(Snapshot newest, long nowMillis) {
+    setting.hubs().tidy(newest, nowMillis);
+  }
+
+  /**
+   * A better plan for some running views.
+   *
+   * @param adopt makes them {@linkplain View#isOutdated outdated}. Build the indexes first
+   */
+  public record Replan(List<WantedIndex> indexes, Runnable adopt) {}
+
+  /** Plans up to so many running queries again, for which the graph is no longer what it was. */
+  public List<Replan> review(Snapshot newest, int most) {
+    List<Replan> better = new ArrayList<>();
+    List<Planning> stale =
+        running.keySet().stream()
+            .filter(old -> !old.isOutdated && !old.basis.holds(newest, interest))
+            .limit(most)
+            .toList();
+    for (Planning old : stale) {
+      Planning fresh = plans(old.shape, newest);
+      old.basis = fresh.basis;
+      if (!fresh.sharing.explanation().equals(old.sharing.explanation())) {
+        better.add(new Replan(fresh.alone.plan().indexes(), () -> old.isOutdated = true));
+      }
+    }
+    return better;
+  }
+
+  Planning plans(ViewKey key, Snapshot graph) {
+    return plans(((ShapeKey) key).shape, graph);
+  }
+
+  /** Counts one view more or less that runs a planning. */
+  void count(Planning planning, int change) {
+    running.merge(planning, change, (users, more) -> users + more == 0 ? null : users + more);
+  }
+
+  Setting setting() {
+    return setting;
+  }
+
+  private Planning plans(Shape shape, Snapshot graph) {
+    Planning known = shape.known();
+    if (known == null || known.isOutdated || !known.basis.holds(graph, interest)) {
+      known = shape.plan(new Statistics(graph, samples, interest, setting.tuning()), limits.rows());
+      planned.add(known);
+    }
+    return known;
   }
 }

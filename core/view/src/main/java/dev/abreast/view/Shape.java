@@ -1,18 +1,16 @@
 package dev.abreast.view;
 
 import dev.abreast.cypher.ast.Block;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.view.plan.Gate;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.Split;
+import dev.abreast.view.plan.Statistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query's tree with its plans, shared by every view of it. Any thread may use it. */
 final class Shape {
-  /** A query is planned again once the graph is this many times larger or smaller. */
-  private static final int REPLAN_FACTOR = 2;
 
   private final Block tree;
   private final boolean isPart;
@@ -27,18 +25,6 @@ final class Shape {
   final @Nullable Gate gate;
 
   private volatile @Nullable Planning planning;
-
-  /**
-   * The plans for a graph of some size.
-   *
-   * @param alone computes everything itself
-   * @param sharing starts from the shared part, if there is one
-   */
-  record Planning(long graphSize, Planned alone, Planned sharing) {
-    long bytes() {
-      return alone.plan().bytes() + (sharing.equals(alone) ? 0 : sharing.plan().bytes());
-    }
-  }
 
   Shape(Block tree, boolean isPart) {
     this.tree = tree;
@@ -55,21 +41,19 @@ final class Shape {
     return readsClock;
   }
 
-  Planning plans(Snapshot statistics, int rowLimit, PlannedShapes kept) {
-    long size = 1 + statistics.estimateVertices(null) + statistics.estimateEdges(null);
-    Planning known = planning;
-    if (known == null
-        || size >= known.graphSize * REPLAN_FACTOR
-        || size * REPLAN_FACTOR <= known.graphSize) {
-      Planned alone =
-          isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
-      known =
-          new Planning(
-              size, alone, split == null ? alone : Plans.ofRest(split, rowLimit, statistics));
-      planning = known;
-      kept.add(this, known);
-    }
-    return known;
+  /** The plans that it keeps, if any. */
+  @Nullable Planning known() {
+    return planning;
+  }
+
+  /** Makes new plans, and keeps them. */
+  Planning plan(Statistics statistics, int rowLimit) {
+    Planned alone =
+        isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
+    Planned sharing = split == null ? alone : Plans.ofRest(split, rowLimit, statistics);
+    var made = new Planning(this, alone, sharing, statistics.basis());
+    planning = made;
+    return made;
   }
 
   /** Drops these plans, unless they have been replaced. A race costs only planning again. */

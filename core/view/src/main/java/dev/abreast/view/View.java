@@ -25,6 +25,11 @@ public interface View {
   /** Indexes to build before the first advance. Without them the view scans, and is still exact. */
   List<WantedIndex> indexes();
 
+  /**
+   * Whether there is a better plan, which it takes when it next starts over. Any thread may ask.
+   */
+  boolean isOutdated();
+
   /** Notes a change for the next advance. Repeated and needless touches do no harm. */
   void touch(long key, long mask, long detail);
 

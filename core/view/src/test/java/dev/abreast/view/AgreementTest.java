@@ -12,6 +12,7 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.watch.Interest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,12 +90,14 @@ class AgreementTest {
       this.graph = graph;
       this.random = new Random(seed * 7919);
       this.rowLimit = seed % 5 == 0 ? 6 : ViewLimits.DEFAULT.rows();
-      this.planner = new Planner(new ViewLimits(rowLimit, 100_000_000, 1L << 30), tuning(seed));
+      this.planner =
+          new Planner(
+              new ViewLimits(rowLimit, 100_000_000, 1L << 30), tuning(seed), new Interest());
     }
 
-    /** Half the seeds bring the thresholds down to where a graph of a dozen vertices meets them. */
+    /** Most seeds bring the thresholds down to where a graph of a dozen vertices meets them. */
     private static Tuning tuning(long seed) {
-      return seed % 2 == 0 ? Tuning.DEFAULT : new Tuning(1, 2, 8, 1);
+      return seed % 4 == 0 ? Tuning.DEFAULT : Tuning.small(seed);
     }
 
     void run() {
@@ -106,6 +109,10 @@ class AgreementTest {
       List<Subject> subjects = new ArrayList<>();
       for (int i = 0; i < QUERIES; i++) {
         subjects.add(new Subject(queries.next()));
+      }
+      RandomQueries panels = new RandomQueries(seed);
+      for (int i = 0; i < QUERIES; i++) {
+        subjects.add(new Subject(panels.nextOfPanels()));
       }
       for (int i = 0; i < 7; i++) {
         subjects.add(new Subject(new Member(RARE.get((int) ((7 * seed + i) % RARE.size())))));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Plan;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +18,7 @@ final class PlannerTest {
   private final Planner planner = new Planner(new ViewLimits(100, 1 << 20, 1 << 20));
 
   @Test
-  void aFewLongQueriesEmptyTheCacheOfShapes() {
+  void aShapeThatIsStillHeldOutlastsTheCacheOfShapes() {
     Shape first = shapeOf("MATCH (v) RETURN v.a");
     assertThat(shapeOf("MATCH (v) RETURN v.a")).isSameAs(first);
 
@@ -24,7 +26,7 @@ final class PlannerTest {
       shapeOf("MATCH (v) RETURN v." + "p".repeat(200_000 + i));
     }
 
-    assertThat(shapeOf("MATCH (v) RETURN v.a")).isEqualTo(first).isNotSameAs(first);
+    assertThat(shapeOf("MATCH (v) RETURN v.a")).isSameAs(first);
   }
 
   @Test
@@ -49,8 +51,12 @@ final class PlannerTest {
     return Stream.of(
         "WITH timestamp() + " + constants + " AS t RETURN [t" + ", t".repeat(4000) + "]",
         "MATCH "
-            + "(), ".repeat(990)
-            + "(a) WHERE a.n = "
+            + IntStream.range(0, 990).mapToObj(i -> "(v" + i + "), ").collect(Collectors.joining())
+            + "(a) WHERE "
+            + IntStream.range(0, 990)
+                .mapToObj(i -> "v" + i + ".n = 1 OR ")
+                .collect(Collectors.joining())
+            + "a.n = "
             + constants
             + " OR a.n = 1".repeat(2000)
             + " RETURN 1");

@@ -6,6 +6,7 @@ import static dev.abreast.view.Warehouse.put;
 import dev.abreast.model.Change;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.watch.Interest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,9 @@ final class RerunBenchmark {
   public static void main(String[] args) {
     Tuning usual = Tuning.DEFAULT;
     Tuning follows =
-        new Tuning(usual.spareRows(), usual.fewVertices(), Integer.MAX_VALUE, usual.slice());
-    Planner following = new Planner(ViewLimits.DEFAULT, follows);
+        new Tuning(
+            usual.spareRows(), usual.fewVertices(), Integer.MAX_VALUE, usual.slice(), 1024, 3);
+    Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());
     System.out.println("| query | changed | ms, delta | ms, re-run | ms, as chosen |");
     System.out.println("| --- | ---: | ---: | ---: | ---: |");
     try (Warehouse warehouse = new Warehouse(ITEMS)) {

@@ -221,12 +221,12 @@ class ViewTest {
             """
             shared by every view that begins this way:
               seek (i:Item) by kind = $0
-                  watches that value in the index of Item.kind; price of each Item found
+                  watches that value of Item.kind; price of any Item there
               expand (i)-[_1:IN]->(b:Bin)
                   watches outgoing IN edges
               aggregate sum(i.price) by b
-              compute b.size
-                  watches the properties and times that each row reads
+              visit (b)
+                  watches size of each vertex found
               share the rows
             take sum(i.price), b, b.size from the shared part
                 watches the shared part

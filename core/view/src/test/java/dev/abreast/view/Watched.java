@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.watch.Batch;
+import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Router;
+import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.WatchIndex;
+import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A view and its parts, driven as a node drives them: touched only through its own watches, and
@@ -23,7 +27,10 @@ final class Watched implements Watches {
 
   private final Graph graph;
   private final List<Watched> parts = new ArrayList<>();
-  private final Map<Long, List<Long>> masksByKey = new HashMap<>();
+  private final WatchIndex index = WatchIndex.forOneView();
+  private final Router router = new Router(index.interest);
+  private int watches;
+  private int relays;
   private final Dependents<Watched> dependents = new Dependents<>();
   private List<Result> partResults = List.of();
   private Snapshot at;
@@ -64,17 +71,14 @@ final class Watched implements Watches {
       dependents.forEachConcerned(partResults.getFirst(), results.getFirst(), _ -> due[0] = true);
     }
     if (at != null) {
-      graph.changes(
-          at.revision(),
-          to.revision(),
-          (key, mask, detail, _) -> {
-            for (long watched : masksByKey.getOrDefault(key, List.of())) {
-              if ((watched & mask) != 0) {
-                view.touch(key, mask, detail);
-                due[0] = true;
-              }
-            }
-          });
+      Batch batch = Batch.of(at.revision(), to, to.revision() % 3 == 0);
+      router.route(batch, 0, batch.size(), index);
+      for (int i = 1; i < router.hits.size(); i += 2) {
+        int event = router.hits.getInt(i);
+        view.touch(
+            router.events.key(event), router.events.mask(event), router.events.detail(event));
+        due[0] = true;
+      }
     }
     if (due[0]) {
       advances++;
@@ -93,7 +97,7 @@ final class Watched implements Watches {
   }
 
   int watchCount() {
-    return masksByKey.values().stream().mapToInt(List::size).sum();
+    return watches;
   }
 
   long workWithParts() {
@@ -102,26 +106,38 @@ final class Watched implements Watches {
 
   void close() {
     view.close();
-    assertThat(masksByKey).as("watches left after close").isEmpty();
+    assertThat(List.of(watches, relays, index.sieves.size()))
+        .as("what is left after close")
+        .containsOnly(0);
     parts.forEach(Watched::close);
   }
 
   @Override
-  public void watch(long key, long mask) {
-    if (mask == 0) {
-      throw new AssertionError("a watch on no aspect");
-    }
-    masksByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(mask);
+  public void watch(long key, long mask, int sieve) {
+    assertThat(mask).isNotZero();
+    index.add(key, mask, sieve, 1);
+    watches++;
   }
 
   @Override
-  public void unwatch(long key, long mask) {
-    List<Long> masks = masksByKey.get(key);
-    if (masks == null || !masks.remove(mask)) {
-      throw new AssertionError("the end of a watch that was not held");
-    }
-    if (masks.isEmpty()) {
-      masksByKey.remove(key);
-    }
+  public void unwatch(long key, long mask, int sieve) {
+    index.remove(key, mask, sieve, 1);
+    watches--;
+  }
+
+  @Override
+  public int hold(Sieve sieve) {
+    return index.sieves.hold(sieve);
+  }
+
+  @Override
+  public void release(int sieve) {
+    index.sieves.release(sieve);
+  }
+
+  @Override
+  public void relay(Relay relay, long mask, boolean on) {
+    index.interest.relay(relay, mask, on);
+    relays += on ? 1 : -1;
   }
 }

@@ -50,7 +50,7 @@ class WorkTest {
     assertThat(watched.view.result().toMemberResult())
         .isEqualTo(place.read(operator.query).toMemberResult());
     watched.close();
-    return (double) (watched.workWithParts() - before) / reached;
+    return (double) (watched.workWithParts() - before) / Math.max(1, reached);
   }
 
   @Test
@@ -156,7 +156,7 @@ class WorkTest {
     Watched watched = warehouse.watch(OperatorCase.TOP_K.query.replace("(i)", "(i:Item)"));
 
     assertThat(watched.view.memoryBytes()).isLessThan(ITEMS * 2);
-    assertThat(watched.watchCount()).isEqualTo(3);
+    assertThat(watched.watchCount()).isEqualTo(2);
   }
 
   @Test
@@ -314,7 +314,7 @@ class WorkTest {
   @Test
   void aReadOfRepeatedRowsMeasuresThemOnce() {
     Result result =
-        warehouse.read("WITH range(1, 100000) AS list UNWIND range(1, 50) AS i RETURN list");
+        warehouse.read("WITH range(1, 100000) AS list MATCH (i:Item) WHERE i.id < 50 RETURN list");
     assertThat(result.rowCount()).isEqualTo(50);
     assertThat(result.bytes()).isBetween(1_000_000L, 5_000_000L);
   }

@@ -17,7 +17,6 @@ import java.util.function.LongSupplier;
 /** A node's own threads, sized from its cores. They start on first use. */
 final class Threads {
   private static final int FEW_SOCKET_THREADS = 4;
-  private static final int MAX_WORKERS = 6;
 
   private final int cores;
   private final List<ExecutorService> pools = new ArrayList<>();
@@ -35,7 +34,8 @@ final class Threads {
   Host host(LongSupplier wallMillis) {
     return new Host(
         pool("coordinator", 1),
-        pool("worker", Math.min(cores, MAX_WORKERS)),
+        pool("worker", cores),
+        cores,
         pool("slow-lane", half()),
         half(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),

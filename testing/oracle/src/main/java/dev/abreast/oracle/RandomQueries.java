@@ -44,6 +44,11 @@ public final class RandomQueries {
         });
   }
 
+  /** A query of the kind that fills a panel. */
+  public Member nextOfPanels() {
+    return new PanelQueries(dice).member();
+  }
+
   /** A query with a few tokens changed. Most are refused, and the rest are often odd. */
   public Member nextDamaged() {
     Member whole = next();

@@ -145,6 +145,7 @@ final class Node implements Host, ClusterLink {
         new dev.abreast.live.Host(
             coordinator,
             workers,
+            3,
             slowLane,
             SLOW_LANE_THREADS,
             () -> NANOSECONDS.toMillis(process.nanoTime()),

@@ -48,6 +48,10 @@ record Settings(
             1L << random.nextInt(5, 13),
             random.nextInt(1, 6),
             1 << random.nextInt(2, 12));
+    pacing =
+        pacing.chunkViews() % 2 == 0
+            ? pacing
+            : pacing.shrunk(pacing.viewWork() + pacing.inboxChanges());
     var graph = new GraphOptions(250L << random.nextInt(9), 1L << random.nextInt(14, 28));
     return new Settings(
         List.of(1, 3, 3, 5).get(random.nextInt(4)),

@@ -93,8 +93,6 @@ public final class Indexes {
       long from = moves.get(at + FROM_AT);
       long to = moves.get(at + TO_AT);
       index.move(vertex, from, to);
-      index.touch(vertex, from, to);
-      index.touch(vertex, to, from);
     }
     stepStart = moves.head();
     moves.dropBefore(stepStart);

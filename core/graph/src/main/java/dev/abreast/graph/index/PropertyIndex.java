@@ -92,20 +92,6 @@ public final class PropertyIndex {
     cells.endStep(true);
   }
 
-  /** Touches the keys of one end of a move. */
-  void touch(int vertex, long mark, long otherMark) {
-    if (isForRanges) {
-      Ranges.keysApart(
-          label,
-          property,
-          placeOf(mark),
-          placeOf(otherMark),
-          key -> store.touches.key(key, vertex));
-    } else if (mark != UNFILED) {
-      store.touches.key(mark, vertex);
-    }
-  }
-
   /** Points {@code walk} at keys whose low halves are the vertices filed in these places. */
   public void open(TreeWalk walk, int first, int last, long position) {
     walk.open(cells, root, position, Node.key(first, 0), Node.key(last, Integer.MAX_VALUE));
@@ -124,6 +110,8 @@ public final class PropertyIndex {
   }
 
   private static int placeOf(long mark) {
-    return mark == UNFILED ? Ranges.NOWHERE : (int) mark & Integer.MAX_VALUE;
+    return mark == UNFILED
+        ? Ranges.NOWHERE
+        : (int) (mark ^ (mark >>> Integer.SIZE)) & Integer.MAX_VALUE;
   }
 }

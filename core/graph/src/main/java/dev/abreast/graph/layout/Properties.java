@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,18 @@ public final class Properties {
     Map<String, Object> map = new TreeMap<>();
     addTo(map, names, mask);
     return Collections.unmodifiableMap(map);
+  }
+
+  /** Visits the number of each name. */
+  public void forEachNumber(IntConsumer visitor) {
+    if (root != 0) {
+      for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
+        visitor.accept(all.number());
+      }
+    }
+    for (Bytes in = first(); in.at < end; ) {
+      visitor.accept(skipOne(in));
+    }
   }
 
   private void addTo(Map<String, Object> map, Names names, long mask) {

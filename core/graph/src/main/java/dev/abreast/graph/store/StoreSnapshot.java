@@ -2,6 +2,7 @@ package dev.abreast.graph.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
@@ -26,6 +27,8 @@ import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +78,51 @@ public final class StoreSnapshot implements Snapshot {
   @Override
   public long timeMillis() {
     return timeMillis;
+  }
+
+  @Override
+  public Snapshot at(long other) {
+    return other == revision ? this : store.history.pin(other);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A store is equal only to itself.
+  public boolean isSameGraph(Snapshot other) {
+    return other instanceof StoreSnapshot that && store == that.store;
+  }
+
+  @Override
+  public void changes(long after, ChangeVisitor visitor) {
+    store.touches.visitChanges(after, revision, visitor);
+  }
+
+  @Override
+  public void prefetch(int count, IntUnaryOperator vertices) {
+    CacheWarmer warmer = SCRATCH.get().warmer;
+    for (int i = 0; i < count; i++) {
+      store.entities.cells.warmSlot(vertices.applyAsInt(i), warmer);
+    }
+    warmer.load(store.memory);
+    for (int i = 0; i < count; i++) {
+      store.entities.cells.warmValue(vertices.applyAsInt(i), warmer);
+    }
+    warmer.load(store.memory);
+  }
+
+  @Override
+  public void propertyNames(int vertex, Consumer<Name> visitor) {
+    propertiesOfVertex(vertex)
+        .forEachNumber(number -> visitor.accept(name(store.propertyNames, number)));
+  }
+
+  @Override
+  public int sampleVertex(Name label, long seed) {
+    Names.Entry known = store.labels.find(label);
+    long key =
+        known == null
+            ? TreeWalk.END
+            : SCRATCH.get().walk.sample(store.parts, known.members, position, seed);
+    return key == TreeWalk.END ? NONE : Node.high(key);
   }
 
   @Override
@@ -324,15 +372,7 @@ public final class StoreSnapshot implements Snapshot {
 
   /** Pulls the vertices of {@code walk}'s leaf, from the current one on, into the cache. */
   public void prefetchVertices(TreeWalk walk, int shiftInKey) {
-    CacheWarmer warmer = SCRATCH.get().warmer;
-    for (int i = -1; i < walk.keysAhead(); i++) {
-      store.entities.cells.warmSlot((int) (walk.keyAhead(i) >>> shiftInKey), warmer);
-    }
-    warmer.load(store.memory);
-    for (int i = -1; i < walk.keysAhead(); i++) {
-      store.entities.cells.warmValue((int) (walk.keyAhead(i) >>> shiftInKey), warmer);
-    }
-    warmer.load(store.memory);
+    prefetch(walk.keysAhead() + 1, i -> (int) (walk.keyAhead(i - 1) >>> shiftInKey));
   }
 
   /** A property of the edge that {@code walk} is at, in an outgoing list. */

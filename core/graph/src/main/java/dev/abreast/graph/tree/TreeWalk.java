@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.version.Cells;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class TreeWalk {
   /** Above every key. */
   public static final long END = Long.MAX_VALUE;
+
+  private static final int MOST_TRIES = 8;
 
   private final Node leaf = new Node().clearToLeaf();
   private @Nullable Cells cells;
@@ -105,6 +108,31 @@ public final class TreeWalk {
       size *= leaf.read(cells, leaf.child((leaf.count() - 1) / 2), position).count();
     }
     return size;
+  }
+
+  /**
+   * A key at the end of a path that a seed picks, or {@link #END} if the tree is empty. A path
+   * through thin nodes, as at the tree's end, is likelier to be drawn again.
+   */
+  public long sample(Cells cells, int root, long position, long seed) {
+    close();
+    long draw = seed + 1;
+    long typical = estimateSize(cells, root, position);
+    for (int tries = 0; ; tries++) {
+      long ways = 1;
+      leaf.read(cells, root, position);
+      for (ways *= leaf.count(); leaf.isInner(); ways *= leaf.count()) {
+        draw = Hashes.combine(draw, seed);
+        leaf.read(cells, leaf.child(Math.floorMod(draw, leaf.count())), position);
+      }
+      if (ways == 0) {
+        return END;
+      }
+      draw = Hashes.combine(draw, seed);
+      if (Math.floorMod(draw >> Integer.SIZE, typical) < ways || tries == MOST_TRIES) {
+        return leaf.key(Math.floorMod(draw, leaf.count()));
+      }
+    }
   }
 
   private void seek(long first) {

@@ -1,20 +1,12 @@
 package dev.abreast.graph.version;
 
-import static dev.abreast.graph.Direction.IN;
-import static dev.abreast.graph.Direction.OUT;
-
-import dev.abreast.graph.KeyVisitor;
+import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Keys;
-import dev.abreast.graph.Name;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.Node;
 
-/**
- * What each revision in history touched. A touch is two longs, a subject and a value, and is turned
- * into {@link Keys} only when somebody asks.
- */
+/** What each revision in history touched. A touch is two longs, a subject and a value. */
 public final class Touches {
   // A subject that is not negative is an edge, and its value a mask. The others hold a vertex in
   // their low half, and above it either a label, with a mask as value, or a mark that the value is
@@ -22,7 +14,6 @@ public final class Touches {
   private static final long VERTEX = Long.MIN_VALUE;
   private static final int READY_KEY = Store.MAX_LABELS_OR_TYPES;
   private static final int TOUCH_BYTES = 16;
-  private static final long ANY_LABEL = Keys.label(null);
 
   /** Receives the vertices and edges that a revision touched. */
   public interface SubjectVisitor {
@@ -95,32 +86,24 @@ public final class Touches {
     store.horizon.checkRevision(after);
   }
 
-  public void visitKeys(long after, StoreSnapshot upTo, KeyVisitor keys) {
+  public void visitChanges(long after, long upTo, ChangeVisitor visitor) {
     visitSubjects(
         after,
-        upTo.revision(),
+        upTo,
         new SubjectVisitor() {
           @Override
           public void vertex(int vertex, int label, long mask, long revision) {
-            keys.touched(Keys.vertex(vertex), mask, vertex, revision);
-            keys.touched(Keys.label(store.labels.get(label).name), mask, vertex, revision);
-            keys.touched(ANY_LABEL, mask, vertex, revision);
+            visitor.vertex(vertex, store.labels.get(label).name, mask, revision);
           }
 
           @Override
           public void edge(long edge, long mask, long revision) {
-            int from = upTo.from(edge);
-            int to = upTo.to(edge);
-            Name type = upTo.type(edge);
-            keys.touched(Keys.edges(from, type, OUT), mask, edge, revision);
-            keys.touched(Keys.edges(from, null, OUT), mask, edge, revision);
-            keys.touched(Keys.edges(to, type, IN), mask, edge, revision);
-            keys.touched(Keys.edges(to, null, IN), mask, edge, revision);
+            visitor.edge(edge, mask, revision);
           }
 
           @Override
           public void key(long key, int vertex, long revision) {
-            keys.touched(key, Keys.EXISTENCE, vertex, revision);
+            visitor.id(key, vertex, revision);
           }
         });
   }

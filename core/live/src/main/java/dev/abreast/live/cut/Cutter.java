@@ -3,8 +3,8 @@ package dev.abreast.live.cut;
 import dev.abreast.live.Context;
 import dev.abreast.live.Lane;
 import dev.abreast.live.route.Frontier;
-import dev.abreast.live.route.Router;
 import dev.abreast.live.upkeep.SharedView;
+import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,9 +27,6 @@ public final class Cutter {
       new TreeSet<>(
           Comparator.<Group>comparingLong(group -> group.wantedAt)
               .thenComparingLong(group -> group.serial));
-
-  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
-  private long readAhead;
 
   /** Makes a cutter that calls {@code await} for each view that a new cut must wait for. */
   public Cutter(Context context, Frontier frontier, Consumer<SharedView> await) {
@@ -145,7 +142,7 @@ public final class Cutter {
     return any;
   }
 
-  /** Brings groups, and then their views, into the processor's cache, as {@link Router} does. */
+  /** Brings groups, and then their views, into the processor's cache. */
   private void readAhead(List<Group> run) {
     long read = 0;
     for (Group group : run) {
@@ -156,7 +153,7 @@ public final class Cutter {
         read += view.readAhead();
       }
     }
-    readAhead = read;
+    ReadAhead.keep(read);
   }
 
   private void review(Group group) {

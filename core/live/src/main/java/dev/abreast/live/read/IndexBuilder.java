@@ -14,18 +14,18 @@ import java.util.SequencedMap;
  * Builds the property indexes that queries want, one slice of one index at a time, on the slow
  * lane. Any thread may call it.
  */
-final class IndexBuilder {
+public final class IndexBuilder {
   private final Context context;
 
   /** The indexes to build, in turn, each with what waits for it. */
   private final SequencedMap<WantedIndex, List<Runnable>> wanted = new LinkedHashMap<>();
 
-  IndexBuilder(Context context) {
+  public IndexBuilder(Context context) {
     this.context = context;
   }
 
   /** Runs {@code next}, here or on the slow lane, once the newest revision has these indexes. */
-  void ensure(List<WantedIndex> indexes, Call call, Runnable next) {
+  public void ensure(List<WantedIndex> indexes, Call call, Runnable next) {
     if (indexes.isEmpty()) {
       next.run();
       return;

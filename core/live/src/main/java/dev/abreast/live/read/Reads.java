@@ -38,10 +38,10 @@ public final class Reads {
   private final Waits waits;
   private final IndexBuilder indexes;
 
-  public Reads(Context context, Waits waits) {
+  public Reads(Context context, Waits waits, IndexBuilder indexes) {
     this.context = context;
     this.waits = waits;
-    indexes = new IndexBuilder(context);
+    this.indexes = indexes;
   }
 
   /**
@@ -98,7 +98,7 @@ public final class Reads {
           Snapshot newest = context.readableGraph().pinNewest();
           List<WantedIndex> wanted =
               roster.panels().stream()
-                  .flatMap(panel -> context.planner.read(panel.key(), newest).indexes().stream())
+                  .flatMap(panel -> context.planner.indexes(panel.key(), newest).stream())
                   .filter(isWorthIt)
                   .distinct()
                   .toList();

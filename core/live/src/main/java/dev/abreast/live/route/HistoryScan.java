@@ -1,57 +1,55 @@
 package dev.abreast.live.route;
 
-import dev.abreast.graph.Graph;
-import dev.abreast.graph.KeyVisitor;
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Snapshot;
 import dev.abreast.live.upkeep.Advance;
 import dev.abreast.model.AbreastException;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.abreast.view.watch.Batch;
+import dev.abreast.view.watch.Router;
+import dev.abreast.view.watch.WatchIndex;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Matches new watches against the graph's own history, for advances that took longer than {@link
- * RecentChanges} remembers. One pass serves any number of them.
+ * Routes the graph's own history again, for the new watches of advances that {@link RecentChanges}
+ * can't serve. One pass serves any number of them.
  */
-final class HistoryScan implements KeyVisitor {
-  private record Watch(Advance advance, long mask, @Nullable Watch next) {}
+final class HistoryScan {
+  private static final int REVISIONS_AT_ONCE = 256;
+  private static final int CHANGES_AT_ONCE = 1024;
 
-  private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
-  private final int limit;
+  private HistoryScan() {}
 
-  private HistoryScan(int limit) {
-    this.limit = limit;
-  }
-
-  /** Fills in what each advance missed up to a revision. */
-  static void run(Graph graph, List<Advance> ended, long upTo, int limit) {
-    var scan = new HistoryScan(limit);
-    long oldest = upTo;
-    for (Advance advance : ended) {
-      scan.add(advance);
-      oldest = Math.min(oldest, advance.checkedThrough);
+  /** Fills in what each advance missed up to a snapshot's revision. */
+  static void run(WatchIndex live, List<Advance> ended, Snapshot upTo, int limit) {
+    WatchIndex index = live.scratch();
+    long after = upTo.revision();
+    for (int i = 0; i < ended.size(); i++) {
+      index.addAll(requireNonNull(ended.get(i).newWatches()), 0, i + 1);
+      after = Math.min(after, ended.get(i).checkedThrough);
     }
     try {
-      graph.changes(oldest, upTo, scan);
+      var router = new Router(live.interest);
+      for (; after < upTo.revision(); after += REVISIONS_AT_ONCE) {
+        Batch batch =
+            Batch.of(after, upTo.at(Math.min(upTo.revision(), after + REVISIONS_AT_ONCE)), false);
+        for (int from = 0; from < batch.size(); from += CHANGES_AT_ONCE) {
+          router.route(batch, from, Math.min(batch.size(), from + CHANGES_AT_ONCE), index);
+          handOut(router, ended, limit);
+        }
+      }
     } catch (AbreastException compacted) {
       ended.forEach(advance -> advance.lostTrack = true);
     }
-    ended.forEach(advance -> advance.checkedThrough = upTo);
+    ended.forEach(advance -> advance.checkedThrough = upTo.revision());
   }
 
-  private void add(Advance advance) {
-    LongArrayList made = advance.newWatches();
-    for (int i = 0; made != null && i < made.size(); i += 2) {
-      long key = made.getLong(i);
-      watches.put(key, new Watch(advance, made.getLong(i + 1), watches.get(key)));
-    }
-  }
-
-  @Override
-  public void touched(long key, long mask, long detail, long revision) {
-    for (Watch watch = watches.get(key); watch != null; watch = watch.next) {
-      if ((watch.mask & mask) != 0 && revision > watch.advance.checkedThrough) {
-        watch.advance.miss(key, mask, detail, revision, limit);
+  private static void handOut(Router router, List<Advance> ended, int limit) {
+    for (int i = 0; i < router.hits.size(); i += 2) {
+      Advance advance = ended.get(router.hits.getInt(i) - 1);
+      int event = router.hits.getInt(i + 1);
+      if (router.events.after(event) > advance.checkedThrough) {
+        advance.miss(router.events, event, limit);
       }
     }
   }

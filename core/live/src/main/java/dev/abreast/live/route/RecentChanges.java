@@ -1,95 +1,130 @@
 package dev.abreast.live.route;
 
-import dev.abreast.graph.KeyVisitor;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.live.LiveOptions;
+import dev.abreast.live.upkeep.Advance;
+import dev.abreast.view.watch.Event;
+import dev.abreast.view.watch.Events;
+import dev.abreast.view.watch.WatchIndex;
+import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The changes that were routed last, by key. It settles the race between a new watch and routing.
+ * The events that were routed last, by key. It settles the race between a new watch and routing.
  * Coordinator only.
  *
  * <p>A view that reads revision T on another thread may watch a key after a later change to that
- * key was routed. So when the view comes back, each new watch is looked up here for changes after
- * T. Whatever is routed after that finds the watch in the index. A change may arrive both ways,
- * which is harmless.
+ * key was routed. So when the view comes back, each new watch is looked up here for events after T.
+ * Whatever is routed after that finds the watch in the index. An event may arrive both ways, which
+ * is harmless.
  *
  * <p>It is a ring in which each entry links to the last one before it whose key has the same hash,
  * so a look-up costs the same however long the view was away.
  */
-final class RecentChanges {
-  private static final int STRIDE = 5;
-  private static final int MASK = 1;
-  private static final int DETAIL = 2;
-  private static final int REVISION = 3;
-  private static final int LINK = 4;
+public final class RecentChanges {
   private static final int ENTRIES_A_BUCKET = 16;
+  private static final int ENTRY_BYTES = (Events.STRIDE + 1) * Long.BYTES;
 
+  /** A crowd of new views asks about the same few events, so these are opened once. */
+  private static final int OPENED = 1 << 10;
+
+  private final WatchIndex index;
   private final int capacity;
-  private final long[] ring;
+  private final Events ring;
+  private final long[] links;
 
   /** For each hash, the number of its newest entry. Entries are numbered from 1. */
   private final long[] buckets;
 
+  private final @Nullable Event[] opened = new Event[OPENED];
+  private final long[] openedEntries = new long[OPENED];
   private long newest;
 
-  /** The ring holds every change after this revision. */
+  /** The ring holds every event after this revision that any watch waits for. */
   private long completeAfter;
 
-  RecentChanges(LiveOptions options) {
-    long affordable = options.memoryBytes() / 64 / (STRIDE * Long.BYTES);
-    long wanted = 4L * options.pacing().inboxChanges();
+  private long widenings;
+
+  RecentChanges(WatchIndex index, LiveOptions options) {
+    this.index = index;
+    long affordable = options.memoryBytes() / 64 / ENTRY_BYTES;
+    long wanted = 2L * options.pacing().inboxChanges();
     capacity = (int) Long.highestOneBit(Math.max(ENTRIES_A_BUCKET, Math.min(affordable, wanted)));
-    ring = new long[capacity * STRIDE];
+    ring = new Events(capacity);
+    links = new long[capacity];
     buckets = new long[capacity / ENTRIES_A_BUCKET];
   }
 
-  /** Adds a change. Revisions must not go backwards, and keys must be well mixed. */
-  void add(long key, long mask, long detail, long revision) {
-    int at = offsetOf(++newest);
-    int bucket = bucketOf(key);
-    completeAfter = Math.max(completeAfter, ring[at + REVISION]);
-    ring[at] = key;
-    ring[at + MASK] = mask;
-    ring[at + DETAIL] = detail;
-    ring[at + REVISION] = revision;
-    ring[at + LINK] = buckets[bucket];
-    buckets[bucket] = newest;
+  /** The events up to this revision were made for the watches of their time. */
+  void beginBatch(long after) {
+    long now = index.interest.widenings();
+    if (now != widenings) {
+      widenings = now;
+      completeAfter = Math.max(completeAfter, after);
+    }
   }
 
-  /** Brings the bucket of a key into the processor's cache. The result means nothing. */
-  long readAhead(long key) {
-    return buckets[bucketOf(key)];
+  /** Revisions must not go backwards. */
+  void addAll(Events events) {
+    for (int event = 0; event < events.size(); event++) {
+      int at = positionOf(++newest);
+      int bucket = bucketOf(events.key(event));
+      completeAfter = Math.max(completeAfter, ring.after(at));
+      ring.copy(at, events, event);
+      links[at] = buckets[bucket];
+      buckets[bucket] = newest;
+    }
   }
 
-  boolean reachBackTo(long revision) {
-    return completeAfter <= revision;
+  /** Whether it has all events after one revision, where another is the last that was routed. */
+  boolean reachBackTo(long revision, long routed) {
+    return revision >= routed
+        || (completeAfter <= revision && index.interest.widenings() == widenings);
   }
 
-  /**
-   * Reports the changes after a revision that some watches wait on.
-   *
-   * @param watches a key and a mask in turn
-   */
-  void match(LongArrayList watches, long after, KeyVisitor visitor) {
+  /** Gives an advance the events that its new watches came too late for. */
+  void match(Advance advance, LongArrayList watches, Snapshot graph, int limit) {
     long overwritten = Math.max(0, newest - capacity);
-    for (int i = 0; i < watches.size(); i += 2) {
+    for (int i = 0; i < watches.size(); i += WatchIndex.STRIDE) {
       long key = watches.getLong(i);
+      int sieve = (int) watches.getLong(i + 2);
       long entry = buckets[bucketOf(key)];
-      while (entry > overwritten && ring[offsetOf(entry) + REVISION] > after) {
-        int at = offsetOf(entry);
-        if (ring[at] == key && (ring[at + MASK] & watches.getLong(i + 1)) != 0) {
-          visitor.touched(key, ring[at + MASK], ring[at + DETAIL], ring[at + REVISION]);
+      while (entry > overwritten && ring.after(positionOf(entry)) > advance.checkedThrough) {
+        int at = positionOf(entry);
+        if (ring.key(at) == key
+            && (ring.mask(at) & watches.getLong(i + 1)) != 0
+            && (sieve == Watches.NO_SIEVE || index.passes(open(entry, graph), sieve))) {
+          advance.miss(ring, at, limit);
         }
-        entry = ring[at + LINK];
+        entry = links[at];
       }
     }
   }
 
-  private int offsetOf(long entry) {
-    return (int) (entry & (capacity - 1)) * STRIDE;
+  private Event open(long entry, Snapshot graph) {
+    int slot = (int) entry & (OPENED - 1);
+    Event event = opened[slot];
+    if (event == null || openedEntries[slot] != entry) {
+      event = new Event(ring, positionOf(entry), graph);
+      opened[slot] = event;
+      openedEntries[slot] = entry;
+    }
+    return event;
+  }
+
+  /** Forgets everything, since the changes up to a revision could not be listed. */
+  public void skipTo(long revision) {
+    completeAfter = Math.max(completeAfter, revision);
+    Arrays.fill(opened, null);
+  }
+
+  private int positionOf(long entry) {
+    return (int) (entry & (capacity - 1));
   }
 
   private int bucketOf(long key) {
-    return (int) (key >>> 20) & (buckets.length - 1);
+    return (int) (key >>> Integer.SIZE) & (buckets.length - 1);
   }
 }

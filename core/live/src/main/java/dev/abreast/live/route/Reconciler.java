@@ -1,8 +1,9 @@
 package dev.abreast.live.route;
 
-import dev.abreast.graph.Graph;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.upkeep.Advance;
+import dev.abreast.model.AbreastException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ public final class Reconciler {
     this.context = context;
     this.frontier = frontier;
     this.handBack = handBack;
-    recent = new RecentChanges(context.options);
+    recent = new RecentChanges(context.watches, context.options);
     limit = context.options.pacing().inboxChanges();
   }
 
@@ -40,17 +41,25 @@ public final class Reconciler {
   public boolean reconcile(Advance advance) {
     LongArrayList watches = advance.newWatches();
     if (watches != null && !watches.isEmpty() && advance.failure == null && !advance.lostTrack) {
-      if (!recent.reachBackTo(advance.checkedThrough)) {
+      if (!advance.to.isSameGraph(frontier.newest)) {
+        advance.lostTrack = true;
+      } else if (!recent.reachBackTo(advance.checkedThrough, frontier.revision())) {
         toScan.add(advance);
         return false;
+      } else {
+        match(advance, watches);
       }
-      recent.match(
-          watches,
-          advance.checkedThrough,
-          (key, mask, detail, revision) -> advance.miss(key, mask, detail, revision, limit));
     }
     advance.forgetNewWatches();
     return true;
+  }
+
+  private void match(Advance advance, LongArrayList watches) {
+    try {
+      recent.match(advance, watches, frontier.newest, limit);
+    } catch (AbreastException compacted) {
+      advance.lostTrack = true;
+    }
   }
 
   /** Starts a scan if one is needed and none runs. */
@@ -58,10 +67,9 @@ public final class Reconciler {
     if (!toScan.isEmpty() && scanning.compareAndSet(false, true)) {
       List<Advance> advances = toScan;
       toScan = new ArrayList<>();
-      Graph graph = frontier.graph;
-      long upTo = frontier.revision();
+      Snapshot upTo = frontier.newest;
       context.slowLane.execute(() -> {
-        HistoryScan.run(graph, advances, upTo, limit);
+        HistoryScan.run(context.watches, advances, upTo, limit);
         scanning.set(false);
         handBack.accept(advances);
       });

@@ -9,6 +9,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
+import dev.abreast.view.watch.Events;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class Advance {
   }
 
   final SharedView shared;
-  final Snapshot to;
+  public final Snapshot to;
   final List<Result> parts;
 
   /** Where the view's state holds, or null if it must be evaluated from nothing. */
@@ -91,7 +92,7 @@ public final class Advance {
     }
   }
 
-  /** The keys and masks that were recorded, in turn. */
+  /** The watches that were recorded, as {@link WatchIndex#addAll} takes them. */
   public @Nullable LongArrayList newWatches() {
     return runner.newWatches;
   }
@@ -101,12 +102,13 @@ public final class Advance {
   }
 
   /** Adds to {@link #missed}, unless that holds {@code limit} changes already. */
-  public void miss(long key, long mask, long detail, long revision, int limit) {
+  public void miss(Events events, int event, int limit) {
     if (missed == null) {
       missed = new Touches();
     }
     if (missed.size() < limit) {
-      missed.add(key, mask, detail, revision);
+      missed.add(
+          events.key(event), events.mask(event), events.detail(event), events.before(event) + 1);
     } else {
       lostTrack = true;
     }

@@ -9,6 +9,7 @@ import dev.abreast.live.console.Panel;
 import dev.abreast.live.console.Roster;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Waits;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.model.AbreastException;
@@ -41,6 +42,7 @@ public final class Coordinator {
   private final Frontier frontier;
   private final Views views;
   private final Scheduler scheduler;
+  private final Housekeeper housekeeper;
   private final Runnable turn = this::turn;
   private long groupsOpened;
 
@@ -54,12 +56,13 @@ public final class Coordinator {
   private volatile long finishedRevision;
   private volatile long finishedMillis;
 
-  public Coordinator(Context context, Waits waits) {
+  public Coordinator(Context context, Waits waits, IndexBuilder indexes) {
     this.context = context;
     this.waits = waits;
     frontier = new Frontier(context.graph);
     views = new Views(context);
     scheduler = new Scheduler(context, frontier, views, this::handBack, this::fail);
+    housekeeper = new Housekeeper(context, indexes, () -> submit(scheduler::replan));
     finishedMillis = context.nowMillis();
   }
 
@@ -162,7 +165,7 @@ public final class Coordinator {
     frontier.previous = frontier.newest;
     frontier.newest = newest;
     context.counters.batches.increment();
-    if (replaced || !(views.isEmpty() || scheduler.router.route(graph, after, newest.revision()))) {
+    if (replaced || !(views.isEmpty() || scheduler.dispatcher.route(after, newest))) {
       context.counters.resyncs.add(context.counters.groups.get());
       scheduler.startOver();
     }
@@ -179,6 +182,7 @@ public final class Coordinator {
 
   private void onTick() {
     waits.expire();
+    housekeeper.tick(frontier.newest, frontier.turnMillis);
     context.encoded.expire(frontier.turnMillis);
     scheduler.alarms.commitIfNothingElseDoes();
     boolean needRoom = context.memory.isFull();

@@ -8,7 +8,10 @@ import dev.abreast.model.Member;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.ViewKey;
-import dev.abreast.view.Watches;
+import dev.abreast.view.operator.Plan;
+import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +22,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class Runner implements Watches {
   /** The mean cost of an entry in the watch index. */
-  private static final int BYTES_A_WATCH = 32;
+  private static final int BYTES_A_WATCH = 40;
+
+  /** The same for a sieve, most of which are shared. */
+  private static final int BYTES_A_SIEVE = 64;
 
   private final Context context;
   private final ViewKey key;
   private final Member member;
   private final int id;
-  private @Nullable View view;
+  private volatile @Nullable View view;
   private long memberBytes;
   private long watches;
+  private int sieves;
+  private @Nullable Plan countedPlan;
   private long countedWatches;
   private long chargedBytes;
 
-  /** While not null, gets the key and mask of each new watch. */
+  /** While not null, gets each new watch. */
   @Nullable LongArrayList newWatches;
 
   /** How much of that list is in the index. */
@@ -46,30 +54,55 @@ final class Runner implements Watches {
 
   /** The operators, which the first call plans with the statistics of {@code snapshot}. */
   View view(Snapshot snapshot) {
-    if (view == null) {
+    View known = view;
+    if (known == null) {
       memberBytes = RequestMemory.weigh(List.of(member));
-      view = context.planner.watch(key, snapshot, this);
-      context.memory.addUser(view.plan());
+      known = context.planner.watch(key, snapshot, this);
+      view = known;
     }
-    return view;
+    return known;
   }
 
   @Override
-  public void watch(long key, long mask) {
+  public void watch(long key, long mask, int sieve) {
     watches++;
     if (newWatches == null) {
-      context.watches.add(key, mask, id);
+      context.watches.add(key, mask, sieve, id);
     } else {
       newWatches.add(key);
       newWatches.add(mask);
+      newWatches.add(sieve);
     }
   }
 
   @Override
-  public void unwatch(long key, long mask) {
+  public void unwatch(long key, long mask, int sieve) {
     indexNewWatches();
-    context.watches.remove(key, mask, id);
+    context.watches.remove(key, mask, sieve, id);
     watches--;
+  }
+
+  @Override
+  public int hold(Sieve sieve) {
+    sieves++;
+    return context.watches.sieves.hold(sieve);
+  }
+
+  @Override
+  public void release(int sieve) {
+    sieves--;
+    context.watches.sieves.release(sieve);
+  }
+
+  @Override
+  public void relay(Relay relay, long mask, boolean on) {
+    context.watches.interest.relay(relay, mask, on);
+  }
+
+  /** Any thread may ask. */
+  boolean isOutdated() {
+    View known = view;
+    return known != null && known.isOutdated();
   }
 
   /** Must end each slice of work. New watches enter the index together, so their misses overlap. */
@@ -88,7 +121,12 @@ final class Runner implements Watches {
   /** Reports the view's size to the node, which throws if it has no room for it. */
   long account(View running) {
     countWatches();
-    long bytes = running.memoryBytes() + memberBytes + watches * BYTES_A_WATCH;
+    countPlan(running.plan());
+    long bytes =
+        running.memoryBytes()
+            + memberBytes
+            + watches * BYTES_A_WATCH
+            + (long) sieves * BYTES_A_SIEVE;
     chargedBytes = context.memory.charge(chargedBytes, bytes);
     return bytes;
   }
@@ -99,11 +137,25 @@ final class Runner implements Watches {
 
   void close() {
     context.memory.release(chargedBytes);
-    if (view != null) {
-      view.close();
-      context.memory.removeUser(view.plan());
+    View known = view;
+    if (known != null) {
+      known.close();
     }
+    countPlan(null);
     countWatches();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A plan is equal only to itself.
+  private void countPlan(@Nullable Plan plan) {
+    if (plan != countedPlan) {
+      if (plan != null) {
+        context.memory.addUser(plan);
+      }
+      if (countedPlan != null) {
+        context.memory.removeUser(countedPlan);
+      }
+      countedPlan = plan;
+    }
   }
 
   private void countWatches() {

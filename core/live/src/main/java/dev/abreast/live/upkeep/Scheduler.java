@@ -7,10 +7,10 @@ import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cutter;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inboxes;
 import dev.abreast.live.route.Reconciler;
-import dev.abreast.live.route.Router;
 import dev.abreast.live.route.Touches;
 import dev.abreast.live.upkeep.SharedView.Footing;
 import dev.abreast.model.AbreastException;
@@ -18,6 +18,7 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
+import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ final class Scheduler {
 
   private static final int MOST_SETBACKS = 3;
 
-  final Router router;
+  final Dispatcher dispatcher;
   final Cutter cutter;
   final Alarms alarms;
   private final Context context;
@@ -61,9 +62,6 @@ final class Scheduler {
   private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
   private final ArrayDeque<SharedView> line = new ArrayDeque<>();
   private long workInTurn;
-
-  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
-  private long readAhead;
 
   /**
    * Makes a scheduler.
@@ -84,7 +82,7 @@ final class Scheduler {
     pacing = context.options.pacing();
     inboxes = new Inboxes(context.options);
     reconciler = new Reconciler(context, frontier, handBack);
-    router = new Router(context.watches, views, reconciler.recent, this::touch);
+    dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
     toWorkers = new Errands(context, context.host.workers(), handBack);
     toSlowLane = new Errands(context, context.slowLane, handBack);
     cutter = new Cutter(context, frontier, this::await);
@@ -102,10 +100,23 @@ final class Scheduler {
 
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
   void startOver() {
+    reconciler.recent.skipTo(frontier.revision());
     views
         .all()
         .forEach(view -> {
           putBehind(view, frontier.previous.revision());
+          loseFooting(view);
+        });
+  }
+
+  /** Has the views that have a better plan evaluated from nothing, with that. */
+  void replan() {
+    views
+        .all()
+        .filter(view -> view.runner.isOutdated() && view.footing == Footing.SOUND)
+        .toList()
+        .forEach(view -> {
+          putBehind(view, frontier.revision());
           loseFooting(view);
         });
   }
@@ -127,7 +138,7 @@ final class Scheduler {
     reconciler.flush();
   }
 
-  /** Brings what a dispatch uses into the processor's cache, as {@link Router} does. */
+  /** Brings what a dispatch uses into the processor's cache. */
   private void readAhead(Iterable<SharedView> queued) {
     long read = 0;
     for (SharedView view : queued) {
@@ -136,7 +147,7 @@ final class Scheduler {
     for (SharedView view : queued) {
       read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
     }
-    readAhead = read;
+    ReadAhead.keep(read);
   }
 
   /** Takes back a view that another thread has advanced. */

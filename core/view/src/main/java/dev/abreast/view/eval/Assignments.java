@@ -64,4 +64,8 @@ public final class Assignments implements Calculation {
   public boolean tracked() {
     return assignments.stream().anyMatch(each -> each.value().tracked());
   }
+
+  public List<Assignment> list() {
+    return assignments;
+  }
 }

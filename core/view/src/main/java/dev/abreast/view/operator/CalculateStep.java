@@ -1,8 +1,11 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.eval.Assignments;
+import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Calculation;
 import java.util.BitSet;
+import java.util.List;
 
 /** Tests or extends each row by its own values, and so needs no state. */
 public final class CalculateStep extends Step {
@@ -19,10 +22,6 @@ public final class CalculateStep extends Step {
     return calculation.tracked()
         ? new TrackStep(calculation, errorScope)
         : new CalculateStep(calculation, errorScope);
-  }
-
-  Calculation calculation() {
-    return calculation;
   }
 
   static BitSet inputOf(Calculation calculation, BitSet later, int errorScope) {
@@ -48,5 +47,10 @@ public final class CalculateStep extends Step {
       return;
     }
     emit(run, weight);
+  }
+
+  @Override
+  List<Assignment> assignments() {
+    return calculation instanceof Assignments some ? some.list() : List.of();
   }
 }

@@ -1,5 +1,7 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.watch.Element;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
@@ -20,5 +22,9 @@ record Candidate(Object source, int vertex, long edge, boolean lasts) {
   @Override
   public int hashCode() {
     return (int) HashCommon.mix(edge + vertex) + source.hashCode();
+  }
+
+  Element at(Snapshot graph) {
+    return load -> load.read(graph, vertex, edge, null);
   }
 }

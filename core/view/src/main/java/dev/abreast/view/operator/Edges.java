@@ -4,17 +4,19 @@ import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.Watches;
+import dev.abreast.view.watch.Relay;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a vertex's edges a hop follows: one segment for each of its types and directions. */
 public final class Edges {
   /** A hop over more types than this takes all edges, and leaves out those of other types. */
-  private static final int FEW_TYPES = 8;
+  public static final int FEW_TYPES = 8;
 
   private final List<Name> types;
 
@@ -112,10 +114,33 @@ public final class Edges {
     return degree;
   }
 
-  void watch(int vertex, long mask, boolean on, Watches watches) {
+  /**
+   * Visits the keys of {@code near}'s edges: all, or only those to {@code far} if that is given.
+   */
+  void keys(int near, int far, LongConsumer visitor) {
     for (int segment = 0; segment < segments(); segment++) {
-      Lookup.setWatch(Keys.edges(vertex, type(segment), direction(segment)), mask, on, watches);
+      Name type = type(segment);
+      if (far == Snapshot.NONE) {
+        visitor.accept(Keys.edges(near, type, direction(segment)));
+      } else {
+        visitor.accept(
+            direction(segment) == Direction.OUT
+                ? Keys.between(near, type, far)
+                : Keys.between(far, type, near));
+      }
     }
+  }
+
+  /** The relays that report changes to the far ends, or none if the edges may be of any type. */
+  public List<Relay> relays(@Nullable Name label) {
+    List<Relay> relays = new ArrayList<>();
+    for (int segment = 0; segment < segments(); segment++) {
+      Name type = type(segment);
+      if (type != null) {
+        relays.add(new Relay.AlongEdges(label, type, direction(segment)));
+      }
+    }
+    return relays;
   }
 
   /** Such as "outgoing OWNS edges". */

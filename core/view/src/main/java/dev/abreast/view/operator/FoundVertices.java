@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
-import dev.abreast.view.Watches;
+import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.LongConsumer;
@@ -23,6 +23,7 @@ final class FoundVertices {
   static final int UNKNOWN = -2;
 
   private static final int LABEL_SHARE = 4;
+  private static final int VERY_MANY = 100_000;
   private static final int VERTEX_BYTES = 24;
 
   /** An entry's bits: how often it is found, whether it is watched, and the XOR of its sources. */
@@ -31,8 +32,8 @@ final class FoundVertices {
   private static final long WATCHED = 1L << 32;
 
   private final @Nullable Name label;
-  private final int veryMany;
-  private long mask;
+  private final long mask;
+  private final int sieve;
 
   /** How many vertices it may watch one by one, as of the last look at the label's size. */
   private long limit;
@@ -43,9 +44,9 @@ final class FoundVertices {
   /** Null once the whole label is watched. */
   private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
 
-  FoundVertices(@Nullable Name label, long mask, int veryMany) {
+  FoundVertices(@Nullable Name label, long mask, int sieve) {
     this.label = label;
-    this.veryMany = veryMany;
+    this.sieve = sieve;
     this.mask = mask;
   }
 
@@ -72,9 +73,9 @@ final class FoundVertices {
     limit = entries.size() > limit ? limit(run) : limit;
     if (entries.size() > limit) {
       Watches watches = requireNonNull(run.watches);
-      watches.watch(Keys.label(label), mask);
+      watches.watch(Keys.label(label), mask, sieve);
       run.hold((long) -VERTEX_BYTES * entries.size());
-      release(watches);
+      unwatch(watches);
       entries = null;
     }
     return old >> COUNT_SHIFT == 0 || entry >> COUNT_SHIFT == 0;
@@ -104,32 +105,29 @@ final class FoundVertices {
       if (entry >> COUNT_SHIFT == 0) {
         entries.remove(vertex);
         if (watched) {
-          watches.unwatch(Keys.vertex(vertex), mask);
+          watches.unwatch(Keys.vertex(vertex), mask, sieve);
         }
       } else if (!watched) {
         entries.put(vertex, entry | WATCHED);
-        watches.watch(Keys.vertex(vertex), mask);
+        watches.watch(Keys.vertex(vertex), mask, sieve);
       }
     }
 
     run.hold((long) VERTEX_BYTES * (entries.size() - size));
   }
 
-  void setMask(long newMask, Watches watches) {
-    if (newMask != mask) {
-      forEachKey(key -> watches.watch(key, newMask));
-      release(watches);
-      mask = newMask;
-    }
+  void release(Watches watches) {
+    unwatch(watches);
+    watches.release(sieve);
   }
 
-  void release(Watches watches) {
-    forEachKey(key -> watches.unwatch(key, mask));
+  private void unwatch(Watches watches) {
+    forEachKey(key -> watches.unwatch(key, mask, sieve));
   }
 
   private long limit(Run run) {
     long share = run.graph().estimateVertices(label) / LABEL_SHARE;
-    return Math.clamp(share, run.pipeline.tuning.fewVertices(), veryMany);
+    return Math.clamp(share, run.pipeline.setting.tuning().fewVertices(), VERY_MANY);
   }
 
   private void forEachKey(LongConsumer visitor) {

@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.Watches;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.List;
+import dev.abreast.view.watch.Load;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The lookup of a {@link HopStep}. One watch on a vertex's edges covers their properties too. */
@@ -15,18 +14,16 @@ final class Hop extends Lookup {
   /** About how many edges can be walked for the cost of finding those between two vertices. */
   private static final int EDGES_PER_PROBE = 8;
 
-  private record EdgesWatch(int vertex, long mask) {}
-
   private final HopStep step;
 
-  /** How many pairs of {@link #ends} share each watch. */
-  private final @Nullable Object2IntOpenHashMap<EdgesWatch> sharers;
-
   Hop(HopStep step, Run run) {
-    super(step);
+    super(step, run, ownMask(step, run));
     this.step = step;
-    this.sharers = step.closes ? new Object2IntOpenHashMap<>(0) : null;
-    updateMasks(run);
+  }
+
+  private static long ownMask(HopStep step, Run run) {
+    long ofVertices = step.watchesFound() ? 0 : step.mask(Load.Kind.VERTEX_PROPERTY, run.graph());
+    return ofVertices | step.mask(Load.Kind.EDGE_PROPERTY, run.graph());
   }
 
   /** The source of a hop whose ends are both given. */
@@ -39,32 +36,41 @@ final class Hop extends Lookup {
   }
 
   @Override
-  long sourceMask(Snapshot graph) {
-    return Keys.EXISTENCE | step.mask(Load.Kind.EDGE_PROPERTY, graph);
-  }
-
-  @Override
-  void watch(Object source, long mask, boolean on, Watches watches) {
-    if (sharers == null) {
-      step.edges.watch((Integer) source, mask, on, watches);
-      return;
-    }
-    EdgesWatch watch = new EdgesWatch(near((Long) source), mask);
-    if (sharers.addTo(watch, on ? 1 : -1) == (on ? 0 : 1)) {
-      step.edges.watch(watch.vertex, mask, on, watches);
-      sharers.remove(watch, 0);
+  void keys(Object source, LongConsumer visitor) {
+    if (source instanceof Long ends) {
+      step.edges.keys(near(ends), ends.intValue(), visitor);
+    } else {
+      step.edges.keys((Integer) source, Snapshot.NONE, visitor);
     }
   }
 
   @Override
-  @Nullable List<RecentHub.Found> readAlready(Object source, Run run) {
-    return source instanceof Integer vertex && !run.fromScratch
-        ? step.recentHub.from(vertex, step, run)
-        : null;
+  boolean sharesKeys(Object source) {
+    return false;
   }
 
   @Override
   boolean watchesFound(Object source) {
+    return step.watchesFound();
+  }
+
+  @Override
+  long relayedMask() {
+    return step.watchesFound() ? 0 : vertexMask;
+  }
+
+  @Override
+  boolean open(Run run, Walk walk, Object source, @Nullable Shortlist best) {
+    if (!(source instanceof Integer vertex)) {
+      return true;
+    }
+    if ((vertexMask == 0 || !step.watchesFound())
+        && !HubWalk.open(run, walk, this, step, vertex, best)) {
+      return false;
+    }
+    if (walk.listed == null && !run.fromScratch) {
+      walk.listed = step.recentHub.from(vertex, step, run);
+    }
     return true;
   }
 
@@ -77,12 +83,12 @@ final class Hop extends Lookup {
   }
 
   @Override
-  boolean admits(Object source, int vertex, Snapshot graph) {
-    return step.admits(graph, vertex);
+  boolean admits(Object source, Walk walk, Snapshot graph) {
+    return step.admits(graph, walk.vertex);
   }
 
   @Override
-  boolean admitsAll(Snapshot graph) {
+  boolean admitsAll(Walk walk, Snapshot graph) {
     return step.label == null || step.edges.leadOnlyTo(step.label, graph);
   }
 

@@ -3,8 +3,9 @@ package dev.abreast.view.operator;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class HopStep extends LookupStep {
   /** Whether both ends are in the row. A source is then their {@link Hop#ends}, else an Integer. */
   final boolean closes;
 
-  private @Nullable Screen screen;
+  private List<Relay> relays = List.of();
 
   private HopStep(Code source, Edges edges, @Nullable Name label, boolean closes) {
     super(source, label);
@@ -54,16 +55,19 @@ public final class HopStep extends LookupStep {
     return watches;
   }
 
-  @Override
-  BitSet require(BitSet later) {
-    BitSet input = super.require(later);
-    screen = closes ? null : Screen.of(this);
-    return input;
+  /** Has changes to the far ends reported along these edges, in place of a watch on each. */
+  public void relay(List<Relay> along) {
+    relays = along;
   }
 
   @Override
-  @Nullable Screen screen() {
-    return screen;
+  boolean watchesFound() {
+    return relays.isEmpty();
+  }
+
+  @Override
+  List<Relay> relays() {
+    return relays;
   }
 
   @Override
@@ -72,7 +76,7 @@ public final class HopStep extends LookupStep {
     for (int i = 0; i < touches.size(); i++) {
       if (Keys.concernsEdges(touches.key(i))
           ? edges.hasTypeOf(touches.detail(i), run.graph())
-          : readsVertexProperty()) {
+          : readsVertexProperty() && watchesFound()) {
         return true;
       }
     }

@@ -1,17 +1,17 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.graph.Cursor;
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
+import dev.abreast.view.watch.Element;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * reads every property of it that later steps need, so that those don't read the graph at all.
  */
 public abstract class LookupStep extends StatefulStep {
-  private static final int MOST_WATCHED = 100_000;
+  public final Offers offers = new Offers();
 
   /** Gives a row's source, or null if the row matches nothing. */
   final Code source;
@@ -27,21 +27,39 @@ public abstract class LookupStep extends StatefulStep {
   /** The label that a vertex found must have, or null for any. */
   final @Nullable Name label;
 
-  /** The slots that this step writes and later steps read. */
+  /** The slots that later steps read: all of them, and those that this step writes. */
+  BitSet liveOut = new BitSet();
+
   int[] output = NO_SLOTS;
 
-  private final Map<Load, Integer> offered = new LinkedHashMap<>();
-  private Conditions conditions = Conditions.NONE;
+  List<Condition> tests = List.of();
 
-  /** Those that the conditions need come first. */
-  private Load[] loads = {};
+  /** As in {@link Conditions}. */
+  int stage;
 
-  private int[] slots = NO_SLOTS;
-  private int loadsBeforeTest;
+  int earlierMark = Conditions.NO_MARK;
+  int mark = Conditions.NO_MARK;
+
+  /** Whether every row of the query passes through here, once. */
+  boolean isOnSpine;
+
+  @Nullable Screen screen;
+
+  /** All that it reads. */
+  Load[] loads = {};
+
   private boolean readsEdge;
   private boolean readsVertexProperty;
   private boolean prefetches;
   private boolean isBlind;
+  private boolean isConstrained;
+  private boolean regionReadsRow;
+  private int width;
+  private @Nullable Binder binder;
+  private @Nullable Binder ranker;
+
+  /** Made when first needed, since a one-off read needs few. A race costs only sharing. */
+  private final @Nullable Sifter[] sifters = new Sifter[4];
 
   /** The EXISTS that this step is part of, if one row settles that. */
   private @Nullable JoinStep decidedBy;
@@ -51,14 +69,13 @@ public abstract class LookupStep extends StatefulStep {
     this.label = label;
   }
 
-  /** The slot in which later steps find a value. It is read only if one of them uses the slot. */
-  public final int offer(Load load, IntSupplier newSlot) {
-    return offered.computeIfAbsent(load, _ -> newSlot.getAsInt());
-  }
-
-  /** Sets the conditions, which are not tracked. */
-  public final void test(Conditions tests) {
-    conditions = tests;
+  /** Sets the conditions, and the slots that hold the mark before and after them. */
+  public final void test(
+      int clauseStage, List<Condition> conditions, int markBefore, int markAfter) {
+    stage = clauseStage;
+    tests = conditions;
+    earlierMark = markBefore;
+    mark = markAfter;
   }
 
   /** Notes that a later step follows the edges of the vertices found. */
@@ -66,64 +83,100 @@ public abstract class LookupStep extends StatefulStep {
     prefetches = true;
   }
 
+  /** Notes that every row of the query passes through this step, once. */
+  public final void putOnSpine() {
+    isOnSpine = true;
+  }
+
   /** Notes that this step is part of an EXISTS in which nothing can fail. */
   public final void stopAtFirstMatchOf(JoinStep exists) {
     decidedBy = exists;
   }
 
+  /** Whether each vertex found needs a watch of its own for its properties. */
+  abstract boolean watchesFound();
+
+  /** What brings the changes of the vertices found to the keys of their sources. */
+  abstract List<Relay> relays();
+
   @Override
   BitSet require(BitSet later) {
-    BitSet tested = conditions.reads();
-    BitSet written = conditions.writes();
-    List<Load> needed = new ArrayList<>();
-    offered.forEach((load, slot) -> {
-      written.set(slot);
-      if (tested.get(slot)) {
-        needed.add(loadsBeforeTest++, load);
-      } else if (later.get(slot)) {
-        needed.add(load);
-      }
-    });
+    liveOut = (BitSet) later.clone();
+    BitSet written = withScope(offers.among(later), mark);
+    written.and(later);
+    output = written.stream().toArray();
+    for (Condition test : tests) {
+      BitSet reads = test.code().reads();
+      later.or(reads);
+      isConstrained |= test.constraint() != null;
+      regionReadsRow |= test.constraint() != null && !offers.among(reads).equals(reads);
+    }
+    List<Load> needed = offers.loadsFor(later);
     loads = needed.toArray(Load[]::new);
-    slots = needed.stream().mapToInt(load -> offered.getOrDefault(load, -1)).toArray();
     readsEdge = needed.stream().anyMatch(Load::isOfEdge);
     readsVertexProperty =
         needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
     prefetches |= needed.stream().anyMatch(Load::readsRecord);
     isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
-    output = written.stream().filter(later::get).toArray();
-    later.or(tested);
-    later.andNot(written);
+    later.andNot(withScope(offers.among(later), mark));
     later.or(source.reads());
-    return later;
+    return withScope(later, earlierMark);
   }
 
-  /** Extends the frame's row by one vertex or edge, and says whether the conditions accept it. */
-  final boolean bind(Run run, Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
-    for (int i = 0; i < loadsBeforeTest; i++) {
-      run.set(slots[i], loads[i].read(graph, vertex, edge, cursor));
-    }
-    if (!conditions.apply(run)) {
-      return false;
-    }
-    for (int i = loadsBeforeTest; i < loads.length; i++) {
-      run.set(slots[i], loads[i].read(graph, vertex, edge, cursor));
-    }
-    return true;
+  /** Ends planning, once the step has its screen if it is to have one. */
+  final void finish(int frameWidth) {
+    width = frameWidth;
+    binder = new Binder(this, tests, earlierMark, screen, slotSet(output));
+    ranker = screen == null ? null : new Binder(this, tests, earlierMark, screen, new BitSet());
   }
 
-  /** All that {@link #bind} might read of the edge that a walk is at. */
-  final @Nullable Object[] readAll(Snapshot graph, Walk walk) {
-    @Nullable Object[] values = new Object[loads.length];
-    for (int i = 0; i < loads.length; i++) {
-      values[i] = loads[i].read(graph, walk.vertex, walk.edge, walk.cursor);
-    }
-    return values;
+  /** Extends the frame's row by an element, and says whether the row goes on. */
+  final boolean bind(Run run, Element element, long bound) {
+    return requireNonNull(binder).bind(run, element, bound);
   }
 
-  /** Extends the frame's row by what {@link #readAll} gave. */
-  final void restore(Run run, @Nullable Object[] values) {
-    run.restore(slots, values);
+  /** The same, but only as far as its {@link Screen#rank} needs. */
+  final boolean bindForRank(Run run, Element element, long bound) {
+    return requireNonNull(ranker).bind(run, element, bound);
+  }
+
+  /** Whether a view with this bound needs a sieve for each input row. */
+  final boolean siftsByRow(long bound) {
+    return seesElements()
+        && (regionReadsRow || (bound != Screen.NO_BOUND && !sifterOfAllRows().screens()));
+  }
+
+  /** For the watches on what sources lead to. */
+  final Sifter sifter(long bound) {
+    return siftsByRow(bound) ? sifterOfOneRow() : sifterOfAllRows();
+  }
+
+  final Sifter sifterOfOneRow() {
+    return sifter(0, Sifter.Sees.ELEMENT, true);
+  }
+
+  final Sifter sifterOfFound() {
+    return sifter(1, Sifter.Sees.VERTEX, false);
+  }
+
+  private Sifter sifterOfAllRows() {
+    return seesElements()
+        ? sifter(2, Sifter.Sees.ELEMENT, false)
+        : sifter(3, Sifter.Sees.EDGE, false);
+  }
+
+  /** Whether the keys of its sources report every change to what it reads. */
+  boolean seesElements() {
+    return !watchesFound() || !readsVertexProperty;
+  }
+
+  private Sifter sifter(int index, Sifter.Sees sees, boolean withRow) {
+    Sifter known = sifters[index];
+    if (known == null) {
+      known = new Sifter(this, sees, withRow, width);
+      sifters[index] = known;
+    }
+    return known;
   }
 
   /** Whether it matters by which edge a vertex was found. */
@@ -145,13 +198,14 @@ public abstract class LookupStep extends StatefulStep {
     return isBlind;
   }
 
-  /** Past this many vertices found, their whole label is watched instead. */
-  int mostWatchedVertices() {
-    return MOST_WATCHED;
+  /** Whether it may want only a region of what a source leads to. */
+  final boolean isSelective() {
+    return isConstrained || screen != null;
   }
 
-  @Nullable Screen screen() {
-    return null;
+  /** Whether a row with no source goes on, with nulls. */
+  public boolean keepsUnmatched() {
+    return false;
   }
 
   /** Whether more rows for the frame's row would change nothing. A live view has to count all. */
@@ -159,17 +213,6 @@ public abstract class LookupStep extends StatefulStep {
     return decidedBy != null
         && run.watches == null
         && ((Join) run.operator(decidedBy)).hasMatch(run);
-  }
-
-  final Conditions conditions() {
-    return conditions;
-  }
-
-  /** The loads that write any of these slots. */
-  final Map<Load, Integer> loadsOf(BitSet wanted) {
-    Map<Load, Integer> some = new LinkedHashMap<>(offered);
-    some.values().removeIf(slot -> !wanted.get(slot));
-    return some;
   }
 
   final boolean admits(Snapshot graph, int vertex) {
@@ -180,7 +223,7 @@ public abstract class LookupStep extends StatefulStep {
   final long mask(Load.Kind kind, Snapshot graph) {
     long mask = 0;
     for (Load load : loads) {
-      mask |= load.kind() == kind ? graph.mask(Objects.requireNonNull(load.name())) : 0;
+      mask |= load.kind() == kind ? load.mask(graph) : 0;
     }
     return mask;
   }
@@ -197,7 +240,15 @@ public abstract class LookupStep extends StatefulStep {
   }
 
   final List<String> describeVertexLoads() {
-    return describeLoads(
-        Load.Kind.VERTEX_PROPERTY, "each " + (label == null ? "vertex" : label) + " found");
+    String noun = label == null ? "vertex" : label.text();
+    List<String> parts =
+        new ArrayList<>(
+            describeLoads(
+                Load.Kind.VERTEX_PROPERTY,
+                watchesFound() ? "each " + noun + " found" : "any " + noun + " there"));
+    if (screen != null) {
+      parts.add("only what can reach the ranking");
+    }
+    return parts;
   }
 }

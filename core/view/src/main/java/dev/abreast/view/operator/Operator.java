@@ -1,6 +1,6 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.Watches;
+import dev.abreast.view.watch.Watches;
 import java.util.function.Supplier;
 
 /** What one view keeps for one step between advances. What lasts only for one is a {@link Task}. */

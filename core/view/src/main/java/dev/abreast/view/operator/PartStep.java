@@ -92,7 +92,7 @@ public final class PartStep extends StatefulStep {
 
       Output part = requireNonNull(run.part);
       if (pending.isEmpty()) {
-        long count = rest.endOfCopies(run.pipeline.tuning.slice());
+        long count = rest.endOfCopies(run.pipeline.setting.tuning().slice());
         pending = new ArrayList<>();
         rest.slice(0, count).forEach(pending::add);
         rest = rest.slice(count, rest.size());

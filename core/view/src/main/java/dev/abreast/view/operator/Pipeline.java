@@ -6,8 +6,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.view.ViewLimits;
-import dev.abreast.view.Watches;
+import dev.abreast.view.watch.Watches;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +16,21 @@ public final class Pipeline {
   private static final int OPERATOR_BYTES = 200;
   private static final int ROOMY_BYTES = 1 << 20;
   private static final int SHRUNK_SHARE = 8;
+  private static final int SPARE_GROWTH = 4;
 
   /** About the work of following up one touch, in the units of a first evaluation. */
   private static final long TOUCH_WORK = 4;
 
   final Plan plan;
   final @Nullable Object[] arguments;
-  final ViewLimits limits;
-  final Tuning tuning;
+  final Setting setting;
   final @Nullable Watches watches;
   Operator[] operators = NO_OPERATORS;
 
   long spareRows;
+
+  /** Null unless the plan has a {@link Screen}. */
+  final @Nullable Cutoff cutoff;
 
   /** The advance in progress. If one is left unfinished, the state is of no revision. */
   private @Nullable Run run;
@@ -42,16 +44,12 @@ public final class Pipeline {
 
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
-      Plan plan,
-      @Nullable Object[] arguments,
-      ViewLimits limits,
-      Tuning tuning,
-      @Nullable Watches watches) {
+      Plan plan, @Nullable Object[] arguments, Setting setting, @Nullable Watches watches) {
     this.plan = plan;
     this.arguments = arguments;
-    this.limits = limits;
-    this.tuning = tuning;
-    this.spareRows = tuning.spareRows();
+    this.setting = setting;
+    this.spareRows = setting.tuning().spareRows();
+    this.cutoff = plan.screen == null ? null : new Cutoff(plan.screen);
     this.watches = watches;
   }
 
@@ -70,7 +68,8 @@ public final class Pipeline {
     next.mustStartOver =
         !exact
             || hasShrunk()
-            || (touches.size() > tuning.fewTouches() && touches.size() * TOUCH_WORK > fullWork);
+            || (touches.size() > setting.tuning().fewTouches()
+                && touches.size() * TOUCH_WORK > fullWork);
     if (!next.mustStartOver) {
       for (StatefulStep step : plan.stateful) {
         if (step.mayBeWoken(next)) {
@@ -127,7 +126,7 @@ public final class Pipeline {
 
   /** The work of the last evaluation from scratch, or of this one so far. */
   long fullWork() {
-    return run != null && run.fromScratch ? run.work() : fullWork;
+    return run != null && run.fromScratch ? Math.max(fullWork, run.work()) : fullWork;
   }
 
   public long memoryBytes() {
@@ -147,6 +146,11 @@ public final class Pipeline {
     mostMemoryBytes = 0;
   }
 
+  /** A ranking has run out of spares, so that the view has to start over. */
+  void keepMoreSpares() {
+    spareRows = Math.min(Integer.MAX_VALUE, spareRows * SPARE_GROWTH);
+  }
+
   void fail(QueryError error, long weight) {
     errors = errors == null ? new Errors() : errors;
     errors.add(error, weight);
@@ -155,11 +159,11 @@ public final class Pipeline {
 
   void hold(long bytes) {
     memoryBytes += bytes;
-    if (memoryBytes > limits.memoryBytes()) {
+    if (memoryBytes > setting.limits().memoryBytes()) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE,
           "the query needs more than "
-              + (limits.memoryBytes() >> 20)
+              + (setting.limits().memoryBytes() >> 20)
               + " MiB; filter its rows earlier, or add a LIMIT");
     }
   }
@@ -185,7 +189,8 @@ public final class Pipeline {
       firstUnflushed = task != null && task.unflushed ? task : firstUnflushed;
     }
     if (firstUnflushed == null) {
-      return false;
+      current.mustStartOver = cutoff != null && cutoff.isSpent(current);
+      return current.mustStartOver;
     }
     firstUnflushed.flush(current);
     return true;
@@ -195,6 +200,9 @@ public final class Pipeline {
     clear();
     current.mustStartOver = false;
     current.fromScratch = true;
+    if (cutoff != null) {
+      cutoff.reset();
+    }
     Arrays.fill(current.tasks, null);
     Operator[] fresh = new Operator[plan.stateful.length];
     for (int i = 0; i < fresh.length; i++) {

@@ -2,17 +2,21 @@ package dev.abreast.view.operator;
 
 import dev.abreast.view.WantedIndex;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a query, ready to run. It is immutable, and any number of views share it. */
 public final class Plan {
   private static final int BYTES_A_STEP = 1000;
   private static final int BYTES_A_STEP_AND_SLOT = 4;
   private static final int BYTES_A_CHAR = 8;
+  private static final int SCREENS_TRIED = 16;
 
   final Step start;
   final StatefulStep[] stateful;
   final SortStep last;
+  final @Nullable Screen screen;
 
   /** How many slots a frame has. */
   final int width;
@@ -26,9 +30,19 @@ public final class Plan {
    * @param steps each before those that it feeds. The first is given one empty row, and the last is
    *     a {@link SortStep} that holds the result
    * @param chars the length of the steps as text, which stands for the size of their expressions
+   * @param slopes what is known of the values in some slots
    */
-  public Plan(List<Step> steps, int width, int chars) {
+  public Plan(List<Step> steps, int width, int chars, Map<Integer, List<Slope>> slopes) {
     steps.reversed().forEach(Step::prepare);
+    this.screen = screenOf(steps, slopes);
+    if (screen != null) {
+      screen.lookup.screen = screen;
+    }
+    for (Step step : steps) {
+      if (step instanceof LookupStep lookup) {
+        lookup.finish(width);
+      }
+    }
     this.start = steps.getFirst();
     this.last = (SortStep) steps.getLast();
     this.width = width;
@@ -41,6 +55,20 @@ public final class Plan {
     this.bytes =
         steps.size() * (BYTES_A_STEP + (long) BYTES_A_STEP_AND_SLOT * width)
             + (long) BYTES_A_CHAR * chars;
+  }
+
+  /** That of the first lookup which can have one, since a row is best dropped early. */
+  private static @Nullable Screen screenOf(List<Step> steps, Map<Integer, List<Slope>> slopes) {
+    for (int i = 0, tried = 0; i < steps.size() && tried < SCREENS_TRIED; i++) {
+      if (steps.get(i) instanceof LookupStep lookup && lookup.isOnSpine && !lookup.isBlind()) {
+        tried++;
+        Screen screen = Screen.of(lookup, steps.subList(i + 1, steps.size()), slopes);
+        if (screen != null) {
+          return screen;
+        }
+      }
+    }
+    return null;
   }
 
   /** The step that ends the subquery whose scope is in a slot. */

@@ -1,7 +1,7 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Reads;
+import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
@@ -60,7 +60,7 @@ final class Readers<T> {
   void release(Watches watches) {
     watched
         .long2ObjectEntrySet()
-        .fastForEach(e -> watches.unwatch(e.getLongKey(), e.getValue().mask));
+        .fastForEach(e -> watches.unwatch(e.getLongKey(), e.getValue().mask, Watches.NO_SIEVE));
   }
 
   private void count(T reader, long[] triples, int change, Watches watches) {
@@ -76,10 +76,10 @@ final class Readers<T> {
       if (mask == 0) {
         watched.remove(key);
       } else if (mask != watch.mask) {
-        watches.watch(key, mask);
+        watches.watch(key, mask, Watches.NO_SIEVE);
       }
       if (mask != watch.mask && watch.mask != 0) {
-        watches.unwatch(key, watch.mask);
+        watches.unwatch(key, watch.mask, Watches.NO_SIEVE);
       }
       watch.mask = mask;
     }

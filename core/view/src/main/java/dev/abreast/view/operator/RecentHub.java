@@ -1,7 +1,11 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.watch.Element;
+import dev.abreast.view.watch.Load;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +19,27 @@ final class RecentHub {
   private static final int MAX_EDGES = 1024;
 
   /** An edge's far end, and all that the step reads of both. */
-  static final class Found {
-    final int vertex;
-    final @Nullable Object[] values;
+  private static final class Found implements Element {
+    private final int vertex;
+    private final long edge;
+    private final Load[] loads;
+    private final @Nullable Object[] values;
 
-    Found(int vertex, @Nullable Object[] values) {
-      this.vertex = vertex;
-      this.values = values;
+    Found(Walk walk, Load[] loads) {
+      this.vertex = walk.vertex;
+      this.edge = walk.edge;
+      this.loads = loads;
+      this.values = Arrays.stream(loads).map(walk::read).toArray();
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A step has each of its loads once.
+    public @Nullable Object read(Load load) {
+      int index = 0;
+      while (loads[index] != load) {
+        index++;
+      }
+      return values[index];
     }
   }
 
@@ -35,7 +53,7 @@ final class RecentHub {
 
   /** What a step finds from a vertex, or null if the caller has to walk there itself. */
   @SuppressWarnings("ReferenceEquality") // Views that advance together are given one snapshot.
-  @Nullable List<Found> from(int vertex, HopStep step, Run run) {
+  Walk.@Nullable Listed from(int vertex, HopStep step, Run run) {
     Snapshot graph = run.graph();
     Read known = recent;
     if (known == null || known.vertex != vertex || known.graph != graph) {
@@ -47,7 +65,20 @@ final class RecentHub {
       known = new Read(graph, vertex, read(vertex, step, run));
       recent = known;
     }
-    return known.found;
+    if (known.found == null) {
+      return null;
+    }
+    Iterator<Found> rest = known.found.iterator();
+    return walk -> {
+      if (!rest.hasNext()) {
+        return false;
+      }
+      Found next = rest.next();
+      walk.vertex = next.vertex;
+      walk.edge = next.edge;
+      walk.known = next;
+      return true;
+    };
   }
 
   private static @Nullable List<Found> read(int vertex, HopStep step, Run run) {
@@ -57,9 +88,10 @@ final class RecentHub {
     }
     List<Found> found = new ArrayList<>();
     Walk walk = Walk.take();
+    walk.graph = graph;
     while (step.edges.advance(walk, vertex, Snapshot.NONE, graph)) {
       if (step.admits(graph, walk.vertex)) {
-        found.add(new Found(walk.vertex, step.readAll(graph, walk)));
+        found.add(new Found(walk, step.loads));
       }
     }
     walk.giveBack();

@@ -1,5 +1,7 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.cypher.ast.Aggregation;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,5 +70,14 @@ public final class ReduceStep extends StatefulStep {
   @Override
   Operator start(Run run) {
     return new Reduce(this);
+  }
+
+  /** Whether an aggregate can fail on some values. */
+  boolean canFail() {
+    return Arrays.stream(aggregators)
+        .anyMatch(each ->
+            each.kind() == Aggregation.Kind.SUM
+                || each.kind() == Aggregation.Kind.AVG
+                || each.kind() == Aggregation.Kind.COLLECT);
   }
 }

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowColumn;
+import dev.abreast.view.watch.Watches;
 import org.jspecify.annotations.Nullable;
 
 /** One advance of one view: all that is needed only while it lasts. */
@@ -40,7 +40,7 @@ final class Run extends Frame {
       long clockMillis,
       Touches touches,
       @Nullable Output part) {
-    super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.limits);
+    super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.setting.limits());
     this.pipeline = pipeline;
     this.before = before;
 
@@ -52,7 +52,7 @@ final class Run extends Frame {
 
   /** The count of work at which a slice that begins now should end. */
   long sliceEnd() {
-    return work() + pipeline.tuning.slice();
+    return work() + pipeline.setting.tuning().slice();
   }
 
   Operator operator(Step step) {

@@ -1,8 +1,15 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.eval.Assignments;
-import dev.abreast.view.eval.Calculation;
+import dev.abreast.model.Ranks;
+import dev.abreast.view.eval.Assignments.Assignment;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Conditions;
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Measure;
+import dev.abreast.view.watch.Region;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -10,72 +17,194 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the last hop before a ranking drop a path without fetching its far vertex, which is most of
- * a path's cost. It needs the first sort key to follow from the input row and the edge, and so too
- * everything on the way that could fail the query.
+ * Takes a ranking's cut-off back to the lookup that settles its first key. An element that ranks
+ * after the view's <b>bound</b> is then dropped there: no later step keeps or watches it, and the
+ * lookup's sieve holds its changes back.
+ *
+ * <p>A dropped row might still have failed the query. So there is a screen only if all that can
+ * fail on the way to the ranking can be foreseen at the lookup, and a row that would fail is kept.
  */
 final class Screen {
-  private final SortStep sort;
-  private final Load[] loads;
-  private final int[] slots;
-  private final Calculation[] calculations;
+  /** The bound of a view that drops nothing. */
+  static final long NO_BOUND = Long.MAX_VALUE;
 
-  private Screen(SortStep sort, Map<Load, Integer> loads, List<Calculation> calculations) {
+  /** The rank of a row that fails. */
+  private static final long ALWAYS = Long.MIN_VALUE;
+
+  final LookupStep lookup;
+  final SortStep sort;
+
+  /** The slots that {@link #rank} reads, and whether the lookup's own tests write one. */
+  final BitSet reads;
+
+  final boolean readsMark;
+
+  /** Whether the rank needs the record of the vertex. */
+  final boolean fetches;
+
+  /**
+   * About how many elements a view of this plan has had to admit for each row of its ranking. It is
+   * only a hint for the next view, so races don't matter.
+   */
+  double yield = 1.5;
+
+  private final int key;
+  private final boolean descends;
+  private final Assignment[] foreseen;
+
+  /** Those of them that don't depend on the element. */
+  private final Assignment[] ofRow;
+
+  /** The load that the key is, or follows, unless an element might fail in some other way. */
+  private final @Nullable Load load;
+
+  private final @Nullable Slope slope;
+
+  private Screen(LookupStep lookup, SortStep sort, List<Assignment> known, List<Slope> slopes) {
+    this.lookup = lookup;
     this.sort = sort;
-    this.loads = loads.keySet().toArray(Load[]::new);
-    this.slots = loads.values().stream().mapToInt(Integer::intValue).toArray();
-    this.calculations = calculations.toArray(Calculation[]::new);
-  }
-
-  /** The screen of a hop, once the steps after it are prepared, or null if it can have none. */
-  static @Nullable Screen of(HopStep hop) {
-    List<Calculation> onTheWay = new ArrayList<>(List.of(hop.conditions()));
-    Step step = hop.onlyNext();
-    for (; step instanceof CalculateStep calculate; step = calculate.onlyNext()) {
-      onTheWay.add(calculate.calculation());
-    }
-    if (!(step instanceof SortStep sort) || sort.scope != Step.NO_SCOPE || sort.order.keys() == 0) {
-      return null;
-    }
-    BitSet needed = Step.slotSet(sort.layout[0]);
-    List<Calculation> calculations = new ArrayList<>();
-    for (Calculation calculation : onTheWay.reversed()) {
-      if (calculation instanceof Assignments assignments) {
-        calculations.addFirst(assignments.narrowedTo(needed));
-        needed.or(calculations.getFirst().reads());
-      } else if (calculation.writes().intersects(needed)) {
-        return null;
+    key = sort.layout[0];
+    descends = sort.order.descends();
+    BitSet needed = Step.slotSet(key);
+    var kept = new ArrayDeque<Assignment>();
+    for (Assignment each : known.reversed()) {
+      if (needed.get(each.slot()) || each.value().canFail()) {
+        kept.addFirst(each);
+        needed.clear(each.slot());
+        needed.or(each.value().reads());
       }
     }
-    Map<Load, Integer> loads = hop.loadsOf(needed);
-    return loads.keySet().stream().noneMatch(Load::readsRecord)
-        ? new Screen(sort, loads, calculations)
-        : null;
-  }
+    foreseen = kept.toArray(Assignment[]::new);
+    readsMark = lookup.mark != Conditions.NO_MARK && needed.get(lookup.mark);
+    reads = readsMark ? Step.without(needed, Step.slotSet(lookup.mark)) : needed;
 
-  /** The view's ranking, if it has rows enough to drop any. */
-  @Nullable Sort ranking(Run run) {
-    Sort ranking = (Sort) run.operator(sort);
-    return ranking.hasBoundary() ? ranking : null;
-  }
-
-  /** Whether the frame's row, with the edge that the walk is at, would be beyond the boundary. */
-  boolean drops(Run run, Sort ranking, Walk walk) {
-    for (int i = 0; i < loads.length; i++) {
-      run.set(slots[i], loads[i].read(run.graph(), walk.vertex, walk.edge, walk.cursor));
+    fetches = readsMark || lookup.offers.loadsFor(reads).stream().anyMatch(Load::readsRecord);
+    BitSet varying = Step.slotSet(lookup.output);
+    var fixed = new ArrayList<Assignment>();
+    boolean onlyKeyFails = true;
+    for (Assignment each : foreseen) {
+      if (each.value().reads().intersects(varying)) {
+        varying.set(each.slot());
+        onlyKeyFails &= each.slot() == key || !each.value().canFail();
+      } else {
+        fixed.add(each);
+      }
     }
-    return drops(run, ranking);
+    ofRow = fixed.toArray(Assignment[]::new);
+    load = onlyKeyFails ? lookup.offers.load(key) : null;
+    slope =
+        onlyKeyFails
+            ? slopes.stream().filter(s -> s.step().equals(lookup)).findAny().orElse(null)
+            : null;
   }
 
-  /** The same, for a row that has its edge's values already. */
-  boolean drops(Run run, Sort ranking) {
+  /**
+   * The screen of a lookup that all rows pass through, or null if it can have none.
+   *
+   * @param later the prepared steps after it, in order
+   */
+  static @Nullable Screen of(
+      LookupStep lookup, List<Step> later, Map<Integer, List<Slope>> slopes) {
+    BitSet available = (BitSet) lookup.liveOut.clone();
+    BitSet branching = assignedTwice(later);
+    List<Assignment> known = new ArrayList<>();
+    int depth = 0;
+    boolean isGrouped = false;
+    for (Step step : later) {
+      depth += step instanceof ForkStep ? 1 : step instanceof JoinStep ? -1 : 0;
+      if (step instanceof SortStep sort && depth == 0) {
+        boolean fits =
+            sort.range.isRanking() && sort.order.keys() > 0 && available.get(sort.layout[0]);
+        return fits
+            ? new Screen(lookup, sort, known, slopes.getOrDefault(sort.layout[0], List.of()))
+            : null;
+      }
+      if (step instanceof ReduceStep reduce) {
+        if (reduce.canFail()) {
+          return null;
+        }
+        isGrouped |= depth == 0;
+      }
+      for (Assignment each : step.assignments()) {
+        Code value = each.value();
+        boolean isKnown =
+            !value.tracked() && !isGrouped && Step.without(value.reads(), available).isEmpty();
+        if (value.canFail() && !isKnown) {
+          return null;
+        }
+        if (isKnown) {
+          known.add(each);
+          available.set(each.slot(), depth == 0 && !branching.get(each.slot()));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Whether it runs code of later steps, which may read any argument. */
+  boolean computes() {
+    return foreseen.length > 0;
+  }
+
+  /** The load whose ranks are the elements' own, so that they can be taken best first. */
+  @Nullable Load order(Frame frame) {
+    return load != null && load.canChange() && succeeds(ofRow, frame) ? load : null;
+  }
+
+  boolean descends() {
+    return descends;
+  }
+
+  /** Where the frame's row would come in the ranking, as far as its first key tells. */
+  long rank(Frame frame) {
+    return succeeds(foreseen, frame) ? rankOf(frame.get(key)) : ALWAYS;
+  }
+
+  long rankOf(@Nullable Object firstKey) {
+    return descends ? ~Ranks.of(firstKey) : Ranks.of(firstKey);
+  }
+
+  /** Where the elements lie that may be within a bound, for the frame's row. */
+  Region region(Frame frame, long bound) {
+    long limit = descends ? ~bound : bound;
+    if (!succeeds(ofRow, frame)) {
+      return Region.All.EVERYWHERE;
+    }
+    if (load != null && load.canChange()) {
+      return new Region.Span(
+          new Measure(load, Measure.Kind.RANK),
+          descends ? limit : Long.MIN_VALUE,
+          descends ? Ranks.NULL : limit,
+          Region.Width.ONE_VALUE,
+          0);
+    }
     try {
-      for (Calculation calculation : calculations) {
-        calculation.apply(run);
+      return slope == null
+          ? Region.All.EVERYWHERE
+          : slope.region(frame, Ranks.numberAt(limit), !descends);
+    } catch (QueryError _) {
+      return Region.All.EVERYWHERE;
+    }
+  }
+
+  private static boolean succeeds(Assignment[] assignments, Frame frame) {
+    try {
+      for (Assignment each : assignments) {
+        frame.set(each.slot(), each.value().scalar().eval(frame));
       }
+      return true;
     } catch (QueryError _) {
       return false;
     }
-    return ranking.dropsUnseen(run.get(sort.layout[0]));
+  }
+
+  /** The slots that the branches of a union or of a path each give a value of their own. */
+  private static BitSet assignedTwice(List<Step> steps) {
+    BitSet once = new BitSet();
+    BitSet twice = new BitSet();
+    steps.stream()
+        .flatMap(step -> step.assignments().stream())
+        .forEach(each -> (once.get(each.slot()) ? twice : once).set(each.slot()));
+    return twice;
   }
 }

@@ -4,61 +4,46 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.Ranges;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.Watches;
+import dev.abreast.view.WantedIndex;
 import dev.abreast.view.operator.SeekStep.Mode;
-import dev.abreast.view.operator.SeekStep.Places;
-import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
+import dev.abreast.view.watch.Load;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lookup of a {@link SeekStep}. A source that has to scan holds one watch on the label, and
- * nothing for each vertex.
+ * The lookup of a {@link SeekStep}. Only a seek by id watches the vertices that it finds. The
+ * others hold one watch on a value or on the label, and use an index, if there is one, only to
+ * start.
  */
 final class Seek extends Lookup {
   private final SeekStep step;
 
-  /** Whether it seeks by a property that had no index when the view began. */
-  private final boolean lacksIndex;
-
-  /** How many sources scan, by the mask that they watch the label with. */
-  private @Nullable Long2IntArrayMap scanners;
-
   Seek(SeekStep step, Run run) {
-    super(step);
+    super(step, run, ownMask(step, run.graph()));
     this.step = step;
-    this.lacksIndex = step.usesIndex() && !hasIndex(run);
-    updateMasks(run);
+  }
+
+  private static long ownMask(SeekStep step, Snapshot graph) {
+    long mask = step.mask(Load.Kind.VERTEX_PROPERTY, graph);
+    return step.mode == Mode.PROPERTY ? mask | graph.mask(requireNonNull(step.property)) : mask;
   }
 
   @Override
-  void begin(Run run) {
-    run.mustStartOver |= lacksIndex && hasIndex(run);
-    super.begin(run);
-  }
-
-  @Override
-  long sourceMask(Snapshot graph) {
-    return Keys.EXISTENCE | vertexMask | (step.usesIndex() ? graph.mask(property()) : 0);
-  }
-
-  @Override
-  void watch(Object source, long mask, boolean on, Watches watches) {
+  void keys(Object source, LongConsumer visitor) {
     if (scans(source)) {
-      scanners = scanners == null ? new Long2IntArrayMap(1) : scanners;
-      if (scanners.mergeInt(mask, on ? 1 : -1, Integer::sum) == (on ? 1 : 0)) {
-        setWatch(Keys.label(step.label), mask, on, watches);
-      }
+      visitor.accept(Keys.label(step.label));
     } else if (step.mode == Mode.ID) {
-      setWatch(Keys.vertexId(label(), source), Keys.EXISTENCE, on, watches);
+      visitor.accept(Keys.vertexId(label(), source));
     } else if (step.mode == Mode.PROPERTY) {
-      setWatch(Keys.indexValue(label(), property(), source), Keys.EXISTENCE, on, watches);
-    } else if (source instanceof Places(int first, int last)) {
-      Ranges.keys(
-          label(), property(), first, last, key -> setWatch(key, Keys.EXISTENCE, on, watches));
+      visitor.accept(Keys.indexValue(label(), property(), source));
     }
+  }
+
+  @Override
+  boolean sharesKeys(Object source) {
+    return scans(source) && step.mode != Mode.SCAN;
   }
 
   @Override
@@ -68,29 +53,52 @@ final class Seek extends Lookup {
 
   @Override
   boolean watchesFound(Object source) {
-    return !scans(source);
+    return step.watchesFound() && !scans(source);
+  }
+
+  @Override
+  long relayedMask() {
+    return step.mode == Mode.PROPERTY ? sourceMask : 0;
+  }
+
+  @Override
+  boolean open(Run run, Walk walk, Object source, @Nullable Shortlist best) {
+    Snapshot graph = run.graph();
+    WantedIndex index = step.index();
+    if (step.mode == Mode.VISIT || (step.mode == Mode.ID && !source.equals(SeekStep.EVERY))) {
+      return true;
+    }
+    if (index != null && index.isIn(graph)) {
+      if (step.mode == Mode.SCAN
+          ? step.openRange(run, walk.cursor)
+          : openValue(source, walk, graph)) {
+        return true;
+      }
+    }
+    walk.scans = true;
+    graph.vertices(step.label, walk.cursor);
+    if (step.prefetches() || step.mode == Mode.PROPERTY) {
+      walk.cursor.prefetchVertices();
+    }
+    return true;
+  }
+
+  private boolean openValue(Object source, Walk walk, Snapshot graph) {
+    if (source.equals(SeekStep.EVERY)) {
+      return false;
+    }
+    graph.verticesWith(label(), property(), source, walk.cursor);
+    return true;
   }
 
   @Override
   boolean advance(Walk walk, Object source, Snapshot graph) {
-    if (step.mode == Mode.ID && !source.equals(SeekStep.EVERY)) {
+    if (step.mode == Mode.ID && !walk.scans) {
       return findById(walk, source, graph);
     }
-    boolean first = walk.segments == 0;
-    walk.segments = 1;
     if (step.mode == Mode.VISIT) {
       walk.vertex = (Integer) source;
-      return first;
-    }
-    if (first && scans(source)) {
-      graph.vertices(step.label, walk.cursor);
-      if (walk.prefetches) {
-        walk.cursor.prefetchVertices();
-      }
-    } else if (first && source instanceof Places places) {
-      graph.verticesWithin(label(), property(), places.first(), places.last(), walk.cursor);
-    } else if (first) {
-      graph.verticesWith(label(), property(), source, walk.cursor);
+      return walk.segments++ == 0;
     }
     if (!walk.cursor.next()) {
       return false;
@@ -100,26 +108,26 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean admits(Object source, int vertex, Snapshot graph) {
+  boolean admits(Object source, Walk walk, Snapshot graph) {
     return step.mode == Mode.VISIT
-        ? step.admits(graph, vertex)
-        : !lacksIndex || leadsTo(source, vertex, graph);
+        ? step.admits(graph, walk.vertex)
+        : leadsTo(source, walk.vertex, graph);
   }
 
   @Override
-  boolean admitsAll(Snapshot graph) {
-    return step.mode == Mode.VISIT ? step.label == null : !lacksIndex;
+  boolean admitsAll(Walk walk, Snapshot graph) {
+    return step.mode == Mode.VISIT ? step.label == null : step.mode != Mode.PROPERTY || !walk.scans;
   }
 
   @Override
   boolean canCount() {
-    return step.mode == Mode.SCAN;
+    return step.mode == Mode.SCAN && step.index() == null;
   }
 
   @Override
   boolean exists(Candidate candidate, Snapshot graph) {
     return graph.hasVertex(candidate.vertex())
-        && (!step.usesIndex() || leadsTo(candidate.source(), candidate.vertex(), graph));
+        && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
   }
 
   @Override
@@ -138,8 +146,6 @@ final class Seek extends Lookup {
       case SCAN -> {}
       case VISIT -> suspect(vertex, vertex, suspects);
       case ID -> suspect(run.graph().id(vertex), vertex, suspects);
-      case RANGE ->
-          forEachSource(source -> suspects.add(new Candidate(source, vertex, NO_EDGE, false)));
       case PROPERTY -> {
         Object old = sourceOf(vertex, run.before);
         Object now = sourceOf(vertex, run.graph());
@@ -166,9 +172,6 @@ final class Seek extends Lookup {
   }
 
   private boolean leadsTo(Object source, int vertex, Snapshot graph) {
-    if (source instanceof Places places) {
-      return places.has(graph.vertexProperty(vertex, property()));
-    }
     return source.equals(SeekStep.EVERY) || source.equals(sourceOf(vertex, graph));
   }
 
@@ -177,13 +180,7 @@ final class Seek extends Lookup {
   }
 
   private boolean scans(Object source) {
-    return lacksIndex
-        || (step.mode == Mode.ID && step.label == null)
-        || source.equals(SeekStep.EVERY);
-  }
-
-  private boolean hasIndex(Run run) {
-    return requireNonNull(step.index()).isIn(run.graph());
+    return (step.mode == Mode.ID && step.label == null) || source.equals(SeekStep.EVERY);
   }
 
   private Name label() {

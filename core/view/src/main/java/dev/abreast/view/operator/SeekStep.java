@@ -1,9 +1,12 @@
 package dev.abreast.view.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Ranges;
@@ -12,10 +15,13 @@ import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds vertices without following an edge: by label, by id or by a property. */
@@ -25,21 +31,12 @@ public final class SeekStep extends LookupStep {
     SCAN,
     ID,
     PROPERTY,
-    /** The {@link Places} that a number must be in. */
-    RANGE,
+
     /** The handle of a vertex that an earlier step has reached. */
     VISIT
   }
 
   private record Every() {}
-
-  /** From the first of the {@link Ranges} places, up to and with the last. */
-  record Places(int first, int last) {
-    boolean has(@Nullable Object value) {
-      int place = Ranges.place(value);
-      return first <= place && place <= last;
-    }
-  }
 
   /**
    * The source that leads to every vertex of the label. It also stands in for a value whose
@@ -47,11 +44,14 @@ public final class SeekStep extends LookupStep {
    */
   static final Object EVERY = new Every();
 
-  /** Wide ranges overlap, so many views would each keep a watch on the same vertices. */
-  private static final int MOST_WATCHED_IN_RANGE = 2048;
-
   final Mode mode;
   final @Nullable Name property;
+
+  /** For a scan of the part of a label whose property is within bounds. */
+  private List<Code> lower = List.of();
+
+  private List<Code> upper = List.of();
+  private boolean keepsUnmatched;
 
   private SeekStep(Code source, Mode mode, @Nullable Name label, @Nullable Name property) {
     super(source, label);
@@ -65,6 +65,13 @@ public final class SeekStep extends LookupStep {
 
   public static SeekStep visit(Code handle, @Nullable Name label) {
     return new SeekStep(handle, Mode.VISIT, label, null);
+  }
+
+  /** A visit that lets a row go on, with nulls, if its handle is null. */
+  public static SeekStep revisit(Code handle) {
+    SeekStep step = visit(handle, null);
+    step.keepsUnmatched = true;
+    return step;
   }
 
   /** Finds the vertices whose id or property equals a value, which is not tracked. */
@@ -86,28 +93,64 @@ public final class SeekStep extends LookupStep {
   }
 
   /**
-   * Finds the vertices whose property may be within some bounds, which are not tracked and read no
-   * slot. The conditions themselves must still be tested.
+   * Finds the vertices whose property may be within some bounds, which are not tracked. The
+   * conditions themselves must still be tested.
    */
   public static SeekStep within(Name label, String property, List<Code> lower, List<Code> upper) {
-    Scalar source =
-        frame -> {
-          int first =
-              lower.stream().mapToInt(bound -> place(bound, frame)).max().orElse(Ranges.NOWHERE);
-          int last =
-              upper.stream()
-                  .mapToInt(bound -> place(bound, frame))
-                  .filter(place -> place != Ranges.NOWHERE)
-                  .min()
-                  .orElse(Ranges.NOWHERE);
-          if (first == Ranges.NOWHERE && last == Ranges.NOWHERE) {
-            return EVERY;
-          }
-          Places places =
-              new Places(Math.max(0, first), last == Ranges.NOWHERE ? Ranges.LAST : last);
-          return places.first <= places.last ? places : null;
-        };
-    return new SeekStep(Code.pure(source), Mode.RANGE, label, Name.of(property));
+    SeekStep step = new SeekStep(Code.pure(_ -> EVERY), Mode.SCAN, label, Name.of(property));
+    step.lower = lower;
+    step.upper = upper;
+    return step;
+  }
+
+  /** Points a cursor at the range of the frame's row, unless no bound rules anything out. */
+  boolean openRange(Run run, Cursor cursor) {
+    int first = lower.stream().mapToInt(bound -> place(bound, run)).max().orElse(Ranges.NOWHERE);
+    int last =
+        upper.stream()
+            .mapToInt(bound -> place(bound, run))
+            .filter(place -> place != Ranges.NOWHERE)
+            .min()
+            .orElse(Ranges.NOWHERE);
+    if (first == Ranges.NOWHERE && last == Ranges.NOWHERE) {
+      return false;
+    }
+    int end = last == Ranges.NOWHERE ? Ranges.LAST : last;
+    run.graph()
+        .verticesWithin(
+            requireNonNull(label),
+            requireNonNull(property),
+            Math.clamp(first, 0, end),
+            end,
+            cursor);
+    return true;
+  }
+
+  @Override
+  BitSet require(BitSet later) {
+    BitSet input = super.require(later);
+    Stream.concat(lower.stream(), upper.stream()).forEach(bound -> input.or(bound.reads()));
+    return input;
+  }
+
+  @Override
+  boolean watchesFound() {
+    return mode == Mode.ID || mode == Mode.VISIT;
+  }
+
+  @Override
+  boolean seesElements() {
+    return !watchesFound();
+  }
+
+  @Override
+  public boolean keepsUnmatched() {
+    return keepsUnmatched;
+  }
+
+  @Override
+  List<Relay> relays() {
+    return List.of(new Relay.ByValue(requireNonNull(label), requireNonNull(property)));
   }
 
   /** A bound that fails, or is no number, rules nothing out here. */
@@ -155,17 +198,21 @@ public final class SeekStep extends LookupStep {
   }
 
   boolean usesIndex() {
-    return mode == Mode.PROPERTY || mode == Mode.RANGE;
+    return mode == Mode.PROPERTY || (mode == Mode.SCAN && property != null);
   }
 
   @Override
   public List<String> watches() {
     List<String> watches = new ArrayList<>();
     switch (mode) {
-      case SCAN -> watches.add(label == null ? "all vertices" : "all " + label + " vertices");
+      case SCAN ->
+          watches.add(
+              property != null
+                  ? "that range of " + label + "." + property
+                  : label == null ? "all vertices" : "all " + label + " vertices");
       case ID -> watches.add(label == null ? "all vertices" : "the " + label + " with that id");
-      case PROPERTY -> watches.add("that value in the index of " + label + "." + property);
-      case RANGE -> watches.add("that range in the index of " + label + "." + property);
+      case PROPERTY -> watches.add("that value of " + label + "." + property);
+
       case VISIT -> {}
     }
     watches.addAll(describeVertexLoads());
@@ -173,14 +220,9 @@ public final class SeekStep extends LookupStep {
   }
 
   @Override
-  int mostWatchedVertices() {
-    return mode == Mode.RANGE ? MOST_WATCHED_IN_RANGE : super.mostWatchedVertices();
-  }
-
-  @Override
   @Nullable WantedIndex index() {
     return usesIndex() && label != null && property != null
-        ? new WantedIndex(label, property, mode == Mode.RANGE)
+        ? new WantedIndex(label, property, mode == Mode.SCAN)
         : null;
   }
 

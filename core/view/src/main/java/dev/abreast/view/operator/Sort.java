@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * over with up to four times as many, so that a ranking whose top keeps leaving soon keeps enough.
  */
 final class Sort extends Operator {
-  private static final int SPARE_GROWTH = 4;
 
   /** A view that costs this times the square of n has n more spares. */
   private static final double SPARE_WORK = 64;
@@ -48,9 +47,6 @@ final class Sort extends Operator {
 
     long beyond;
 
-    /** Whether a {@link Screen} has dropped rows uncounted, so that there may always be more. */
-    boolean isScreened;
-
     Ranking(int scope) {
       this.scope = scope;
     }
@@ -70,16 +66,18 @@ final class Sort extends Operator {
     return new Output(error, whole.shown, step);
   }
 
-  boolean hasBoundary() {
-    return whole.boundary != null;
+  /** How many rows it would like to have: those that it shows, and its spares. */
+  long capacity(Run run) {
+    return Math.max(1, end + spares(run));
   }
 
-  /** Whether any row with this first key is beyond the boundary. It then needn't be passed on. */
-  boolean dropsUnseen(@Nullable Object firstKey) {
-    boolean drops =
-        whole.boundary != null && step.order.compareKey(0, firstKey, whole.boundary) > 0;
-    whole.isScreened |= drops;
-    return drops;
+  /** How many rows it has been given, outside a subquery. */
+  long rows() {
+    return whole.merged().size() + whole.beyond;
+  }
+
+  boolean isFull() {
+    return rows() >= end;
   }
 
   @Override
@@ -92,6 +90,13 @@ final class Sort extends Operator {
 
     @Override
     void accept(Run run, long weight) {
+      Cutoff cutoff = run.pipeline.cutoff;
+      // The screen lets such a row through only because it might have failed, and not its like.
+      if (cutoff != null
+          && cutoff.screen.sort.equals(step)
+          && cutoff.screen.rankOf(run.get(step.layout[0])) > cutoff.bound) {
+        return;
+      }
       Ranking ranking =
           byScope == null ? whole : byScope.computeIfAbsent(run.scope(step.scope), Ranking::new);
       if (!ranking.isChanged) {
@@ -121,10 +126,10 @@ final class Sort extends Operator {
   private void refresh(Run run, Ranking ranking) {
     boolean hasChanges = ranking.pendingCount() > 0 || run.fromScratch;
     RowTree kept = merge(run, ranking);
-    if (ranking.beyond == 0 && !ranking.isScreened) {
+    if (ranking.beyond == 0) {
       ranking.boundary = null;
     } else if (kept.size() < end) {
-      run.pipeline.spareRows *= SPARE_GROWTH;
+      run.pipeline.keepMoreSpares();
       run.mustStartOver = true;
       return;
     }

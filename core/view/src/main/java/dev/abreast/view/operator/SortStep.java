@@ -12,9 +12,13 @@ import java.util.stream.IntStream;
  * holds the result instead.
  */
 public final class SortStep extends StatefulStep {
-  /** Which rows are kept, by position. {@code Long.MAX_VALUE} is no limit. */
-  public record Range(ToLongFunction<Frame> skip, ToLongFunction<Frame> limit) {
-    public static final Range ALL = new Range(_ -> 0, _ -> Long.MAX_VALUE);
+  /**
+   * Which rows are kept, by position. {@code Long.MAX_VALUE} is no limit.
+   *
+   * @param isRanking whether the query itself has a LIMIT
+   */
+  public record Range(ToLongFunction<Frame> skip, ToLongFunction<Frame> limit, boolean isRanking) {
+    public static final Range ALL = new Range(_ -> 0, _ -> Long.MAX_VALUE, false);
   }
 
   final int scope;

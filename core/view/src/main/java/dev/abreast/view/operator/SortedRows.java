@@ -45,6 +45,11 @@ class SortedRows {
     return tree;
   }
 
+  /** The tree as of the last merge. */
+  final RowTree merged() {
+    return tree;
+  }
+
   /** Keeps the first rows of the merged tree, and returns them. */
   final RowTree truncate(Run run, long size) {
     replace(run, tree.slice(0, size));

@@ -1,6 +1,7 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.view.WantedIndex;
+import dev.abreast.view.eval.Assignments.Assignment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +37,11 @@ public abstract class Step {
     return null;
   }
 
+  /** What it computes, once it is prepared. */
+  List<Assignment> assignments() {
+    return List.of();
+  }
+
   /** Settles what to compute and keep, given the slots that later steps read. */
   final void prepare() {
     BitSet later = new BitSet();
@@ -47,11 +53,6 @@ public abstract class Step {
 
   /** Does the work of {@link #prepare}, and returns the slots that this step must be given. */
   abstract BitSet require(BitSet later);
-
-  /** The step that takes this one's rows, unless there are several. */
-  final @Nullable Step onlyNext() {
-    return next.length == 1 ? next[0] : null;
-  }
 
   /** Takes the row in the frame. */
   abstract void accept(Run run, long weight);

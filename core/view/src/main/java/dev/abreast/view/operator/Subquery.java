@@ -1,10 +1,13 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.Watches;
+import dev.abreast.graph.Keys;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.Watches;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +29,10 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
     Pipeline outer = ((Run) frame).pipeline;
     Reads reads = frame.reads();
     Pipeline pipeline =
-        new Pipeline(
-            plan,
-            arguments,
-            outer.limits,
-            outer.tuning,
-            reads == null ? null : new Recorder(reads));
+        new Pipeline(plan, arguments, outer.setting, reads == null ? null : new Recorder(reads));
     pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), null);
     // If it stops short, the charge is more than the outer slice may take.
-    pipeline.proceed(Frame.mostWorkAtOnce(outer.limits) + 1);
+    pipeline.proceed(Frame.mostWorkAtOnce(outer.setting.limits()) + 1);
     frame.charge(pipeline.work());
     frame.expireAt(pipeline.nextThresholdMillis());
     Output output = pipeline.output();
@@ -50,12 +48,26 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
 
   private record Recorder(Reads reads) implements Watches {
     @Override
-    public void watch(long key, long mask) {
+    public void watch(long key, long mask, int sieve) {
       reads.add(key, mask, Reads.ANY_DETAIL);
     }
 
     /** A read too many only costs a needless evaluation. */
     @Override
-    public void unwatch(long key, long mask) {}
+    public void unwatch(long key, long mask, int sieve) {}
+
+    @Override
+    public int hold(Sieve sieve) {
+      return NO_SIEVE;
+    }
+
+    @Override
+    public void release(int sieve) {}
+
+    /** Reads have no relays, so it takes all that one might pass on. */
+    @Override
+    public void relay(Relay relay, long mask, boolean on) {
+      watch(Keys.label(relay.label()), mask, NO_SIEVE);
+    }
   }
 }

@@ -3,12 +3,12 @@ package dev.abreast.view.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.Watches;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
 import dev.abreast.view.row.RowTable;
+import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,5 +1,7 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.view.eval.Assignments;
+import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Calculation;
 import java.util.BitSet;
 import java.util.List;
@@ -45,5 +47,10 @@ final class TrackStep extends StatefulStep {
   @Override
   Operator start(Run run) {
     return new Track(this);
+  }
+
+  @Override
+  List<Assignment> assignments() {
+    return calculation instanceof Assignments some ? some.list() : List.of();
   }
 }

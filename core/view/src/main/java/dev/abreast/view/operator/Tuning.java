@@ -1,5 +1,7 @@
 package dev.abreast.view.operator;
 
+import java.util.List;
+
 /**
  * The points at which operators change their ways. None affects a result. Tests lower them, so that
  * small graphs take every path.
@@ -8,7 +10,17 @@ package dev.abreast.view.operator;
  * @param fewVertices how many vertices a lookup may always watch one by one
  * @param fewTouches how many touches are always followed up, rather than starting over
  * @param slice about how many units of work come between two chances to stop
+ * @param hubEdges how many edges make a vertex worth a copy in the {@link Hubs}
+ * @param relayedEdges how many edges may lead to a typical vertex for a hop to relay its changes
  */
-public record Tuning(int spareRows, int fewVertices, int fewTouches, int slice) {
-  public static final Tuning DEFAULT = new Tuning(16, 256, 64, 256);
+public record Tuning(
+    int spareRows, int fewVertices, int fewTouches, int slice, int hubEdges, int relayedEdges) {
+  public static final Tuning DEFAULT = new Tuning(16, 256, 64, 256, 1024, 3);
+
+  /**
+   * Settings that a graph of a dozen vertices meets. They relay nothing, a little or everything.
+   */
+  public static Tuning small(long seed) {
+    return new Tuning(1, 2, 8, 1, 1, List.of(0, 2, 1000).get(Math.floorMod(seed, 3)));
+  }
 }

@@ -1,13 +1,25 @@
 package dev.abreast.view.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.watch.Element;
+import dev.abreast.view.watch.Load;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A position among the things that one source leads to, which may lie in several segments. A cursor
  * has buffers, which would cost a small advance more than its work, so each thread reuses a few.
  */
-final class Walk {
+final class Walk implements Element {
+  /** Elements that are known beforehand, and take the place of the cursor's. */
+  interface Listed {
+    /** Puts a walk on the next, and returns false at the end. */
+    boolean advance(Walk walk);
+  }
+
   private static final int MAX_SPARES = 8;
   private static final ThreadLocal<ArrayDeque<Walk>> SPARES =
       ThreadLocal.withInitial(ArrayDeque::new);
@@ -23,6 +35,19 @@ final class Walk {
   /** How many edges it has passed over since they were last charged for. */
   int passed;
 
+  /** Null while it follows its cursor. */
+  @Nullable Listed listed;
+
+  /** The values of the element, if another view has read them. */
+  @Nullable Element known;
+
+  /** For a seek: whether it goes through a whole label for lack of an index. */
+  boolean scans;
+
+  /** Whether it has given its advance a chance to move to another thread. */
+  boolean hasPaused;
+
+  @Nullable Snapshot graph;
   int vertex;
   long edge;
 
@@ -36,14 +61,26 @@ final class Walk {
 
   Walk reset() {
     segments = 0;
+    listed = null;
+    known = null;
+    scans = false;
+    hasPaused = false;
     passed = 0;
     prefetches = false;
     edge = Lookup.NO_EDGE;
     return this;
   }
 
+  @Override
+  public @Nullable Object read(Load load) {
+    return known != null
+        ? known.read(load)
+        : load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null);
+  }
+
   /** Gives the walk up, on any thread. */
   void giveBack() {
+    reset().graph = null;
     ArrayDeque<Walk> spares = SPARES.get();
     if (spares.size() < MAX_SPARES) {
       spares.add(this);

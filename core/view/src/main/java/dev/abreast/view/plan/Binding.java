@@ -1,9 +1,10 @@
 package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.graph.Name;
-import dev.abreast.view.operator.Load;
 import dev.abreast.view.operator.LookupStep;
+import dev.abreast.view.watch.Load;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +39,23 @@ sealed interface Binding {
       return offer(Load.Kind.VERTEX_HAS_LABEL, Load.Kind.EDGE_HAS_TYPE, Name.of(label));
     }
 
-    int id() {
-      return step.offer(new Load(Load.Kind.VERTEX_ID, null), flow::newSlot);
+    /** The slot of a property, or of a vertex's id. */
+    int property(String name) {
+      return step.offers.offer(load(name), flow::newSlot);
     }
 
-    int property(String name) {
-      return offer(Load.Kind.VERTEX_PROPERTY, Load.Kind.EDGE_PROPERTY, Name.of(name));
+    Load load(String property) {
+      if (kind == Kind.VERTEX && property.equals(Entities.ID)) {
+        return new Load(Load.Kind.VERTEX_ID, null);
+      }
+      return new Load(
+          kind == Kind.VERTEX ? Load.Kind.VERTEX_PROPERTY : Load.Kind.EDGE_PROPERTY,
+          Name.of(property));
     }
 
     private int offer(Load.Kind ofVertex, Load.Kind ofEdge, @Nullable Name name) {
-      return step.offer(new Load(kind == Kind.VERTEX ? ofVertex : ofEdge, name), flow::newSlot);
+      return step.offers.offer(
+          new Load(kind == Kind.VERTEX ? ofVertex : ofEdge, name), flow::newSlot);
     }
   }
 

@@ -60,7 +60,9 @@ final class Clauses {
   static SortStep.Range range(Clause.Slice slice, long cap) {
     ToLongFunction<Frame> limit = argument(slice.limit(), cap);
     return new SortStep.Range(
-        argument(slice.skip(), 0), frame -> Math.min(cap, limit.applyAsLong(frame)));
+        argument(slice.skip(), 0),
+        frame -> Math.min(cap, limit.applyAsLong(frame)),
+        slice.limit() != null);
   }
 
   static String describe(Clause.Slice slice) {
@@ -105,6 +107,7 @@ final class Clauses {
         if (slot == Typed.COMPUTED) {
           slot = flow.newSlot();
           assignments.add(new Assignment(slot, typed.code()));
+          flow.draft.slopes.put(slot, Slopes.of(value, flow));
           shown.add(isShownAsValue ? text : Text.of(variable) + " = " + text);
         }
         flow.bind(variable, new Binding.Stored(slot, typed.kind()));

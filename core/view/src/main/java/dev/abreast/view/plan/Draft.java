@@ -5,6 +5,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.operator.Plan;
+import dev.abreast.view.operator.Slope;
 import dev.abreast.view.operator.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,12 @@ final class Draft {
   private record Line(int depth, String text, Step step) {}
 
   final Statistics statistics;
+
+  /** What is known of the values in some slots. */
+  final Map<Integer, List<Slope>> slopes = new HashMap<>();
+
+  /** A plan that runs inside an expression has only reads, and no relay. */
+  boolean canRelay = true;
 
   private final List<Line> lines = new ArrayList<>();
   private final Map<String, String> meanings;
@@ -102,7 +109,8 @@ final class Draft {
     return new Plan(
         lines.stream().map(Line::step).toList(),
         slots,
-        lines.stream().mapToInt(line -> line.text.length()).sum());
+        lines.stream().mapToInt(line -> line.text.length()).sum(),
+        slopes);
   }
 
   /** Once finished: the steps, and what each watches. */

@@ -4,6 +4,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
@@ -15,6 +16,8 @@ import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.eval.Threshold;
 import dev.abreast.view.eval.Timeline;
 import dev.abreast.view.eval.VertexRef;
+import dev.abreast.view.operator.SeekStep;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Expressions {
   private static final Types HOLDERS = Types.KEYED.or(Types.LIST).or(Types.PATH);
+
+  private static final int FEW_ELEMENTS = 32;
 
   private final Flow flow;
 
@@ -46,6 +51,12 @@ final class Expressions {
       Code value = new Expressions(flow, true).compile(expr).code();
       return new Typed(Code.over(timeline(expr).ofSteps(value.scalar()), value), Kind.PLAIN);
     }
+    Variable subject = flow.isDeriving ? null : Derivations.subjectOf(expr, flow);
+    if (subject != null
+        && found(subject) instanceof Binding.Found found
+        && !found.step().equals(flow.testing)) {
+      return derive(expr, subject, found);
+    }
     return switch (expr) {
       case Expr.Literal(var value) -> new Typed(Code.pure(_ -> value), Kind.PLAIN);
       case Expr.Parameter(int index) ->
@@ -57,8 +68,8 @@ final class Expressions {
       case Expr.Unary unary -> unary(unary);
       case Expr.Binary binary -> binary(binary);
       case Expr.Call call -> call(call);
-      case Expr.And _ -> plain(over(expr, parts -> Scalars.junction(false, parts)));
-      case Expr.Or _ -> plain(over(expr, parts -> Scalars.junction(true, parts)));
+      case Expr.And _ -> junction(expr, false);
+      case Expr.Or _ -> junction(expr, true);
       case Expr.Coalesce _ -> over(expr, Scalars::coalesce);
       case Expr.Case choice -> over(expr, parts -> Scalars.choice(choice.subject() != null, parts));
       case Expr.ListOf _ -> over(expr, Scalars::list);
@@ -95,6 +106,46 @@ final class Expressions {
     return slot;
   }
 
+  /** Has the lookup compute an expression. One that finds nothing leaves that to this step. */
+  private Typed derive(Expr expr, Variable subject, Binding.Found found) {
+    flow.isDeriving = true;
+    Code code = compile(expr).code();
+    int slot =
+        found
+            .step()
+            .offers
+            .derive(expr, code, Derivations.parameters(expr, flow), found.flow()::newSlot);
+    Typed value =
+        code.canFail()
+            ? new Typed(Code.pure(Scalars.outcome(slot), slot).failingIf(true), Kind.PLAIN)
+            : Typed.inSlot(slot, Kind.PLAIN);
+    if (!flow.isWithin(found.flow()) || found.step().keepsUnmatched()) {
+      int presence = found.presence();
+      flow.bind(subject, new Binding.Stored(presence, Kind.PLAIN));
+      Scalar ofNull = compile(expr).scalar();
+      flow.bind(subject, found);
+      Scalar ofFound = value.scalar();
+      Scalar either = frame -> (frame.get(presence) == null ? ofNull : ofFound).eval(frame);
+      value = new Typed(Code.over(either, value.code(), Code.ofSlot(presence)), Kind.PLAIN);
+    }
+    flow.isDeriving = false;
+    return value;
+  }
+
+  /**
+   * A variable's binding, once a vertex that a grouping or a limit has passed on is found again.
+   */
+  private Binding found(Variable variable) {
+    if (flow.binding(variable) instanceof Binding.Stored stored
+        && stored.kind() == Kind.VERTEX
+        && stored.properties().isEmpty()) {
+      SeekStep visit = SeekStep.revisit(handle(variable, Kind.VERTEX));
+      flow.append(visit, "visit (" + Text.of(variable) + ")");
+      flow.bind(variable, new Binding.Found(visit, Kind.VERTEX, flow));
+    }
+    return flow.binding(variable);
+  }
+
   private Typed variable(Variable variable) {
     return switch (flow.binding(variable)) {
       case Binding.Stored stored -> Typed.inSlot(stored.slot(), stored.kind());
@@ -123,10 +174,12 @@ final class Expressions {
   private Typed property(Expr.Property property) {
     String name = property.name();
     boolean isId = name.equals(Entities.ID);
-    Binding binding = bindingOf(property.subject());
+    Binding binding =
+        !isId && property.subject() instanceof Variable variable
+            ? found(variable)
+            : bindingOf(property.subject());
     if (binding instanceof Binding.Found found) {
-      boolean readsId = isId && found.kind() == Kind.VERTEX;
-      return Typed.inSlot(readsId ? found.id() : found.property(name), Kind.PLAIN);
+      return Typed.inSlot(found.property(name), Kind.PLAIN);
     }
     Integer slot = binding instanceof Binding.Stored stored ? stored.properties().get(name) : null;
     if (slot != null) {
@@ -158,7 +211,7 @@ final class Expressions {
             : compile(unary.operand()).code();
     Scalar scalar = operand.scalar();
     boolean isSafe =
-        testsNull || (operator == UnaryOperator.NOT && unary.operand() instanceof Expr.Exists);
+        testsNull || (operator == UnaryOperator.NOT && Syntax.isBoolean(unary.operand()));
     return new Typed(
         Code.over(frame -> operator.apply(scalar.eval(frame)), operand).failingIf(!isSafe),
         Kind.PLAIN);
@@ -185,6 +238,12 @@ final class Expressions {
       return new Typed(Code.pure(Scalars.sameHandle(a, b, wanted), a, b), Kind.PLAIN);
     }
     Typed left = compile(binary.left());
+    if (operator == BinaryOperator.IN
+        && binary.right() instanceof Expr.ListOf(var elements)
+        && elements.size() <= FEW_ELEMENTS
+        && elements.stream().allMatch(Expr.Parameter.class::isInstance)) {
+      return amongArguments(left, elements);
+    }
     Typed right = compile(binary.right());
     Code code =
         Code.over(
@@ -192,6 +251,35 @@ final class Expressions {
     boolean joins = operator == BinaryOperator.ADD || operator == BinaryOperator.CONCATENATE;
     return new Typed(
         code.failingIf(operator.canFail()), joins ? kindOf(List.of(left, right)) : Kind.PLAIN);
+  }
+
+  /** It fails only by an operand, if each is a boolean. */
+  private Typed junction(Expr expr, boolean decisive) {
+    Code[] parts = expr.children().stream().map(part -> compile(part).code()).toArray(Code[]::new);
+    Scalar scalar =
+        Scalars.junction(decisive, Arrays.stream(parts).map(Code::scalar).toArray(Scalar[]::new));
+    boolean areBooleans = expr.children().stream().allMatch(Syntax::isBoolean);
+    return new Typed(Code.over(scalar, parts).failingIf(!areBooleans), Kind.PLAIN);
+  }
+
+  /** IN a short list of arguments, which is searched without being built, and can't fail. */
+  private Typed amongArguments(Typed wanted, List<Expr> elements) {
+    int[] indexes = elements.stream().mapToInt(each -> ((Expr.Parameter) each).index()).toArray();
+    Scalar value = wanted.scalar();
+    Scalar search =
+        frame -> {
+          Object sought = frame.chargeFor(Scalar.valueOf(value, frame));
+          Boolean result = false;
+          for (int index : indexes) {
+            Boolean same = Equality.equal(sought, frame.chargeFor(frame.arguments()[index]));
+            if (same != null && same) {
+              return true;
+            }
+            result = same == null ? null : result;
+          }
+          return result;
+        };
+    return new Typed(Code.over(search, wanted.code()), Kind.PLAIN);
   }
 
   private Typed call(Expr.Call call) {

@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Scalars;
+import dev.abreast.view.operator.Condition;
 import dev.abreast.view.operator.LookupStep;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,6 +58,7 @@ final class Filters {
     List<Expr> ready = byReadiness.getOrDefault(true, List.of());
     waiting.clear();
     waiting.addAll(byReadiness.getOrDefault(false, List.of()));
+    flow.testing = lookup;
     Tests cheap = new Tests(new ArrayList<>(own));
     Tests tracked = new Tests(new ArrayList<>());
     List<Expr> withSubquery = new ArrayList<>();
@@ -71,7 +73,8 @@ final class Filters {
     if (lookup == null) {
       appendStep(cheap);
     } else {
-      lookup.test(conditions(cheap));
+      test(lookup, cheap, own.size());
+      flow.testing = null;
       flow.append(lookup, text + (cheap.shown.isEmpty() ? "" : " where " + cheap));
     }
     appendStep(tracked);
@@ -86,6 +89,27 @@ final class Filters {
   void raise() {
     if (mark != Conditions.NO_MARK) {
       flow.store(stage, Code.pure(Scalars.outcome(mark), mark).failingIf(true));
+    }
+  }
+
+  /** Gives a lookup its tests, of which the pattern itself implies the first few. */
+  private void test(LookupStep lookup, Tests tests, int implied) {
+    var constraints = new Constraints(lookup, flow);
+    List<Condition> conditions = new ArrayList<>();
+    for (int i = 0; i < tests.codes.size(); i++) {
+      Code code = tests.codes.get(i);
+      Expr shown = i < implied ? null : tests.shown.get(i - implied);
+      conditions.add(
+          shown == null
+              ? new Condition(code)
+              : new Condition(code, Derivations.parameters(shown, flow), constraints.of(shown)));
+    }
+    if (tests.codes.stream().anyMatch(Code::canFail)) {
+      int earlier = mark;
+      mark = flow.newSlot();
+      lookup.test(stage, conditions, earlier, mark);
+    } else {
+      lookup.test(stage, conditions, Conditions.NO_MARK, Conditions.NO_MARK);
     }
   }
 
@@ -106,12 +130,8 @@ final class Filters {
 
   /** A condition also fails, with a {@link QueryError}, if its value is no boolean. */
   private Code compile(Expr condition) {
-    boolean isBoolean =
-        condition instanceof Expr.Binary
-            || condition instanceof Expr.Unary
-            || condition instanceof Expr.Exists
-            || condition instanceof Expr.HasLabel;
-    return new Expressions(flow).compile(condition).code().failingIf(!isBoolean);
+
+    return new Expressions(flow).compile(condition).code().failingIf(!Syntax.isBoolean(condition));
   }
 
   private static final class Tests {

@@ -40,6 +40,12 @@ final class Flow {
   /** Whether a step of this block, or of a subquery in it, may fail a row. */
   boolean canFail;
 
+  /** The lookup whose own conditions are being compiled, if any. */
+  @Nullable LookupStep testing;
+
+  /** Whether a {@linkplain Derivations derived} value is being compiled. */
+  boolean isDeriving;
+
   /** The lookups that run in this block's scope. */
   final List<LookupStep> lookups;
 
@@ -104,6 +110,20 @@ final class Flow {
     if (step instanceof LookupStep lookup) {
       lookups.add(lookup);
     }
+  }
+
+  /** Whether this is the flow of the whole query. */
+  boolean isOutermost() {
+    return outer == null;
+  }
+
+  /** Whether this is that flow, or one inside it. */
+  boolean isWithin(Flow other) {
+    return equals(other) || (outer != null && outer.isWithin(other));
+  }
+
+  boolean isFoundBy(Variable variable, LookupStep lookup) {
+    return bindings.get(variable) instanceof Binding.Found found && found.step().equals(lookup);
   }
 
   void noteFailure() {

@@ -3,6 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
+import dev.abreast.graph.Direction;
 import java.util.List;
 
 /** One way to bind more of a pattern. */
@@ -14,12 +15,22 @@ sealed interface Move {
   record Seek(Node node, Expr condition, String property, Expr value, boolean anyOf)
       implements Move {}
 
-  /** The vertices whose property is within bounds that depend on the parameters alone. */
+  /** The vertices whose property is within some bounds. */
   record Range(Node node, String property, List<Expr> lower, List<Expr> upper) implements Move {}
 
   /** The ends of an edge that an earlier clause has bound. */
   record EndOf(Node node, Hop hop) implements Move {}
 
   /** A hop from a bound node, to one that is bound too or becomes so. */
-  record Follow(Node near, Hop hop, boolean fromLeft, Node far, boolean closes) implements Move {}
+  record Follow(Node near, Hop hop, boolean fromLeft, Node far, boolean closes) implements Move {
+    /** As the near end sees them. */
+    List<Direction> directions() {
+      Direction forwards = fromLeft ? Direction.OUT : Direction.IN;
+      return switch (hop.direction()) {
+        case LEFT_TO_RIGHT -> List.of(forwards);
+        case RIGHT_TO_LEFT -> List.of(forwards.reverse());
+        case EITHER -> List.of(Direction.OUT, Direction.IN);
+      };
+    }
+  }
 }

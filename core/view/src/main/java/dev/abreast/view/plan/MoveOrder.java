@@ -11,6 +11,8 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,23 +37,46 @@ final class MoveOrder {
   /** Guesses: the share of a label that is beyond one bound, and between two. */
   private static final double OPEN_RANGE_SHARE = 0.3;
 
-  private static final double CLOSED_RANGE_SHARE = 0.05;
+  private static final double CLOSED_RANGE_SHARE = 0.01;
 
-  /** Breaks a tie: hubs more often have many edges in than out. */
-  private static final double WATCHING_INCOMING = 1e-9;
+  /** Guesses: the share of rows that any other condition keeps, and one with a subquery. */
+  private static final double CONDITION_SHARE = 0.5;
+
+  private static final double SUBQUERY_SHARE = 0.9;
+
+  /**
+   * Where a pattern has an anchor of the view's own, a seek that finds more than a few vertices
+   * counts this many times over: every view would hold the same rows, and the node would build an
+   * index for them.
+   */
+  private static final double COMMON_WEIGHT = 32;
+
+  private static final double FEW_VERTICES = 16;
 
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
   private final Map<Variable, Node> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
-  private final Map<Expr, Move.Range> ranges = new LinkedHashMap<>();
+  private final List<Bound> bounds = new ArrayList<>();
+
+  /** The conditions that read each variable, and the least share of its label that a seek keeps. */
+  private final Map<Variable, List<Filter>> filters = new HashMap<>();
+
+  private final Map<Variable, Double> soughtShares = new HashMap<>();
+
+  private record Filter(Set<Variable> reads, double share) {}
+
+  private final boolean hasOwnAnchor;
+
+  private record Bound(
+      Expr.Property side, Node node, Expr value, boolean isUpper, Set<Variable> needs) {}
 
   /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
   private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
 
-  /** A move, and how many vertices or edges it visits for each row. */
-  private record Option(Move move, double visits) {
+  /** A move, how many vertices or edges it visits for each row, and how many of them it keeps. */
+  private record Option(Move move, double visits, double kept) {
     boolean walksPaths() {
       return move instanceof Move.Follow follow && follow.hop().length() != null;
     }
@@ -63,6 +88,12 @@ final class MoveOrder {
     this.statistics = draft.statistics;
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     for (Expr condition : match.conditions()) {
+      var filter =
+          new Filter(
+              variablesOf(condition),
+              condition instanceof Expr.Subquery ? SUBQUERY_SHARE : CONDITION_SHARE);
+      filter.reads.forEach(
+          read -> filters.computeIfAbsent(read, _ -> new ArrayList<>()).add(filter));
       if (condition instanceof Expr.Or(var operands)) {
         addAlternatives(condition, operands);
       }
@@ -83,6 +114,9 @@ final class MoveOrder {
         }
       }
     }
+    hasOwnAnchor =
+        match.nodes().stream().anyMatch(Node::bound)
+            || anchors.stream().anyMatch(anchor -> anchor.seek.property().equals(Entities.ID));
   }
 
   static List<Move> of(Clause.Match match, Draft draft) {
@@ -116,13 +150,10 @@ final class MoveOrder {
         && !node(owner).bound()
         && (node(owner).label() != null || property.equals(Entities.ID))
         && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
-      Set<Variable> needs =
-          Syntax.within(value)
-              .filter(Variable.class::isInstance)
-              .map(Variable.class::cast)
-              .collect(Collectors.toSet());
+      Set<Variable> needs = variablesOf(value);
       Move.Seek seek = new Move.Seek(node(owner), condition, property, value, anyOf);
       anchors.add(new Anchor(seek, visits(seek), needs));
+      soughtShares.merge(owner, visits(seek) / statistics.vertices(seek.node().label()), Math::min);
     }
   }
 
@@ -148,16 +179,17 @@ final class MoveOrder {
         && node(owner).label() != null
         && !property.equals(Entities.ID)
         && Syntax.within(bound)
-            .noneMatch(part ->
-                part instanceof Variable
-                    || part instanceof Expr.Timestamp
-                    || part instanceof Expr.Subquery)) {
-      Move.Range range =
-          ranges.computeIfAbsent(
-              side,
-              _ -> new Move.Range(node(owner), property, new ArrayList<>(), new ArrayList<>()));
-      (isUpper ? range.upper() : range.lower()).add(bound);
+            .noneMatch(part -> part instanceof Expr.Timestamp || part instanceof Expr.Subquery)) {
+      bounds.add(new Bound((Expr.Property) side, node(owner), bound, isUpper, variablesOf(bound)));
     }
+  }
+
+  private Set<Variable> variablesOf(Expr expr) {
+    return draft
+        .within(expr)
+        .filter(Variable.class::isInstance)
+        .map(Variable.class::cast)
+        .collect(Collectors.toSet());
   }
 
   private double visits(Move.Range range) {
@@ -171,7 +203,7 @@ final class MoveOrder {
   }
 
   private double visits(Move.Seek seek) {
-    draft.charge(Statistics.SAMPLE);
+    draft.charge(Samples.SIZE);
     double each =
         seek.property().equals(Entities.ID)
             ? 1
@@ -197,36 +229,57 @@ final class MoveOrder {
     /** The possible moves, cheapest first. */
     List<Option> options() {
       List<Option> options = new ArrayList<>();
-      draft.charge(hops.size() + anchors.size() + ranges.size() + nodes.size());
+      draft.charge(hops.size() + anchors.size() + bounds.size() + nodes.size());
       for (Hop hop : hops) {
         addFollow(hop, true, options);
         addFollow(hop, false, options);
         if (hop.bound() && unbound.contains(hop.left()) && unbound.contains(hop.right())) {
-          options.add(new Option(new Move.EndOf(node(hop.left()), hop), 2));
+          options.add(new Option(new Move.EndOf(node(hop.left()), hop), 2, 2));
         }
       }
       for (Anchor anchor : anchors) {
         if (unbound.contains(anchor.seek.node().variable())
             && anchor.needs.stream().noneMatch(unbound::contains)) {
-          options.add(new Option(anchor.seek, anchor.visits));
+          options.add(start(anchor.seek, anchor.seek.node(), anchor.visits));
         }
       }
-      for (Move.Range range : ranges.values()) {
-        if (unbound.contains(range.node().variable())) {
-          options.add(new Option(range, visits(range)));
-        }
+      for (Move.Range range : ranges()) {
+        options.add(start(range, range.node(), visits(range)));
       }
       for (Node node : match.nodes()) {
         if (unbound.contains(node.variable())) {
-          options.add(new Option(new Move.Scan(node), statistics.vertices(node.label())));
+          options.add(start(new Move.Scan(node), node, statistics.vertices(node.label())));
         }
       }
       // A path of variable length is walked whole for each row, even if both its ends are known.
       if (options.stream().anyMatch(Option::walksPaths)) {
         options.removeIf(option -> !(option.move instanceof Move.Follow) && option.visits > 1);
       }
-      options.sort(Comparator.comparingDouble(Option::visits));
+      options.sort(Comparator.comparingDouble(option -> option.visits + option.kept));
       return options;
+    }
+
+    private Option start(Move move, Node node, double found) {
+      double weight = hasOwnAnchor && found > FEW_VERTICES ? COMMON_WEIGHT : 1;
+      double share = move instanceof Move.Scan ? shareKept(List.of(node.variable())) : 1;
+      return new Option(move, weight * found, weight * found * share);
+    }
+
+    /** The ranges of the unbound nodes, by those bounds that can be computed now. */
+    private Collection<Move.Range> ranges() {
+      Map<Expr, Move.Range> ranges = new LinkedHashMap<>();
+      for (Bound bound : bounds) {
+        if (unbound.contains(bound.node.variable()) && Collections.disjoint(bound.needs, unbound)) {
+          Move.Range range =
+              ranges.computeIfAbsent(
+                  bound.side,
+                  _ ->
+                      new Move.Range(
+                          bound.node, bound.side.name(), new ArrayList<>(), new ArrayList<>()));
+          (bound.isUpper ? range.upper() : range.lower()).add(bound.value);
+        }
+      }
+      return ranges.values();
     }
 
     private void addFollow(Hop hop, boolean fromLeft, List<Option> options) {
@@ -237,25 +290,21 @@ final class MoveOrder {
       }
       boolean closes = !unbound.contains(far.variable());
       draft.charge(hop.types().size());
-      double degree = statistics.degree(near.label(), hop.types());
-      degree *= hop.direction() == Hop.Direction.EITHER ? 2 : 1;
+      var follow = new Move.Follow(near, hop, fromLeft, far, closes);
+      double degree = statistics.degree(near.label(), hop.types(), follow.directions());
       Hop.Length length = hop.length();
-      // A closing hop watches the edges of its near end, so that should be the quieter one.
       double visits =
           length != null
               ? Math.pow(degree, length.max())
               : closes ? 1 - CLOSING_SHARE / degree : degree;
-      visits +=
-          closes && (hop.direction() == Hop.Direction.LEFT_TO_RIGHT) != fromLeft
-              ? WATCHING_INCOMING
-              : 0;
-      options.add(new Option(new Move.Follow(near, hop, fromLeft, far, closes), visits));
+      double share = closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
+      options.add(new Option(follow, visits, visits * share));
     }
 
     private void take(Option option) {
       moves.add(option.move);
-      rows *= option.visits;
-      cost += rows;
+      cost += rows * (option.visits + option.kept);
+      rows *= option.kept;
       switch (option.move) {
         case Move.Scan(Node node) -> unbound.remove(node.variable());
         case Move.Seek seek -> unbound.remove(seek.node().variable());
@@ -265,18 +314,23 @@ final class MoveOrder {
           hops.remove(follow.hop());
           unbound.remove(follow.hop().edge());
           unbound.remove(follow.far().variable());
-          rows *= follow.closes() ? CLOSING_SHARE : shareKept(follow.far());
         }
       }
     }
 
-    /** The share of the vertices that a hop reaches which the conditions on them accept. */
-    private double shareKept(Node node) {
-      return anchors.stream()
-          .filter(anchor -> anchor.seek.node().equals(node))
-          .mapToDouble(anchor -> anchor.visits / statistics.vertices(node.label()))
-          .min()
-          .orElse(1);
+    /** The share of rows that is left by the conditions which some more variables complete. */
+    private double shareKept(List<Variable> next) {
+      double share = 1;
+      for (Variable variable : next) {
+        for (Filter filter : filters.getOrDefault(variable, List.of())) {
+          draft.charge(filter.reads.size() - 1L);
+          if (filter.reads.stream()
+              .allMatch(each -> next.contains(each) || !unbound.contains(each))) {
+            share *= filter.share;
+          }
+        }
+      }
+      return Math.min(share, soughtShares.getOrDefault(next.getFirst(), 1.0));
     }
   }
 }

@@ -6,15 +6,16 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
-import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Edges;
 import dev.abreast.view.operator.HopStep;
+import dev.abreast.view.operator.LookupStep;
 import dev.abreast.view.operator.SeekStep;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.UnwindStep;
+import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -80,6 +81,7 @@ final class Patterns {
   }
 
   private void find(Node node, SeekStep step, String text) {
+    putOnSpine(step);
     filters.bind(node.variable(), new Binding.Found(step, Kind.VERTEX, flow));
     filters.append(step, text, List.of());
   }
@@ -109,7 +111,10 @@ final class Patterns {
   }
 
   private List<Code> compile(List<Expr> bounds) {
-    return bounds.stream().map(bound -> expressions.compile(bound).code()).toList();
+    return bounds.stream()
+        .map(bound -> expressions.compile(bound).code())
+        .filter(code -> !code.tracked())
+        .toList();
   }
 
   private void endOf(Node node, Hop hop) {
@@ -131,6 +136,11 @@ final class Patterns {
         move.closes()
             ? HopStep.between(handle(move.near()), edges(move), handle(move.far()))
             : HopStep.from(handle(move.near()), edges(move), label(move.far()));
+    putOnSpine(step);
+    List<Relay> relays = edges(move).relays(label(move.far()));
+    if (!move.closes() && flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays)) {
+      step.relay(relays);
+    }
     Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
     Code edgeHandle = Code.ofSlot(edge.handle());
     List<Code> tests = testsOfReuse(hop, edgeHandle);
@@ -210,6 +220,12 @@ final class Patterns {
     return tests;
   }
 
+  private void putOnSpine(LookupStep step) {
+    if (flow.isOutermost()) {
+      step.putOnSpine();
+    }
+  }
+
   private void leadOn(Node near) {
     if (flow.binding(near.variable()) instanceof Binding.Found found) {
       found.step().leadOn();
@@ -225,14 +241,7 @@ final class Patterns {
   }
 
   private static Edges edges(Move.Follow move) {
-    Direction forwards = move.fromLeft() ? Direction.OUT : Direction.IN;
-    return new Edges(
-        move.hop().types().stream().map(Name::of).toList(),
-        switch (move.hop().direction()) {
-          case LEFT_TO_RIGHT -> List.of(forwards);
-          case RIGHT_TO_LEFT -> List.of(forwards.reverse());
-          case EITHER -> List.of(Direction.OUT, Direction.IN);
-        });
+    return new Edges(move.hop().types().stream().map(Name::of).toList(), move.directions());
   }
 
   private static @Nullable Name label(Node node) {

@@ -5,7 +5,6 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.PartStep;
@@ -24,24 +23,24 @@ public final class Plans {
 
   private final Flow flow;
 
-  private Plans(Snapshot statistics) {
-    this.flow = new Flow(new Draft(new Statistics(statistics)));
+  private Plans(Statistics statistics) {
+    this.flow = new Flow(new Draft(statistics));
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
-  public static Planned ofQuery(Block query, int rowLimit, Snapshot statistics) {
+  public static Planned ofQuery(Block query, int rowLimit, Statistics statistics) {
     return new Plans(statistics).finish(query, rowLimit);
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
-  public static Planned ofPart(Block part, Snapshot statistics) {
+  public static Planned ofPart(Block part, Statistics statistics) {
     Plans plans = new Plans(statistics);
     new Clauses(plans.flow).plan(part.clauses());
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
   }
 
   /** As {@link #ofQuery}, but starting from the rows of the shared part. */
-  public static Planned ofRest(Split split, int rowLimit, Snapshot statistics) {
+  public static Planned ofRest(Split split, int rowLimit, Statistics statistics) {
     Plans plans = new Plans(statistics);
     plans.takePart(split);
     return plans.finish(split.rest(), rowLimit);

@@ -1,52 +1,127 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.Edges;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.watch.Interest;
+import dev.abreast.view.watch.Relay;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses at how many rows a step gives. Small counts are rounded up, so that a plan made for a
- * graph that is still empty prefers an id to an index, and an index to a scan.
+ * Guesses at how many rows a step gives, for one plan. Small counts are rounded up, so that a plan
+ * made for a graph that is still empty prefers an id to an index, and an index to a scan.
  */
-record Statistics(Snapshot graph) {
+public final class Statistics {
   private static final double FEW = 100;
-  static final int SAMPLE = 256;
   private static final double LEAST_PER_VALUE = 4;
-  private static final double GREATEST_SHARE = 0.1;
-
-  double vertices(@Nullable String label) {
-    return FEW
-        + graph.estimateVertices(label == null ? null : Name.of(label))
-        + (label == null ? FEW : 0);
-  }
 
   /**
-   * How many vertices share one value of a property, from how often two in a sample do. One plan
-   * serves every value, rare or common, so even a flag is taken to rule out most of its label.
+   * A query is planned again once a count that it rests on is this many times larger or smaller.
    */
-  double verticesPerValue(String label, String property) {
-    Name name = Name.of(property);
-    Map<Object, Integer> seen = new HashMap<>();
-    Cursor cursor = graph.vertices(Name.of(label), new Cursor());
-    double equalPairs = 0;
-    for (int i = 0; i < SAMPLE && cursor.next(); i++) {
-      Object value = graph.vertexProperty(cursor.vertex(), name);
-      equalPairs += value == null ? 0 : seen.merge(value, 1, Integer::sum) - 1;
+  private static final int DRIFT = 2;
+
+  /** A hop with far more edges out than back may relay along this many times more edges. */
+  private static final int LOPSIDED_EDGES = 16;
+
+  private static final int LOPSIDED = 4;
+
+  private final Snapshot graph;
+  private final Samples samples;
+  private final Interest interest;
+  final Tuning tuning;
+  private final Map<Counted, Long> counts = new HashMap<>();
+  private final Set<Relay> relays = new HashSet<>();
+
+  private record Counted(@Nullable Name name, boolean isLabel) {
+    long in(Snapshot graph) {
+      return isLabel ? graph.estimateVertices(name) : graph.estimateEdges(name);
     }
-    double share = equalPairs / (SAMPLE * (SAMPLE - 1) / 2.0);
-    return Math.max(LEAST_PER_VALUE, vertices(label) * Math.min(share, GREATEST_SHARE));
   }
 
-  /** The edges of these types, or of any, for each vertex of a label. */
-  double degree(@Nullable String label, List<String> types) {
-    double edges = types.isEmpty() ? graph.estimateEdges(null) : 0;
-    for (String type : types) {
-      edges += graph.estimateEdges(Name.of(type));
+  /** What a plan rests on. */
+  public static final class Basis {
+    private final Map<Counted, Long> counts;
+    private final Set<Relay> relays;
+
+    private Basis(Map<Counted, Long> counts, Set<Relay> relays) {
+      this.counts = Map.copyOf(counts);
+      this.relays = Set.copyOf(relays);
     }
-    return Math.max(1, (2 * FEW + edges) / vertices(label));
+
+    public boolean holds(Snapshot graph, Interest interest) {
+      for (Map.Entry<Counted, Long> count : counts.entrySet()) {
+        double ratio = (FEW + count.getKey().in(graph)) / (FEW + count.getValue());
+        if (ratio >= DRIFT || ratio * DRIFT <= 1) {
+          return false;
+        }
+      }
+      return interest.costlyRelays() == 0 || relays.stream().noneMatch(interest::isCostly);
+    }
+  }
+
+  public Statistics(Snapshot graph, Samples samples, Interest interest, Tuning tuning) {
+    this.graph = graph;
+    this.samples = samples;
+    this.interest = interest;
+    this.tuning = tuning;
+  }
+
+  /** What has been asked so far. */
+  public Basis basis() {
+    return new Basis(counts, relays);
+  }
+
+  double vertices(@Nullable String label) {
+    return FEW + count(label, true) + (label == null ? FEW : 0);
+  }
+
+  /** How many vertices share one value of a property. */
+  double verticesPerValue(String label, String property) {
+    double share = samples.shareOfValue(graph, Name.of(label), Name.of(property));
+    return Math.max(LEAST_PER_VALUE, vertices(label) * share);
+  }
+
+  /** The edges that a hop follows from a vertex that a query is likely to come to. */
+  double degree(@Nullable String label, List<String> types, List<Direction> directions) {
+    double edges = types.isEmpty() ? count(null, false) : 0;
+    double typical = 0;
+    for (String type : types) {
+      edges += count(type, false);
+      for (Direction direction :
+          types.size() <= Edges.FEW_TYPES ? directions : List.<Direction>of()) {
+        typical += samples.degree(graph, Name.of(type), direction).typical();
+      }
+    }
+    double mean = Math.max(1, directions.size() * (2 * FEW + edges) / vertices(label));
+    return typical == 0 ? mean : label == null ? typical : Math.sqrt(mean * typical);
+  }
+
+  /** Whether relays cost less than a watch on each vertex that a hop finds. */
+  boolean areWorthRunning(List<Relay> along) {
+    for (Relay relay : along) {
+      if (relay instanceof Relay.AlongEdges(_, Name type, Direction direction)) {
+        count(type.text(), false);
+        double back = Math.max(1, samples.degree(graph, type, direction.reverse()).mean());
+        boolean isLopsided = samples.degree(graph, type, direction).typical() >= LOPSIDED * back;
+        if (back > tuning.relayedEdges() * (isLopsided ? LOPSIDED_EDGES : 1)
+            || interest.isCostly(relay)) {
+          return false;
+        }
+      }
+    }
+    relays.addAll(along);
+    return true;
+  }
+
+  private long count(@Nullable String name, boolean isLabel) {
+    var counted = new Counted(name == null ? null : Name.of(name), isLabel);
+    return counts.computeIfAbsent(counted, _ -> counted.in(graph));
   }
 }

@@ -84,6 +84,7 @@ final class Subqueries {
     Block body = subquery.body();
     List<Typed> imports = body.imports().stream().map(new Expressions(flow)::compile).toList();
     Flow inner = new Flow(flow.draft.sibling());
+    inner.draft.canRelay = false;
     for (int i = 0; i < imports.size(); i++) {
       int fromEnd = imports.size() - i;
       Code argument = Code.pure(frame -> frame.arguments()[frame.arguments().length - fromEnd]);

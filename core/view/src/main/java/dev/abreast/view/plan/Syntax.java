@@ -6,6 +6,8 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Node;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -94,5 +96,16 @@ final class Syntax {
         found.addAll(union.columns());
       }
     }
+  }
+
+  /** Whether an expression's value is surely a boolean or null, unless it fails. */
+  static boolean isBoolean(Expr expr) {
+    return switch (expr) {
+      case Expr.Binary binary -> binary.operator().compareTo(BinaryOperator.XOR) <= 0;
+      case Expr.Unary unary ->
+          unary.operator() != UnaryOperator.NEGATE && unary.operator() != UnaryOperator.PLUS;
+      case Expr.And _, Expr.Or _, Expr.Exists _, Expr.HasLabel _, Expr.Quantified _ -> true;
+      default -> false;
+    };
   }
 }

@@ -28,6 +28,11 @@ public final class RowOrder implements Comparator<Row> {
     return new Row(values, weight, values.length == 0 ? 0 : Ranks.of(values[0]));
   }
 
+  /** Whether the first key descends. */
+  public boolean descends() {
+    return direction < 0;
+  }
+
   public int keys() {
     return positions.length;
   }

@@ -1,4 +1,4 @@
-package dev.abreast.view.operator;
+package dev.abreast.view.watch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +19,6 @@ public record Load(Kind kind, @Nullable Name name) {
   public enum Kind {
     /** True, for a query that only asks whether anything was found. */
     PRESENCE,
-
     /** The graph's own number, as an {@code Integer}. */
     VERTEX_HANDLE,
     VERTEX,
@@ -34,16 +33,26 @@ public record Load(Kind kind, @Nullable Name name) {
   }
 
   /** Whether the record of the vertex has to be fetched. */
-  boolean readsRecord() {
+  public boolean readsRecord() {
     return !isOfEdge() && kind != Kind.PRESENCE && kind != Kind.VERTEX_HANDLE;
   }
 
-  boolean isOfEdge() {
+  public boolean isOfEdge() {
     return kind.compareTo(Kind.EDGE_HANDLE) >= 0;
   }
 
+  /** Whether a write can change it while its vertex or edge stays. */
+  public boolean canChange() {
+    return kind == Kind.VERTEX_PROPERTY || kind == Kind.EDGE_PROPERTY;
+  }
+
+  /** The aspects that such a write touches. */
+  public long mask(Snapshot graph) {
+    return canChange() ? graph.mask(requireNonNull(name)) : 0;
+  }
+
   /** With a cursor that stands on the edge, if there is one, the edge needn't be found again. */
-  @Nullable Object read(Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
+  public @Nullable Object read(Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
     return switch (kind) {
       case PRESENCE -> true;
       case VERTEX_HANDLE -> Integer.valueOf(vertex);

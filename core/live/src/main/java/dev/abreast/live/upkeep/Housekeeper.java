@@ -1,0 +1,68 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.read.Call;
+import dev.abreast.live.read.IndexBuilder;
+import dev.abreast.view.Planner;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does on the slow lane what time alone calls for: drops the relays and copies that nobody uses,
+ * and looks for queries that the graph has outgrown. Only the coordinator calls it.
+ */
+final class Housekeeper {
+  private static final long REVIEW_MILLIS = 1000;
+
+  /** So that one round holds a thread up for no more than some milliseconds. */
+  private static final int PLANS_A_ROUND = 32;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
+
+  private final Context context;
+  private final IndexBuilder indexes;
+  private final Runnable replan;
+  private final AtomicBoolean running = new AtomicBoolean();
+  private long reviewedMillis;
+
+  /** It calls {@code replan}, on any thread, once some views are outdated. */
+  Housekeeper(Context context, IndexBuilder indexes, Runnable replan) {
+    this.context = context;
+    this.indexes = indexes;
+    this.replan = replan;
+  }
+
+  void tick(Snapshot newest, long nowMillis) {
+    boolean reviews = nowMillis - reviewedMillis >= REVIEW_MILLIS;
+    if ((reviews || context.planner.cacheBytes() > 0) && running.compareAndSet(false, true)) {
+      reviewedMillis = reviews ? nowMillis : reviewedMillis;
+      context.slowLane.execute(() -> run(newest, nowMillis, reviews));
+    }
+  }
+
+  private void run(Snapshot newest, long nowMillis, boolean reviews) {
+    var call = new Call(failure -> LOG.debug("No new plans: {}", failure.message()), () -> {});
+    call.step(() -> context.planner.tidy(newest, nowMillis));
+    if (reviews) {
+      context.watches.interest.narrow();
+      call.step(() -> review(newest, call));
+    }
+    running.set(false);
+  }
+
+  private void review(Snapshot newest, Call call) {
+    List<Planner.Replan> better = context.planner.review(newest, PLANS_A_ROUND);
+    if (!better.isEmpty()) {
+      indexes.ensure(
+          better.stream().flatMap(each -> each.indexes().stream()).distinct().toList(),
+          call,
+          () -> {
+            better.forEach(each -> each.adopt().run());
+            replan.run();
+          });
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.abreast.view.hub;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Measure;
+import dev.abreast.view.watch.Region;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edges of one type at one vertex, as of one revision. It is built in slices, by whichever
+ * threads need it, and what is finished never changes. Its own lock guards the building.
+ */
+final class Hub {
+  private static final int SLICE = Scale.of(2048, 3);
+  private static final int EDGE_BYTES = 12;
+
+  /** A property that more than one in this many far ends have is not listed. */
+  private static final int SPARSE = 4;
+
+  /** Reading an element costs as much as marking this many. */
+  private static final int MARKS_A_READ = 64;
+
+  /** So few edges are simply all read. */
+  private static final int FEW = Scale.of(128, 0);
+
+  /** A column is not built to narrow down a share of the edges as small as one in this many. */
+  private static final int SMALL_SHARE = 16;
+
+  /**
+   * Which edges, and whether their far ends are looked at too.
+   *
+   * @param label that of the far ends that matter, or null for any
+   */
+  record Family(Name type, Direction direction, @Nullable Name label, boolean ofVertices) {}
+
+  /** Thrown after a slice of building, when more remain. */
+  static final class Unfinished extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Unfinished() {
+      super(null, null, false, false);
+    }
+  }
+
+  final Family family;
+  final int vertex;
+  final Snapshot graph;
+  final IntArrayList vertices = new IntArrayList();
+  final LongArrayList edges = new LongArrayList();
+  final AtomicLong bytes = new AtomicLong();
+
+  /** These belong to {@link Hubs}: the aspects of each edge that changed after {@link #since}. */
+  final Long2LongOpenHashMap changed = new Long2LongOpenHashMap(0);
+
+  long since;
+  long usedMillis;
+
+  private @Nullable Cursor unlisted;
+
+  /** The positions whose far ends have each property, or {@link #dense} for a common one. */
+  private final Map<Name, IntArrayList> holders = new HashMap<>();
+
+  private final IntArrayList dense = new IntArrayList(0);
+  private int named;
+  private final Map<Measure, Column> columns = new HashMap<>();
+
+  Hub(Family family, int vertex, Snapshot graph) {
+    this.family = family;
+    this.vertex = vertex;
+    this.graph = graph;
+    since = graph.revision();
+    unlisted = graph.edges(vertex, family.type, family.direction, new Cursor());
+  }
+
+  /** The positions that may be in a region. */
+  synchronized BitSet within(Region region) {
+    list();
+    return switch (region) {
+      case Region.Span span -> column(span.measure()).within(span, edges.size());
+      case Region.All(var parts) -> withinAll(parts);
+      case Region.Any(var parts) -> {
+        BitSet bits = new BitSet();
+        parts.forEach(part -> bits.or(within(part)));
+        yield bits;
+      }
+    };
+  }
+
+  synchronized Column column(Measure measure) {
+    Column column = columns.computeIfAbsent(measure, Column::new);
+    if (!column.isSorted()) {
+      fill(column, measure.load());
+      throw new Unfinished();
+    }
+    return column;
+  }
+
+  /** Takes the cheapest parts first, and stops once reading what is left is cheaper still. */
+  private BitSet withinAll(List<Region> parts) {
+    BitSet bits = new BitSet();
+    bits.set(0, edges.size());
+    int left = edges.size();
+    for (Region part : parts.stream().sorted(Comparator.comparingLong(this::cost)).toList()) {
+      long cost = cost(part);
+      if (left <= FEW || cost > (long) MARKS_A_READ * left) {
+        break;
+      }
+      bits.and(within(part));
+      left = bits.cardinality();
+    }
+    return bits;
+  }
+
+  /** In marks, with a column that has yet to be built at a share of its price. */
+  private long cost(Region region) {
+    return switch (region) {
+      case Region.All(var parts) -> parts.stream().mapToLong(this::cost).min().orElse(0);
+      case Region.Any(var parts) -> parts.stream().mapToLong(this::cost).sum();
+      case Region.Span span -> {
+        Column column = columns.get(span.measure());
+        if (column != null && column.isSorted()) {
+          yield Math.max(0, column.count(span, edges.size()));
+        }
+        IntArrayList some = holdersOf(span.measure().load());
+        yield (long) (some == null ? edges.size() : some.size()) * MARKS_A_READ / SMALL_SHARE;
+      }
+    };
+  }
+
+  private void list() {
+    Cursor cursor = unlisted;
+    if (cursor == null) {
+      return;
+    }
+    for (int i = 0; i < 4 * SLICE; i++) {
+      if (!cursor.next()) {
+        unlisted = null;
+        vertices.trim();
+        edges.trim();
+        bytes.addAndGet((long) EDGE_BYTES * edges.size());
+        return;
+      }
+      vertices.add(cursor.vertex());
+      edges.add(cursor.edge());
+    }
+    throw new Unfinished();
+  }
+
+  /** The positions that may have a value for a load, or null for all. */
+  @SuppressWarnings("ReferenceEquality") // That list is a mark.
+  private @Nullable IntArrayList holdersOf(Load load) {
+    if (load.kind() != Load.Kind.VERTEX_PROPERTY) {
+      return null;
+    }
+    if (named < vertices.size()) {
+      nameSome();
+      throw new Unfinished();
+    }
+    IntArrayList some = holders.getOrDefault(load.name(), new IntArrayList(0));
+    return some == dense ? null : some;
+  }
+
+  /** One pass finds the holders of every rare property, however many of those views ask about. */
+  @SuppressWarnings("ReferenceEquality") // That list is a mark.
+  private void nameSome() {
+    int end = Math.min(vertices.size(), named + SLICE);
+    Consumer<Name> note =
+        name -> {
+          IntArrayList some = holders.computeIfAbsent(name, _ -> new IntArrayList());
+          if (some != dense) {
+            some.add(named);
+            if (some.size() > vertices.size() / SPARSE) {
+              holders.put(name, dense);
+            }
+          }
+        };
+    for (; named < end; named++) {
+      prefetch(named, end, position -> position);
+      graph.propertyNames(vertices.getInt(named), note);
+    }
+    if (named == vertices.size()) {
+      holders.values().forEach(some -> bytes.addAndGet((long) Integer.BYTES * some.size()));
+    }
+  }
+
+  private void fill(Column column, Load load) {
+    IntArrayList some = holdersOf(load);
+    IntUnaryOperator positions = some == null ? index -> index : some::getInt;
+    int size = some == null ? edges.size() : some.size();
+    if (column.read == size) {
+      bytes.addAndGet(column.sort());
+    }
+    for (int end = Math.min(size, column.read + SLICE); column.read < end; column.read++) {
+      prefetch(column.read, end, positions);
+      int position = positions.applyAsInt(column.read);
+      column.add(
+          position, load.read(graph, vertices.getInt(position), edges.getLong(position), null));
+    }
+  }
+
+  private void prefetch(int index, int end, IntUnaryOperator positions) {
+    if (index % Selection.RUN == 0) {
+      int count = Math.min(Selection.RUN, end - index);
+      graph.prefetch(count, i -> vertices.getInt(positions.applyAsInt(index + i)));
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package dev.abreast.view.hub;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.ChangeVisitor;
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.AbreastException;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Measure;
+import dev.abreast.view.watch.Region;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The hubs that a node has copied lately, and what has changed in them. Any thread may call it. */
+public final class Hubs {
+  private static final long KEEP_MILLIS = 20_000;
+
+  /** A copy that is more revisions than this from an asker's is of no use to it. */
+  private static final long FAR = 100_000;
+
+  /** A copy is dropped once more than one in this many of its edges have changed. */
+  private static final int WORN = 8;
+
+  private static final int FEW_CHANGES = 64;
+  private static final int CHANGE_BYTES = 32;
+  private static final int MOST_ASKED = 1 << 16;
+
+  /** Changes to a far end with more edges than this are not followed. */
+  private static final int MOST_EDGES_BACK = 1024;
+
+  /** Taking edges in order pays only if there are this many times more than are wanted. */
+  private static final int ORDER_SHARE = Scale.of(8, 0);
+
+  /**
+   * What a lookup wants of a hub.
+   *
+   * @param order a load by whose rank only the best few edges are wanted, if any
+   */
+  public record Ask(
+      int vertex,
+      Name type,
+      Direction direction,
+      @Nullable Name label,
+      Region region,
+      @Nullable Load order,
+      boolean descends,
+      int wanted) {}
+
+  /** The answer to an {@link Ask}. */
+  public sealed interface Answer {}
+
+  /** The edges. */
+  public record Selected(Selection selection) implements Answer {}
+
+  /** The answers that give no edges. */
+  public enum Other implements Answer {
+    /** A slice of work was done. Ask again. */
+    NOT_YET,
+    /** There is no copy. Walk the hub. */
+    NO_COPY
+  }
+
+  private record Key(Hub.Family family, int vertex) {}
+
+  private final long limitBytes;
+
+  /** The least lately used comes first. */
+  private final SequencedMap<Key, Hub> hubs = new LinkedHashMap<>();
+
+  private final Map<Hub.Family, Int2ObjectOpenHashMap<Hub>> families = new HashMap<>();
+
+  /** A copy costs a few walks, so only the second to ask about a hub makes one. */
+  private final Set<Key> asked = new HashSet<>();
+
+  /** Every hub has its changes up to this revision. */
+  private @Nullable Snapshot followed;
+
+  private long nowMillis;
+  private volatile long bytes;
+
+  public Hubs(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** At least those edges that are asked for, at a snapshot's revision. */
+  public Answer select(Snapshot graph, Ask ask) {
+    List<Load> loads = new ArrayList<>();
+    collectLoads(ask.region, loads);
+    if (ask.order != null) {
+      loads.add(ask.order);
+    }
+    boolean ofVertices = loads.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
+    var key = new Key(new Hub.Family(ask.type, ask.direction, ask.label, ofVertices), ask.vertex);
+    try {
+      Hub hub = find(key, graph);
+      if (hub == null) {
+        return Other.NO_COPY;
+      }
+      BitSet positions = hub.within(ask.region);
+      Column order =
+          ask.order != null && positions.cardinality() > (long) ORDER_SHARE * ask.wanted
+              ? hub.column(new Measure(ask.order, Measure.Kind.RANK))
+              : null;
+      long mask = loads.stream().mapToLong(load -> load.mask(graph)).reduce(0, (a, b) -> a | b);
+      LongOpenHashSet changed = changesOf(key, hub, graph, mask | Keys.EXISTENCE);
+      return changed == null
+          ? Other.NO_COPY
+          : new Selected(new Selection(hub, graph, changed, positions, order, ask.descends));
+    } catch (Hub.Unfinished _) {
+      return Other.NOT_YET;
+    } catch (AbreastException compacted) {
+      clear();
+      return Other.NO_COPY;
+    }
+  }
+
+  /** Follows the graph, so that no asker has to, and drops the copies that nobody uses. */
+  public synchronized void tidy(Snapshot newest, long millis) {
+    if (millis / KEEP_MILLIS != nowMillis / KEEP_MILLIS) {
+      asked.clear();
+    }
+    nowMillis = millis;
+    try {
+      follow(newest);
+    } catch (AbreastException compacted) {
+      clear();
+    }
+    for (Map.Entry<Key, Hub> each : List.copyOf(hubs.entrySet())) {
+      Hub hub = each.getValue();
+      if (millis - hub.usedMillis > KEEP_MILLIS || !hub.graph.isReadable()) {
+        drop(each.getKey());
+      }
+    }
+    makeRoom();
+  }
+
+  private synchronized @Nullable Hub find(Key key, Snapshot graph) {
+    follow(graph);
+    Hub hub = hubs.get(key);
+    Snapshot newest = requireNonNull(followed);
+    if (hub == null) {
+      if (asked.size() == MOST_ASKED) {
+        asked.clear();
+      }
+      if (asked.add(key) || newest.revision() - graph.revision() > FAR || bytes > limitBytes) {
+        return null;
+      }
+      hub = new Hub(key.family, key.vertex, graph);
+      hub.since = newest.revision();
+      families.computeIfAbsent(key.family, _ -> new Int2ObjectOpenHashMap<>()).put(key.vertex, hub);
+    } else if (hub.since - graph.revision() > FAR) {
+      return null;
+    }
+    hubs.putLast(key, hub);
+    hub.usedMillis = nowMillis;
+    if (graph.revision() < hub.since) {
+      var alone = new Int2ObjectOpenHashMap<Hub>(new int[] {hub.vertex}, new Hub[] {hub});
+      note(graph.revision(), newest.at(hub.since), Map.of(key.family, alone));
+      hub.since = graph.revision();
+    }
+    return hub;
+  }
+
+  /** The edges that changed in some aspects, or null if the hub has been dropped. */
+  @SuppressWarnings("ReferenceEquality") // A hub is equal only to itself.
+  private synchronized @Nullable LongOpenHashSet changesOf(
+      Key key, Hub hub, Snapshot graph, long mask) {
+    if (hubs.get(key) != hub || !hub.graph.isSameGraph(graph)) {
+      return null;
+    }
+    var changed = new LongOpenHashSet(0);
+    hub.changed
+        .long2LongEntrySet()
+        .fastForEach(entry -> {
+          if ((entry.getLongValue() & mask) != 0) {
+            changed.add(entry.getLongKey());
+          }
+        });
+    if (hub.changed.size() > FEW_CHANGES + hub.edges.size() / WORN) {
+      drop(key);
+    }
+    return changed;
+  }
+
+  private void follow(Snapshot graph) {
+    Snapshot last = followed;
+    if (last != null && last.isSameGraph(graph) && graph.revision() - last.revision() <= FAR) {
+      if (graph.revision() <= last.revision()) {
+        return;
+      }
+      if (!hubs.isEmpty()) {
+        note(last.revision(), graph, families);
+      }
+    } else {
+      clear();
+    }
+    followed = graph;
+  }
+
+  private void note(
+      long after, Snapshot upTo, Map<Hub.Family, Int2ObjectOpenHashMap<Hub>> targets) {
+    Cursor cursor = new Cursor();
+    Set<Hub.Family> lost = new HashSet<>();
+    upTo.changes(
+        after,
+        new ChangeVisitor() {
+          @Override
+          public void vertex(int vertex, Name label, long mask, long revision) {
+            targets.forEach((family, some) -> {
+              if (family.ofVertices() && (family.label() == null || label.equals(family.label()))) {
+                upTo.edges(vertex, family.type(), family.direction().reverse(), cursor);
+                for (int walked = 0; !lost.contains(family) && cursor.next(); walked++) {
+                  mark(some.get(cursor.vertex()), cursor.edge(), mask);
+                  if (walked == MOST_EDGES_BACK) {
+                    lost.add(family);
+                  }
+                }
+              }
+            });
+          }
+
+          @Override
+          public void edge(long edge, long mask, long revision) {
+            Name type = upTo.type(edge);
+            targets.forEach((family, some) -> {
+              if (type.equals(family.type())) {
+                boolean leaves = family.direction() == Direction.OUT;
+                mark(some.get(leaves ? upTo.from(edge) : upTo.to(edge)), edge, mask);
+              }
+            });
+          }
+        });
+    if (!lost.isEmpty()) {
+      hubs.keySet().stream().filter(key -> lost.contains(key.family)).toList().forEach(this::drop);
+    }
+  }
+
+  private static void mark(@Nullable Hub hub, long edge, long mask) {
+    if (hub != null) {
+      hub.changed.put(edge, hub.changed.get(edge) | mask);
+    }
+  }
+
+  private void makeRoom() {
+    long total = hubs.values().stream().mapToLong(Hubs::bytesOf).sum();
+    while (total > limitBytes) {
+      total -= bytesOf(hubs.firstEntry().getValue());
+      drop(hubs.firstEntry().getKey());
+    }
+    bytes = total;
+  }
+
+  private static long bytesOf(Hub hub) {
+    return hub.bytes.get() + (long) CHANGE_BYTES * hub.changed.size();
+  }
+
+  private void drop(Key key) {
+    hubs.remove(key);
+    families.computeIfPresent(
+        key.family, (_, some) -> some.remove(key.vertex) != null && some.isEmpty() ? null : some);
+  }
+
+  private synchronized void clear() {
+    hubs.clear();
+    families.clear();
+    followed = null;
+    bytes = 0;
+  }
+
+  private static void collectLoads(Region region, List<Load> loads) {
+    switch (region) {
+      case Region.Span span -> loads.add(span.measure().load());
+      case Region.All(var parts) -> parts.forEach(part -> collectLoads(part, loads));
+      case Region.Any(var parts) -> parts.forEach(part -> collectLoads(part, loads));
+    }
+  }
+}

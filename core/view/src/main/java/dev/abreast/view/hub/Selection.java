@@ -1,0 +1,132 @@
+package dev.abreast.view.hub;
+
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Ranks;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Some edges of a hub: first those that have changed since its copy, and then the others. */
+public final class Selection {
+  /** How many vertices are fetched together. */
+  static final int RUN = 32;
+
+  private final Hub hub;
+  private final Snapshot graph;
+  private final LongOpenHashSet changed;
+  private final LongIterator changedLeft;
+  private final BitSet positions;
+
+  /** For a selection in order: the column, and the positions that have no value in it. */
+  private final @Nullable Column order;
+
+  private final boolean descends;
+  private int ranked;
+  private int unranked;
+
+  private final int[] run = new int[RUN];
+  private int runSize;
+  private int taken;
+  private int vertex;
+  private long edge;
+
+  Selection(
+      Hub hub,
+      Snapshot graph,
+      LongOpenHashSet changed,
+      BitSet positions,
+      @Nullable Column order,
+      boolean descends) {
+    this.hub = hub;
+    this.graph = graph;
+    this.changed = changed;
+    this.changedLeft = changed.iterator();
+    this.positions = positions;
+    this.order = order;
+    this.descends = descends;
+  }
+
+  /**
+   * Moves to the next edge, and returns false at the end.
+   *
+   * @param bound for a selection in order: edges may be left out whose rank is above this, or whose
+   *     rank's complement is if the order descends
+   */
+  public boolean next(long bound) {
+    while (changedLeft.hasNext()) {
+      edge = changedLeft.nextLong();
+      if (graph.hasEdge(edge)) {
+        vertex = hub.family.direction() == Direction.OUT ? graph.to(edge) : graph.from(edge);
+        return true;
+      }
+    }
+    if (taken == runSize) {
+      takeRun(bound);
+    }
+    if (taken == runSize) {
+      return false;
+    }
+    vertex = hub.vertices.getInt(run[taken]);
+    edge = hub.edges.getLong(run[taken++]);
+    return true;
+  }
+
+  /** The far end. */
+  public int vertex() {
+    return vertex;
+  }
+
+  public long edge() {
+    return edge;
+  }
+
+  private void takeRun(long bound) {
+    taken = 0;
+    runSize = 0;
+    for (int position; runSize < RUN && (position = nextPosition(bound)) >= 0; ) {
+      if (!changed.contains(hub.edges.getLong(position))) {
+        run[runSize++] = position;
+      }
+    }
+    graph.prefetch(runSize, i -> hub.vertices.getInt(run[i]));
+  }
+
+  /** Null ranks last, so it comes first where the order descends. */
+  private int nextPosition(long bound) {
+    if (order == null) {
+      return nextUnranked();
+    }
+    int first = descends ? nextUnranked() : nextRanked(order, bound);
+    if (first >= 0 || (!descends && bound < Ranks.NULL)) {
+      return first;
+    }
+    return descends ? nextRanked(order, bound) : nextUnranked();
+  }
+
+  private int nextUnranked() {
+    while (unranked >= 0) {
+      int position = positions.nextSetBit(unranked);
+      unranked = position < 0 ? -1 : position + 1;
+      if (position >= 0 && (order == null || !order.present.get(position))) {
+        return position;
+      }
+    }
+    return -1;
+  }
+
+  private int nextRanked(Column column, long bound) {
+    while (ranked < column.values.length) {
+      int index = descends ? column.values.length - 1 - ranked : ranked;
+      if ((descends ? ~column.values[index] : column.values[index]) > bound) {
+        return -1;
+      }
+      ranked++;
+      if (positions.get(column.positions[index])) {
+        return column.positions[index];
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.Ranks;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Measure;
+import dev.abreast.view.watch.Region;
+import java.util.List;
+import java.util.Objects;
+
+/** What a condition says about where the element of a lookup must lie. */
+public sealed interface Constraint {
+  /** The region for the frame's row. A value that fails rules nothing out. */
+  Region region(Frame frame);
+
+  /**
+   * A comparison of a load with a value that doesn't depend on the element.
+   *
+   * @param operator {@code =}, an order, IN or STARTS WITH, with the load on its left
+   */
+  record Compare(Load load, BinaryOperator operator, Code value) implements Constraint {
+    private static final int MOST_VALUES = 256;
+    private static final String LAST_STRING = String.valueOf(Character.MAX_VALUE);
+
+    /** Whether its span says all that there is to say of values that are strictly inside. */
+    boolean isOrder() {
+      return operator.compareTo(BinaryOperator.LESS) >= 0
+          && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
+    }
+
+    @Override
+    public Region region(Frame frame) {
+      return region(frame, 0);
+    }
+
+    Region region(Frame frame, long quiet) {
+      Object given;
+      try {
+        given = value.scalar().eval(frame);
+      } catch (QueryError _) {
+        return isOrder() ? ranks(Long.MIN_VALUE, Ranks.NULL, 0) : Region.All.EVERYWHERE;
+      }
+      if (given == null) {
+        return Region.Any.NOWHERE;
+      }
+      return switch (operator) {
+        case EQUAL -> equalTo(given);
+        case IN ->
+            given instanceof List<?> list && list.size() <= MOST_VALUES
+                ? Region.any(list.stream().filter(Objects::nonNull).map(this::equalTo).toList())
+                : Region.All.EVERYWHERE;
+        case STARTS_WITH ->
+            given instanceof String prefix
+                ? new Region.Span(
+                    new Measure(load, Measure.Kind.RANK),
+                    Ranks.of(prefix),
+                    Ranks.of(prefix + LAST_STRING),
+                    Region.Width.SOME_VALUES,
+                    0)
+                : Region.Any.NOWHERE;
+        default -> beyond(given, quiet);
+      };
+    }
+
+    private Region equalTo(Object given) {
+      var measure = new Measure(load, Measure.Kind.HASH);
+      Region.Width width = given instanceof Boolean ? Region.Width.FLAG : Region.Width.ONE_VALUE;
+      return new Region.Span(measure, measure.of(given), measure.of(given), width, 0);
+    }
+
+    /** Only a number compares with a number, so such a span holds nothing else. */
+    private Region beyond(Object given, long quiet) {
+      boolean isNumber = given instanceof Number number && !Double.isNaN(number.doubleValue());
+      long least = isNumber ? Ranks.of(Double.NEGATIVE_INFINITY) : Long.MIN_VALUE;
+      long most = isNumber ? Ranks.of(Double.POSITIVE_INFINITY) : Ranks.NULL - 1;
+      boolean isUpper = operator.compareTo(BinaryOperator.LESS_OR_EQUAL) <= 0;
+      long rank = Ranks.of(given);
+      return ranks(isUpper ? least : rank, isUpper ? rank : most, isNumber ? quiet : 0);
+    }
+
+    private Region ranks(long low, long high, long quiet) {
+      return new Region.Span(
+          new Measure(load, Measure.Kind.RANK), low, high, Region.Width.BEYOND_A_BOUND, quiet);
+    }
+  }
+
+  /** IS NOT NULL. */
+  record Present(Load load) implements Constraint {
+    @Override
+    public Region region(Frame frame) {
+      var measure = new Measure(load, Measure.Kind.RANK);
+      return new Region.Span(measure, Long.MIN_VALUE, Ranks.NULL - 1, Region.Width.FLAG, 0);
+    }
+  }
+
+  /** AND, of those operands that say anything. */
+  record AllOf(List<Constraint> parts) implements Constraint {
+    @Override
+    public Region region(Frame frame) {
+      return Region.all(parts.stream().map(part -> part.region(frame)).toList());
+    }
+  }
+
+  /** OR. */
+  record AnyOf(List<Constraint> parts) implements Constraint {
+    @Override
+    public Region region(Frame frame) {
+      return Region.any(parts.stream().map(part -> part.region(frame)).toList());
+    }
+  }
+}

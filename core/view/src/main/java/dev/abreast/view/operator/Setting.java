@@ -1,0 +1,7 @@
+package dev.abreast.view.operator;
+
+import dev.abreast.view.ViewLimits;
+import dev.abreast.view.hub.Hubs;
+
+/** What all the views of one node run with. */
+public record Setting(ViewLimits limits, Tuning tuning, Hubs hubs) {}

@@ -1,0 +1,148 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What random samples of one graph have shown, kept until the counts that they were drawn from have
+ * moved far. Any thread may call it.
+ */
+public final class Samples {
+  static final int SIZE = 256;
+
+  private static final int MOST_KEPT = 1 << 14;
+
+  /** For edges: how many vertices of each label are tried, and how many labels. */
+  private static final int ENDS_TRIED = 64;
+
+  private static final int LABELS_TRIED = 64;
+
+  /** With fewer values than this in a sample, equal pairs say little. */
+  private static final int FEW_VALUES = 32;
+
+  /** One plan serves every value, rare or common, so even a flag is taken to rule out most. */
+  private static final double GREATEST_SHARE = 0.1;
+
+  /**
+   * The edges of one type and direction at the vertex that a random one of them starts from. Unlike
+   * the mean over all vertices, this shows the hubs. Both are 0 if the sample met no such edge.
+   */
+  record Degree(double typical, double mean) {}
+
+  private record Kept(long count, Object value) {}
+
+  private final Map<List<Object>, Kept> kept = new ConcurrentHashMap<>();
+  private volatile @Nullable Snapshot source;
+
+  /** The share of a label that has one value of a property. */
+  double shareOfValue(Snapshot graph, Name label, Name property) {
+    return (Double)
+        get(
+            graph,
+            List.of("value", label, property),
+            graph.estimateVertices(label),
+            () -> {
+              int[] vertices = vertices(graph, label);
+              Map<Object, Integer> seen = new HashMap<>();
+              double pairs = 0;
+              double values = 0;
+              for (int vertex : vertices) {
+                Object value = graph.vertexProperty(vertex, property);
+                values += value == null ? 0 : 1;
+                pairs += value == null ? 0 : seen.merge(value, 1, Integer::sum) - 1;
+              }
+              double size = Math.max(2, vertices.length);
+              double share = pairs / (size * (size - 1) / 2);
+              double ofRare =
+                  values < FEW_VALUES && size > FEW_VALUES * 2
+                      ? (values + 1) / size * GREATEST_SHARE
+                      : 0;
+              return Math.min(GREATEST_SHARE, Math.max(share, ofRare));
+            });
+  }
+
+  Degree degree(Snapshot graph, Name type, Direction direction) {
+    return (Degree)
+        get(
+            graph,
+            List.of("degree", type, direction),
+            graph.estimateEdges(type),
+            () -> measureDegree(graph, type, direction));
+  }
+
+  /** Steps back from random far ends, each weighed by the edges that it stands for. */
+  private Degree measureDegree(Snapshot graph, Name type, Direction direction) {
+    Cursor cursor = new Cursor();
+    double weights = 0;
+    double logs = 0;
+    double degrees = 0;
+    List<Name> labels =
+        graph.labels().stream()
+            .sorted(Comparator.comparingLong(label -> -graph.estimateVertices(label)))
+            .limit(LABELS_TRIED)
+            .toList();
+    for (Name label : labels) {
+      int[] vertices = vertices(graph, label);
+      int tried = Math.min(ENDS_TRIED, vertices.length);
+      for (int i = 0; i < tried; i++) {
+        long own = graph.estimateDegree(vertices[i], type, direction.reverse());
+        graph.edges(vertices[i], type, direction.reverse(), cursor);
+        int near = Snapshot.NONE;
+        for (long skip = own == 0 ? -1 : i % own; skip >= 0 && cursor.next(); skip--) {
+          near = cursor.vertex();
+        }
+        if (near != Snapshot.NONE) {
+          double weight = (double) own * graph.estimateVertices(label) / tried;
+          double degree = Math.max(1, graph.estimateDegree(near, type, direction));
+          weights += weight;
+          logs += weight * Math.log(degree);
+          degrees += weight * degree;
+        }
+      }
+    }
+    return weights == 0
+        ? new Degree(0, 0)
+        : new Degree(Math.exp(logs / weights), degrees / weights);
+  }
+
+  /** Distinct vertices of a label, in no order. */
+  private int[] vertices(Snapshot graph, Name label) {
+    int[] drawn =
+        (int[])
+            get(
+                graph,
+                List.of("vertices", label),
+                graph.estimateVertices(label),
+                () ->
+                    IntStream.range(0, SIZE)
+                        .map(draw -> graph.sampleVertex(label, draw))
+                        .distinct()
+                        .toArray());
+    return Arrays.stream(drawn).filter(v -> v != Snapshot.NONE && graph.hasVertex(v)).toArray();
+  }
+
+  private Object get(Snapshot graph, List<Object> key, long count, Supplier<Object> measure) {
+    Snapshot known = source;
+    if (known == null || !known.isSameGraph(graph) || kept.size() > MOST_KEPT) {
+      kept.clear();
+      source = graph;
+    }
+    Kept old = kept.get(key);
+    if (old == null || count > old.count + old.count / 2 || count < old.count / 2) {
+      old = new Kept(count, measure.get());
+      kept.put(key, old);
+    }
+    return old.value;
+  }
+}

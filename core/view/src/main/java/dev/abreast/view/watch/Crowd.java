@@ -1,0 +1,142 @@
+package dev.abreast.view.watch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The many watches of one key. Those with one mask and sieve are one entry, and an entry is filed
+ * under the narrowest one or two spans of its region. Its shard's lock guards it.
+ */
+final class Crowd {
+  /** A region with more alternatives than this is not filed by them. */
+  private static final int MOST_BOXES = 64;
+
+  /** With more grids than this, it pays to ask first which properties a vertex has. */
+  private static final int FEW_GRIDS = Scale.of(6, 1);
+
+  private static final Comparator<Region.Span> BY_NAME =
+      Comparator.comparing(span -> String.valueOf(span.measure().load().name()));
+
+  private final Map<Entry, Entry> entries = new Object2ObjectOpenHashMap<>(2);
+  private final List<Grid> grids = new ArrayList<>(1);
+
+  /** Some views that wait for the same thing. */
+  static final class Entry {
+    final long mask;
+    private final int number;
+    private @Nullable Sieve sieve;
+    private int[] views = ViewBag.empty();
+    private boolean hasOneBox;
+
+    private Entry(long mask, int number) {
+      this.mask = mask;
+      this.number = number;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Entry that && mask == that.mask && number == that.number;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(mask) + number;
+    }
+  }
+
+  void add(long mask, int number, @Nullable Sieve sieve, int view) {
+    var sought = new Entry(mask, number);
+    Entry entry = entries.get(sought);
+    if (entry == null) {
+      entry = sought;
+      entry.sieve = sieve;
+      entries.put(entry, entry);
+      List<List<Region.Span>> boxes = boxes(entry);
+      entry.hasOneBox = boxes.size() == 1;
+      boxes.forEach(box -> gridFor(box).add(box, sought));
+    }
+    entry.views = ViewBag.add(entry.views, view);
+  }
+
+  /** Returns whether that was the last watch. */
+  boolean remove(long mask, int number, int view) {
+    Entry entry = entries.get(new Entry(mask, number));
+    ViewBag.checkWatched(entry != null);
+    requireNonNull(entry).views = ViewBag.remove(entry.views, view);
+    if (ViewBag.size(entry.views) == 0) {
+      entries.remove(entry);
+      for (List<Region.Span> box : boxes(entry)) {
+        Grid grid = gridFor(box);
+        if (grid.remove(box, entry)) {
+          grids.remove(grid);
+        }
+      }
+    }
+    return entries.isEmpty();
+  }
+
+  void collect(Probe probe) {
+    List<Entry> reached = probe.reached;
+    for (int i = 0; i < grids.size(); i++) {
+      grids.get(i).search(probe, grids.size() > FEW_GRIDS);
+    }
+    Set<Entry> seen = null;
+    for (int i = 0; i < reached.size(); i++) {
+      Entry entry = reached.get(i);
+      if (!entry.hasOneBox) {
+        seen = seen == null ? new ObjectOpenHashSet<>(4) : seen;
+        if (!seen.add(entry)) {
+          continue;
+        }
+      }
+      if (probe.passes(entry.sieve, ViewBag.size(entry.views))) {
+        ViewBag.collect(entry.views, probe.views);
+      }
+    }
+    reached.clear();
+  }
+
+  private Grid gridFor(List<Region.Span> box) {
+    for (Grid grid : grids) {
+      if (grid.files(box)) {
+        return grid;
+      }
+    }
+    grids.add(new Grid(box));
+    return grids.getLast();
+  }
+
+  private static List<List<Region.Span>> boxes(Entry entry) {
+    return boxes(entry.sieve == null ? Region.All.EVERYWHERE : entry.sieve.region);
+  }
+
+  /** Lists of up to two spans each, which together cover a region. */
+  private static List<List<Region.Span>> boxes(Region region) {
+    return switch (region) {
+      case Region.Span span -> List.of(List.of(span));
+      case Region.All(var parts) when !parts.isEmpty() && parts.getFirst() instanceof Region.Any ->
+          boxes(parts.getFirst());
+      case Region.All(var parts) ->
+          List.of(
+              parts.stream()
+                  .flatMap(part -> part instanceof Region.Span span ? Stream.of(span) : Stream.of())
+                  .limit(2)
+                  .sorted(BY_NAME)
+                  .toList());
+      case Region.Any(var parts) -> {
+        List<List<Region.Span>> all = parts.stream().flatMap(part -> boxes(part).stream()).toList();
+        yield all.size() > MOST_BOXES ? List.of(List.of()) : all;
+      }
+    };
+  }
+}

@@ -1,0 +1,248 @@
+package dev.abreast.view.watch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the boxes that an element lay in or lies in, among those over the same measures, of which
+ * there are up to two. A box is filed at the scale at which it overlaps at most two cells each way,
+ * so a search looks at one cell for each scale in use, and adding or removing moves no other box.
+ */
+final class Grid {
+  /** This many boxes share one list, which costs less to go through than a table. */
+  private static final int FEW = Scale.of(32, 1);
+
+  private static final int MOST_SHIFT = Long.SIZE - 1;
+
+  private final @Nullable Measure first;
+  private final @Nullable Measure second;
+
+  /** Whether all its boxes leave out a vertex that lacks the first measure's property. */
+  private boolean needsValue;
+
+  private long masks;
+  private int size;
+  private final Cell few = new Cell();
+  private @Nullable Long2ObjectOpenHashMap<Cell> cells;
+
+  /** How many boxes there are of each scale, which is one shift above the other. */
+  private final Int2IntOpenHashMap scales = new Int2IntOpenHashMap(0);
+
+  private int[] scalesInUse = {};
+
+  /** Where an element is. One that isn't there is in no box. */
+  private record Point(long x, long y, boolean isOdd) {}
+
+  /** Boxes side by side: two spans, a mask, and the aspects that matter even well inside. */
+  private static final class Cell {
+    private static final int STRIDE = 6;
+    private static final int MASK = 4;
+    private static final int LOUD = 5;
+
+    private long[] boxes = new long[STRIDE];
+    private final List<Crowd.Entry> entries = new ArrayList<>(1);
+
+    void add(long[] box, Crowd.Entry entry) {
+      int at = entries.size() * STRIDE;
+      boxes = at == boxes.length ? Arrays.copyOf(boxes, 2 * at) : boxes;
+      System.arraycopy(box, 0, boxes, at, STRIDE);
+      entries.add(entry);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A crowd has each entry once.
+    boolean remove(long[] box, Crowd.Entry entry) {
+      for (int i = entries.size() - 1; i >= 0; i--) {
+        int at = i * STRIDE;
+        if (entries.get(i) == entry && Arrays.equals(boxes, at, at + STRIDE, box, 0, STRIDE)) {
+          System.arraycopy(boxes, (entries.size() - 1) * STRIDE, boxes, at, STRIDE);
+          entries.set(i, entries.getLast());
+          entries.removeLast();
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Takes the boxes that hold a point, but with {@code skips} none that holds the other too. */
+    void search(Probe probe, Point point, @Nullable Point other, boolean skips) {
+      probe.candidates += entries.size();
+      for (int i = 0, at = 0; i < entries.size(); i++, at += STRIDE) {
+        if (holds(at, point) && (boxes[at + MASK] & probe.mask) != 0) {
+          boolean holdsBoth = other != null && holds(at, other);
+          if (!holdsBoth
+              || !(skips
+                  || ((boxes[at + LOUD] & probe.mask) == 0
+                      && isWellInside(at, point)
+                      && isWellInside(at, requireNonNull(other))))) {
+            probe.reached.add(entries.get(i));
+          }
+        }
+      }
+    }
+
+    private boolean holds(int at, Point point) {
+      return (boxes[at] <= point.x
+              && point.x <= boxes[at + 1]
+              && boxes[at + 2] <= point.y
+              && point.y <= boxes[at + 3])
+          || point.isOdd;
+    }
+
+    /** A span of one value is never quiet, so its measure is as it was. */
+    private boolean isWellInside(int at, Point point) {
+      return !point.isOdd
+          && (boxes[at] == boxes[at + 1] || (boxes[at] < point.x && point.x < boxes[at + 1]))
+          && (boxes[at + 2] == boxes[at + 3]
+              || (boxes[at + 2] < point.y && point.y < boxes[at + 3]));
+    }
+  }
+
+  /** A grid for boxes like this one. */
+  Grid(List<Region.Span> box) {
+    first = measure(box, 0);
+    second = measure(box, 1);
+    needsValue = first != null && first.load().kind() == Load.Kind.VERTEX_PROPERTY;
+  }
+
+  boolean files(List<Region.Span> box) {
+    return Objects.equals(first, measure(box, 0)) && Objects.equals(second, measure(box, 1));
+  }
+
+  void add(List<Region.Span> spans, Crowd.Entry entry) {
+    long[] box = pack(spans, entry.mask);
+    masks |= entry.mask;
+    needsValue = needsValue && spans.getFirst().needsValue();
+    size++;
+    if (few.entries.size() < FEW || first == null) {
+      few.add(box, entry);
+      return;
+    }
+    var table = cells == null ? new Long2ObjectOpenHashMap<Cell>() : cells;
+    cells = table;
+    file(box, 1, key -> table.computeIfAbsent(key, _ -> new Cell()).add(box, entry));
+  }
+
+  /** Returns whether that was the last box. */
+  boolean remove(List<Region.Span> spans, Crowd.Entry entry) {
+    long[] box = pack(spans, entry.mask);
+    if (!few.remove(box, entry)) {
+      var table = requireNonNull(cells);
+      file(
+          box,
+          -1,
+          key -> {
+            Cell cell = table.get(key);
+            ViewBag.checkWatched(cell.remove(box, entry));
+            if (cell.entries.isEmpty()) {
+              table.remove(key);
+            }
+          });
+    }
+    return --size == 0;
+  }
+
+  /** Adds the entries that an event may concern to those that the probe has reached. */
+  void search(Probe probe, boolean asksForNames) {
+    if ((masks & probe.mask) == 0) {
+      return;
+    }
+    if (first == null) {
+      few.search(probe, new Point(0, 0, false), null, false);
+      return;
+    }
+    Event event = probe.event();
+    if (asksForNames && needsValue && !event.mayHave(requireNonNull(first.load().name()))) {
+      return;
+    }
+    Point before = pointOf(event.before());
+    Point after = pointOf(event.after());
+    if (after != null) {
+      search(probe, after, before, false);
+    }
+    if (before != null && !before.equals(after)) {
+      search(probe, before, after, true);
+    }
+  }
+
+  private void search(Probe probe, Point point, @Nullable Point other, boolean skips) {
+    few.search(probe, point, other, skips);
+    if (cells != null && point.isOdd) {
+      cells.values().forEach(cell -> cell.search(probe, point, other, skips));
+    } else if (cells != null) {
+      for (int scale : scalesInUse) {
+        Cell cell = cells.get(key(scale, point.x >> (scale >> Byte.SIZE), point.y >> (byte) scale));
+        if (cell != null) {
+          cell.search(probe, point, other, skips);
+        }
+      }
+    }
+  }
+
+  private @Nullable Point pointOf(@Nullable Element element) {
+    if (element == null || first == null) {
+      return null;
+    }
+    long x = first.of(element.read(first.load()));
+    long y = second == null ? 0 : second.of(element.read(second.load()));
+    return new Point(x, y, first.isOdd(x) || (second != null && second.isOdd(y)));
+  }
+
+  /** Counts a box towards its scale, and visits the keys of its cells. */
+  private void file(long[] box, int change, LongConsumer visitor) {
+    int across = shift(box[0], box[1]);
+    int down = shift(box[2], box[3]);
+    int scale = (across << Byte.SIZE) | down;
+    scales.addTo(scale, change);
+    scales.remove(scale, 0);
+    if (scales.size() != scalesInUse.length) {
+      scalesInUse = scales.keySet().toIntArray();
+    }
+    for (long x : cellsOf(box[0], box[1], across)) {
+      for (long y : cellsOf(box[2], box[3], down)) {
+        visitor.accept(key(scale, x, y));
+      }
+    }
+  }
+
+  private static long[] cellsOf(long low, long high, int shift) {
+    return low >> shift < high >> shift
+        ? new long[] {low >> shift, high >> shift}
+        : new long[] {low >> shift};
+  }
+
+  /** Only every second shift is used, which halves the scales. */
+  private static int shift(long low, long high) {
+    int bits = low < high ? Long.SIZE - Long.numberOfLeadingZeros(high - low) : 0;
+    return Math.min(MOST_SHIFT, (bits + 1) & ~1);
+  }
+
+  /** Cells whose keys collide are one, which costs time and no box. */
+  private static long key(int scale, long x, long y) {
+    return HashCommon.mix(HashCommon.mix(x) + y) + scale;
+  }
+
+  private static long[] pack(List<Region.Span> spans, long mask) {
+    long[] box = {0, 0, 0, 0, mask, mask};
+    for (int i = 0; i < spans.size(); i++) {
+      Region.Span span = spans.get(i);
+      box[2 * i] = span.low();
+      box[2 * i + 1] = span.high();
+      box[Cell.LOUD] &= span.low() < span.high() ? ~span.quiet() : -1;
+    }
+    return box;
+  }
+
+  private static @Nullable Measure measure(List<Region.Span> box, int index) {
+    return index < box.size() ? box.get(index).measure() : null;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.abreast.view.watch;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the changes that would alter what one lookup gives from those that would not. It is
+ * immutable, and equal sieves give equal verdicts.
+ */
+public final class Sieve {
+  /** The part that all views of a plan share. Any thread may call it. */
+  public interface Test {
+    /** Whether asking is likely to pay, for an event with these aspects and this many views. */
+    boolean isWorthAsking(long mask, int views);
+
+    /** Whether the views must hear of an event. */
+    boolean passes(Event event, Sieve sieve);
+  }
+
+  public final Test test;
+
+  /** The query's arguments that the test reads, and null for the others. */
+  public final @Nullable Object[] arguments;
+
+  /** What the test reads of the lookup's input row. */
+  public final @Nullable Object[] row;
+
+  /** Elements that rank after this are of no use to the view. */
+  public final long bound;
+
+  /** It follows from the other fields. */
+  final Region region;
+
+  private final int hash;
+
+  /** Both belong to {@link Sieves}. */
+  int number;
+
+  int holders;
+
+  public Sieve(
+      Test test, @Nullable Object[] arguments, @Nullable Object[] row, long bound, Region region) {
+    this.test = test;
+    this.arguments = arguments;
+    this.row = row;
+    this.bound = bound;
+    this.region = region;
+    int values = 31 * Arrays.hashCode(arguments) + Arrays.hashCode(row);
+    this.hash = 31 * (31 * values + Long.hashCode(bound)) + test.hashCode();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Sieve that
+        && hash == that.hash
+        && test.equals(that.test)
+        && bound == that.bound
+        && Arrays.equals(row, that.row)
+        && Arrays.equals(arguments, that.arguments)
+        && region.equals(that.region);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.abreast.view.watch;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * Which views wait on which keys. Any thread may call it.
+ *
+ * <p>Watches are counted: one made twice must be removed twice. The index is split into many small
+ * tables, each with its own lock, so that growing one takes microseconds however many millions of
+ * watches there are, and so that many threads can route at once.
+ */
+public final class WatchIndex {
+  /** The longs of a watch in a list: a key, a mask and a sieve's number. */
+  public static final int STRIDE = 3;
+
+  private static final int RUN = 32;
+
+  public final Sieves sieves;
+  public final Interest interest;
+  private final Shard[] shards;
+
+  public WatchIndex() {
+    this(new Sieves(), new Interest(), 1 << 10);
+  }
+
+  private WatchIndex(Sieves sieves, Interest interest, int shardCount) {
+    this.sieves = sieves;
+    this.interest = interest;
+    shards = new Shard[shardCount];
+    Arrays.setAll(shards, _ -> new Shard(sieves));
+  }
+
+  /** A small index, with sieves and relays of its own. */
+  public static WatchIndex forOneView() {
+    return new WatchIndex(new Sieves(), new Interest(), 1);
+  }
+
+  /** An empty index for one thread, whose watches name this one's sieves. */
+  public WatchIndex scratch() {
+    return new WatchIndex(sieves, interest, 1);
+  }
+
+  /** Adds a watch. The view's id is positive, and the mask is not 0. */
+  public void add(long key, long mask, int sieve, int view) {
+    interest.widen(key, mask);
+    Shard shard = shardOf(key);
+    long stamp = shard.writeLock();
+    try {
+      shard.add(key, mask, sieve, view);
+    } finally {
+      shard.unlockWrite(stamp);
+    }
+  }
+
+  /** Adds the watches of a list, from a position on, so that their cache misses overlap. */
+  public void addAll(LongArrayList watches, int from, int view) {
+    for (int start = from; start < watches.size(); start += STRIDE * RUN) {
+      int end = Math.min(start + STRIDE * RUN, watches.size());
+      long read = 0;
+      for (int i = start; i < end; i += STRIDE) {
+        read += readAhead(watches.getLong(i));
+      }
+      ReadAhead.keep(read);
+      for (int i = start; i < end; i += STRIDE) {
+        add(watches.getLong(i), watches.getLong(i + 1), (int) watches.getLong(i + 2), view);
+      }
+    }
+  }
+
+  public void remove(long key, long mask, int sieve, int view) {
+    Shard shard = shardOf(key);
+    long stamp = shard.writeLock();
+    try {
+      shard.remove(key, mask, sieve, view);
+    } finally {
+      shard.unlockWrite(stamp);
+    }
+  }
+
+  /** Whether an event gets through a sieve, for a watch that the index didn't hold in time. */
+  public boolean passes(Event event, int number) {
+    Sieve sieve = sieves.get(number);
+    return sieve == null
+        || !sieve.test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
+        || (sieve.region.mayHold(event) && sieve.test.passes(event, sieve));
+  }
+
+  void collect(Probe probe) {
+    Shard shard = shardOf(probe.key);
+    long stamp = shard.readLock();
+    try {
+      shard.collect(probe);
+    } finally {
+      shard.unlockRead(stamp);
+    }
+  }
+
+  /** For {@link ReadAhead}. It takes no lock. */
+  long readAhead(long key) {
+    return shardOf(key).readAhead(key);
+  }
+
+  private Shard shardOf(long key) {
+    return shards[(int) (Shard.hash(key) >>> Integer.SIZE) & (shards.length - 1)];
+  }
+}

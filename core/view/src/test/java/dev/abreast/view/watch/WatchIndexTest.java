@@ -1,0 +1,134 @@
+package dev.abreast.view.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Ranks;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+/** The index against a plain list of watches, with real events from a graph of moving points. */
+class WatchIndexTest {
+  private static final Name LABEL = Name.of("P");
+  private static final List<Measure> AXES =
+      Stream.of("x", "y")
+          .map(name ->
+              new Measure(new Load(Load.Kind.VERTEX_PROPERTY, Name.of(name)), Measure.Kind.RANK))
+          .toList();
+  private static final Sieve.Test PASSES_ALL =
+      new Sieve.Test() {
+        @Override
+        public boolean isWorthAsking(long mask, int views) {
+          return false;
+        }
+
+        @Override
+        public boolean passes(Event event, Sieve sieve) {
+          return true;
+        }
+      };
+
+  private record Box(int view, int sieve, long x, long y, long side) {
+    boolean holds(long[] point) {
+      return point != null
+          && x <= point[0]
+          && point[0] <= x + side
+          && y <= point[1]
+          && point[1] <= y + side;
+    }
+  }
+
+  @Test
+  void aMoveReachesTheBoxesThatItLeavesOrEntersAndLooksAtFewOthers() {
+    var random = new Random(1);
+    var index = new WatchIndex();
+    var router = new Router(index.interest);
+    List<Box> boxes = new ArrayList<>();
+    long[][] points = new long[50][];
+    try (Graph graph = new Graph()) {
+      for (int round = 0; round < 500; round++) {
+        for (int i = 0; i < 20; i++) {
+          boxes.add(watch(index, 20 * round + i + 1, random));
+        }
+        Box gone = boxes.remove(random.nextInt(boxes.size()));
+        index.remove(Keys.label(LABEL), -1, gone.sieve, gone.view);
+        index.sieves.release(gone.sieve);
+
+        int id = random.nextInt(points.length);
+        long[] old = points[id];
+        long[] now = {random.nextLong(-5000, 5000), random.nextLong(-5000, 5000)};
+        points[id] = now;
+        graph.apply(
+            0,
+            Commit.of(
+                new Change.Put(
+                    new VertexId("P", id), Update.setting(Map.of("x", now[0], "y", now[1])))));
+        Batch batch = Batch.of(round, graph.pinNewest(), false);
+        router.route(batch, 0, batch.size(), index);
+
+        Set<Integer> reached = new HashSet<>();
+        for (int i = 0; i < router.hits.size(); i += 2) {
+          reached.add(router.hits.getInt(i));
+        }
+        Set<Integer> concerned =
+            boxes.stream()
+                .filter(box -> box.holds(old) || box.holds(now))
+                .map(Box::view)
+                .collect(Collectors.toSet());
+        assertThat(reached).isEqualTo(concerned);
+      }
+    }
+    assertThat(router.probe.candidates / 500).isLessThan(boxes.size() / 20);
+    assertThat(index.sieves.size()).isEqualTo(boxes.size());
+  }
+
+  @Test
+  void watchesAreCountedAndOneThatWasNeverHeldIsABrokenInvariant() {
+    var index = new WatchIndex();
+    for (int copies : new int[] {2, 40}) {
+      for (int i = 0; i < copies; i++) {
+        index.add(7, 1, Watches.NO_SIEVE, 1 + i / 2);
+      }
+      for (int i = 0; i < copies; i++) {
+        index.remove(7, 1, Watches.NO_SIEVE, 1 + i / 2);
+      }
+      Assertions.assertThatThrownBy(() -> index.remove(7, 1, Watches.NO_SIEVE, 1))
+          .isInstanceOf(BrokenInvariant.class);
+    }
+  }
+
+  private static Box watch(WatchIndex index, int view, Random random) {
+    long[] corner = {random.nextLong(-5000, 5000), random.nextLong(-5000, 5000)};
+    long side = random.nextLong(1L << random.nextInt(10));
+    List<Region> spans = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      spans.add(
+          new Region.Span(
+              AXES.get(i),
+              Ranks.of(corner[i]),
+              Ranks.of(corner[i] + side),
+              Region.Width.BETWEEN_BOUNDS,
+              0));
+    }
+    int sieve =
+        index.sieves.hold(
+            new Sieve(PASSES_ALL, new Object[] {view}, new Object[0], 0, Region.all(spans)));
+    index.add(Keys.label(LABEL), -1, sieve, view);
+    return new Box(view, sieve, corner[0], corner[1], side);
+  }
+}
