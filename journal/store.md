@@ -123,5 +123,5 @@ horizon, within 8 s. They missed a hash search that ignores a rebuilt page, whic
 ## Limits
 
 - A key that changes less often than once in 2 MiB of undo has a plain list of versions, so an old read of it takes up to 256 steps.
-- Tree nodes are freed when empty, and never merged. Freed pages are reused, but not returned to the system.
+- Tree nodes are freed when empty, and never merged. [Bounds in the store](store-bounds.md) covers compaction.
 - A property index lasts until the node restarts, and a node has at most 256.

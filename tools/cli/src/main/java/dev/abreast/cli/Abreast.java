@@ -2,10 +2,12 @@ package dev.abreast.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.replication.peer.Address;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -52,6 +54,7 @@ public final class Abreast {
   private Abreast() {}
 
   public static void main(String[] args) {
+    System.setProperty(KeyedHash.KEY_PROPERTY, Long.toString(new SecureRandom().nextLong()));
     // Data is UTF-8 whatever the locale says.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));

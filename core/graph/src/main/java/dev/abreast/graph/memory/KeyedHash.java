@@ -2,18 +2,21 @@ package dev.abreast.graph.memory;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.security.SecureRandom;
 
 /**
- * The hash for tables whose keys clients choose. Each process draws its own secret key, so nobody
- * can work out inputs that collide. It is never stored, and no result may depend on it.
+ * The hash for tables whose keys clients choose. It has a secret key, so nobody can work out inputs
+ * that collide. It is never stored, and no result may depend on it.
  */
 public final class KeyedHash {
+  /**
+   * The system property from which the key is read, at the first use. A program that serves clients
+   * sets it to a random long as it starts. Tests leave it out, and so run the same way each time.
+   */
+  public static final String KEY_PROPERTY = "abreast.hashKey";
+
   private static final int SHRUNK_BITS = 9;
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final Hasher64 HASHER =
-      Hashing.polymurHash2_0(RANDOM.nextLong(), RANDOM.nextLong());
-  private static final long KEY = RANDOM.nextLong();
+  private static final long KEY = Long.getLong(KEY_PROPERTY, 0);
+  private static final Hasher64 HASHER = Hashing.polymurHash2_0(0, KEY);
 
   private KeyedHash() {}
 

@@ -1,0 +1,85 @@
+# Bounds in the store
+
+## The problem
+
+Ordinary commits could halt every voter, and again at each restart, because some loop, queue or copy in apply had no bound. Each
+was reproduced on 0.2.0 with real processes. Anything that decides an outcome must be the same on every node, while handles, the
+order of edges and the length of history are not. Timings below are single runs on a shared machine with a load of 30 to 70.
+
+## Hashes
+
+The prefetcher took a 32-bit hash's first cell for a vertex, and parsed a keyed edge's record. It now checks. The index's hash had no
+key, so 6,700 chosen ids filled a page. It is rebuilt at each load, so it could become PolymurHash with a key drawn by each process.
+
+The first version (1af54c1 to 7af74ef) hashed every name of every commit that way. Against 0.2.0, in turns on one thread, on freight
+at 4M edges, apply was 7 to 9% slower. With a small cache of names under the plain hash, and one look-up of the writer, it is 2 to 5%
+slower once warm, and loading 1 to 3%. Two copies of 0.2.0 differed by about 1%. The key was first drawn inside `graph`, which broke the
+rule that the core owns no randomness; the command now hands it in.
+
+Running the views' tests with keys of five bits found one more fault at once. The touch for a new property name had the detail 0,
+which a view whose key collided took for a vertex.
+
+## Long properties
+
+All of a vertex's properties shared a cell, so an `add` beside 2 MB copied 2 MB to history, and hashed it for the digest.
+
+| Option | Built |
+| --- | --- |
+| A cell for each long value | no: 100,000 short properties would still be copied whole |
+| Differences in the undo log | no: an old read would replay them, and the copy and the hash would remain |
+| A B-tree by name, of the kind that edge lists use | yes: a write copies one leaf, and a read of one property touches no other |
+
+Properties move to a tree above 2 KiB and back at 1 KiB, so that no commit can make them flip at each change. Both layouts go
+through one merge: it is given only the properties that an update names. With bodies of 100 bytes and 1 MB, a node took 20,000
+commits/s at 88 and 81 microseconds of CPU each. The tree and its digest need feature level 2, as 0.2.0 must be able to load a checkpoint until then.
+
+## History within a block
+
+Old entries still replay under the old rules, so one block may write 10 GB of history.
+
+| Option | Result |
+| --- | --- |
+| Trim past the published revision, and let checkpoints follow the block (3c73779) | Memory held, but nothing could be read until the block ended. With 16 MiB of history, 800 pipelined deletes of 1 MB ended groups that 0.2.0 kept |
+| Merge the rest of the block: one undo entry for each cell, and throwaway copies for refusals (95de25a) | The groups live, a backup has little to follow, and the revisions that are lost would mostly have been trimmed |
+
+The guess that readers would simply try again was wrong: a view gives up after a few setbacks, and those came within one block.
+
+## Hubs
+
+An `unlink` by key with an open end walked the hub: 13 ms at 500,000 edges, 50,000 times in one commit. A budget would have refused
+legal work, and could not have helped a log that 0.2.0 wrote. So a list that has been walked 16 times gets a tree by key, on that node
+alone. The commit now takes about a second. A guard that searches for values stops where the node's own order puts the match, so
+it is charged for the whole list.
+
+A delete now counts its edges first, and frees its own lists whole. Of 900,000 edges, that took 124 to 164 ms once warm, against 369 to 397.
+Refusing 1.1 million took 3 to 5 ms, against 13 to 24.
+
+## Names
+
+Numbers of names enter records and the digest, so freeing them has to be a function of the log. Versioned dictionaries would have
+put a search into every read. Instead the name that has been unused longest gives up its number, once 16,384 are unused, and a node
+that still has its last use in history forgets that far. A clock hand was written first, and dropped: it would sometimes pick a name that had just
+died, and cut history to nothing. Views keep a property's bit for good, so a name that can be freed takes its bit from its text.
+
+## Giving memory back
+
+Compaction moves values without an undo entry. A reader checks that the address is unchanged after its copy, and that no new pass
+began, which rules out a move there and back. Deferring the free until history had passed would have needed no check, but
+checkpoints read without regard to history.
+
+| | Before | After | After a restart |
+| --- | --- | --- | --- |
+| nine of ten vertices deleted, of 2M: the graph | 669 MiB | 183 | 182 |
+| the same: resident outside the heap, with the feed's ring | 955 | 534 | 331 |
+| the same: checkpoints | 445 | 54 | 56 |
+| 100,000 records that grew and were cleared | | 21 | 22 |
+
+While 1M deleted vertices were freed and compacted, a console's pushes had a p99 of 11 to 18 ms in each two seconds, and 11 to 14 before.
+
+## Limits
+
+- Edges of the 128th type still take a record. A handle has no bit to spare, and stored edges would have to be found both ways.
+- Long properties that 0.2.0 wrote stay in one cell until their first change, so a guard or a read on them copies them all.
+- A guard that searches edges for a value is charged by the edge, however long each one's value is.
+- Slots and the hash index never shrink.
+- A block that drops over 16,384 names and makes new ones can leave nothing to read until it ends.
