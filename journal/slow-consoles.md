@@ -39,3 +39,43 @@ The second misses the 3 s target, and what the other consoles felt was lost in t
 every console that moved got a snapshot. At the idle machine's rate of about 900 consoles a second
 for each node, three survivors would need 3.7 s for 10,000, so we expect a miss at full size too. The
 cure would be cheaper first evaluations, or a standby node that keeps a neighbour's views warm.
+
+## Behind a proxy
+
+The node took a full socket for the sign of a slow console. nginx and HAProxy read megabytes ahead of the client, so behind
+them the socket never filled. Nothing merged, and no notice was sent.
+
+| Option | Why, or why not |
+| --- | --- |
+| document small proxy buffers | A managed balancer has no such setting, and the default would stay wrong. |
+| acknowledgements in the protocol | Clients of 0.2.0 send none. |
+| a ping each second | With 40,000 consoles that is 40,000 more reads a second, nearly half as many as pushes. |
+| a limit on the age of the oldest unanswered ping | A burst puts seconds of data on its way before any ping is old. |
+| a ping every 8 KiB, and a window that follows the answers | Chosen. Every WebSocket answers pings, and a console with small pushes is pinged about once in 30. |
+
+Only the last was built. The window is 16 KiB plus what the client received in the last half second. A console read 100 KB/s of
+pushes that came to 200 KB/s, for 30 s, with 0.2.0's JavaScript client and the proxies' default settings, one run each:
+
+| oldest rows shown as live | 0.2.0 | with the window |
+| --- | --- | --- |
+| nginx | 15.5 s, and growing | 0.7 s |
+| HAProxy | 15.5 s, and growing | 0.7 s |
+
+We got two things wrong. We first let every group's first notice pass a full socket, and a simulated console with 300 groups then
+spent half of its link on notices. That now takes 3 s of lag. And we sent pings without limit. A writer that pipelines 30,000 commits
+has its pongs behind them, and Node's `ws` hangs up when 60 are waiting. At most 16 are now unanswered.
+
+A browser shows nothing of a message until it is whole, so a long push looked like silence. We could have announced its size. But a
+client would then have to guess the link's speed, and wait that long on a dead one. Parts of 8 KiB keep the 2 s rule for every message.
+
+## A failed modify
+
+A modify used to close the old group when its queries had been planned, so a member that proved too large ended them all. It is now
+tried as a second group, until that has a cut whose new members fit a push. Modifies go one at a time, each with its own push,
+because a refusal doesn't say which it means.
+
+## Long deltas
+
+Only whole members were encoded off the socket thread. When 16 consoles resumed a member of 90,000 changed rows, a bystander's slowest
+commit took 575 ms. Any delta between distant versions of a long member now goes to the slow lane, and that took 49 and 54 ms in two runs.
+The push also shrank from 5.8 to 4.5 MB, since it goes whole when that is shorter.

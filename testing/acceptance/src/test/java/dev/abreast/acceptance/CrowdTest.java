@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -176,6 +177,27 @@ class CrowdTest extends InShell {
     send(connect(), HANDSHAKE + "too early").getInputStream().readAllBytes();
     assertThat(http(port, "/readyz", null).statusCode()).isEqualTo(200);
     assertThat(Files.readString(shell.folder.resolve("data/voter-1.log"))).doesNotContain("ERROR");
+  }
+
+  @Test
+  void aStoppingNodeSaysHelloBeforeAnythingElse() throws Exception {
+    String address = "127.0.0.1:" + port;
+    Shell.Program node =
+        shell.abreast("node", "--data", "d", "--listen", address, "--voters", address);
+    node.awaitOutput("serves clients");
+    Shell.await(() -> Wire.probe(port, "GET") == 200);
+    // The node waits a while for this console, which never answers its close.
+    readThrough(openWebSocket(), "hello");
+    node.process().destroy();
+    try {
+      while (node.process().isAlive()) {
+        try (Socket late = send(connect(), HANDSHAKE)) {
+          assertThat(readThrough(late, "\"hello\"", "\"error\"")).doesNotEndWith("\"error\"");
+        }
+      }
+    } catch (SocketException stopped) {
+      assertThat(node.exitCode()).isIn(0, 143);
+    }
   }
 
   private void putLongNote(int id) throws Exception {
