@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.index.Indexes;
+import dev.abreast.graph.layout.Edges;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +141,21 @@ class HistoryTest {
     assertThat(Graphs.contents(snapshot).vertices())
         .hasSize(30_000)
         .allSatisfy((id, values) -> assertThat(values).containsValue("x".repeat(400) + id.id()));
+  }
+
+  @Test
+  void aVertexsHandleThatAnEdgeHasTakenOverReadsAsNoVertex() {
+    Graph graph = new Graph(NO_HISTORY);
+    graph.apply(0, Commit.of(put(DEPOT), put(truck(1), "plate", "T1")));
+    int old = Graphs.find(graph.pinNewest(), truck(1));
+    graph.apply(0, Commit.of(new Change.Delete(truck(1))));
+    graph.apply(0, Commit.of(new Change.Link(new EdgeId(DEPOT, "AT", DEPOT, "k"), Update.NONE)));
+    Snapshot snapshot = graph.pinNewest();
+    Cursor cursor = snapshot.edges(Graphs.find(snapshot, DEPOT), null, Direction.OUT, new Cursor());
+    assertThat(Graphs.edges(cursor)).containsExactly(Edges.ofCell(old));
+    assertThat(snapshot.hasVertex(old)).isFalse();
+    assertThat(snapshot.vertexProperties(old)).isEmpty();
+    assertThat(snapshot.estimateDegree(old, null, Direction.OUT)).isZero();
   }
 
   @Test

@@ -190,8 +190,9 @@ final class Prefetcher {
         return false;
       }
       node.read(store.parts, descent.node, Cells.NEWEST);
-    } else if (!store.entities.read(descent.near, Cells.NEWEST, record).isVertex()
-        || !lists.rewind(record).seek(descent.list)) {
+    } else if (!lists
+        .rewind(store.entities.read(descent.near, Cells.NEWEST, record))
+        .seek(descent.list)) {
       return false;
     } else if (lists.root != 0) {
       descent.node = lists.root;

@@ -50,9 +50,11 @@ public final class EdgeLists {
     return (code & 1) == 0;
   }
 
-  /** Goes to before the first list of the record that {@code vertex} now holds. */
+  /**
+   * Goes to before the first list of the record that {@code vertex} now holds. An edge's has none.
+   */
   public EdgeLists rewind(Entity vertex) {
-    if (vertex.isAlive()) {
+    if (vertex.isVertex()) {
       Properties.skipField(vertex.body());
       end = record.at;
     } else {

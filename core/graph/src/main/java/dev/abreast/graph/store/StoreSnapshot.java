@@ -172,7 +172,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean hasVertex(int vertex) {
-    return load(vertex, SCRATCH.get()).isAlive();
+    return load(vertex, SCRATCH.get()).isVertex();
   }
 
   @Override
@@ -463,7 +463,7 @@ public final class StoreSnapshot implements Snapshot {
   private Properties propertiesOfVertex(int vertex) {
     Scratch scratch = SCRATCH.get();
     Entity record = load(vertex, scratch);
-    return record.isAlive()
+    return record.isVertex()
         ? scratch.properties.open(record.body(), store.parts, position)
         : scratch.properties.clear();
   }
