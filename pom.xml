@@ -13,8 +13,9 @@
   <modules>
     <module>core/model</module>
     <module>node/protocol</module>
-    <module>core/graph</module>
     <module>core/cypher</module>
+    <module>core/transaction</module>
+    <module>core/graph</module>
     <module>testing/oracle</module>
     <module>core/view</module>
     <module>core/live</module>
@@ -54,6 +55,11 @@
       <dependency>
         <groupId>dev.abreast</groupId>
         <artifactId>abreast-graph</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.abreast</groupId>
+        <artifactId>abreast-transaction</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,6 +15,10 @@
       <artifactId>abreast-model</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-transaction</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -14,5 +14,9 @@
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-cypher</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
+      <artifactId>abreast-protocol</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,8 +1,10 @@
-/** @import { ClientOptions, Commit, Committed, ConnectionState, ErrorListener, FeedListener, GroupState, Members } from "./types.js" */
+/** @import { ClientOptions, Commit, CommitResult, ConnectionState, ErrorListener, FeedListener, GroupState, Members } from "./types.js" */
 import { call } from "./call.js";
-import { refuseOthers, report } from "./error.js";
+import { AbreastError, refuseOthers, report } from "./error.js";
 import { Feed } from "./feed.js";
+import { copy } from "./json.js";
 import { Session } from "./session.js";
+import { noteQueries } from "./unchanged.js";
 import { Watch } from "./watch.js";
 import { Writer } from "./writer.js";
 
@@ -61,14 +63,22 @@ export class Client {
    * `unknown_outcome` if it may have applied; any other failure means that it never will. Commits
    * apply in the order of the calls, except those that bring their own `writer`.
    * @param {Commit} commit
-   * @returns {Promise<Committed>}
+   * @returns {Promise<CommitResult>}
    */
   async commit(commit) {
     const turn = commit.writer === undefined ? this.#writer.nextTurn() : undefined;
     const key = turn && { writer: this.#writer.name, seq: turn.seq };
     const request = { ...commit, ...key, op: "commit" };
-    const { revision, time } = await call(this.#session, request, "committed", turn);
-    return { revision, time };
+    try {
+      const { revision, time, results } = await call(this.#session, request, "committed", turn);
+      return { revision, time, ...(results && { results }) };
+    } catch (error) {
+      if (error instanceof AbreastError && error.code === "guard_failed") {
+        const guard = commit.if?.[error.index ?? -1];
+        if (guard && "member" in guard) error.member = guard.member;
+      }
+      throw error;
+    }
   }
 
   /**
@@ -83,7 +93,9 @@ export class Client {
     refuseOthers("query", others);
     const least = min === undefined ? undefined : Math.max(min, this.#session.writtenRevision);
     const request = { op: "query", members, min: least, at };
+    const asked = copy({ members }).members;
     const { revision, time, members: results } = await call(this.#session, request, "result");
+    noteQueries(results, asked);
     const state = { revision, time, members: results, live: true, staleReason: null };
     return /** @type {GroupState<Name>} */ (Object.freeze(state));
   }

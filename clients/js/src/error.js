@@ -12,6 +12,11 @@ export class AbreastError extends Error {
     this.index = index;
     /** The revision whose data refused the commit. */
     this.revision = revision;
+    /**
+     * The member that has changed, if an `unchanged` guard refused the commit.
+     * @type {string | undefined}
+     */
+    this.member = undefined;
   }
 }
 

@@ -2,11 +2,13 @@ import { Client } from "./client.js";
 
 export { AbreastError } from "./error.js";
 export { records } from "./records.js";
+export { unchanged } from "./unchanged.js";
 export { Client };
 
 /** @typedef {import("./types.js").Change} Change */
 /** @typedef {import("./types.js").ClientOptions} ClientOptions */
 /** @typedef {import("./types.js").Commit} Commit */
+/** @typedef {import("./types.js").CommitResult} CommitResult */
 /** @typedef {import("./types.js").Committed} Committed */
 /** @typedef {import("./types.js").ConnectionState} ConnectionState */
 /** @typedef {import("./types.js").EdgeId} EdgeId */

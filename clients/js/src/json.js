@@ -82,7 +82,7 @@ function write(value, path) {
  * @param {(string | number)[]} path
  */
 function isData([field, , part]) {
-  return field === "do" ? part === "set" || part === "add" : part === "params";
+  return part === "params" || (field === "do" && (part === "set" || part === "add"));
 }
 
 /**

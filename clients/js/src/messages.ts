@@ -1,6 +1,6 @@
 import type { AbreastError } from "./error.js";
 import type { Suspicion } from "./suspicion.js";
-import type { Committed, MemberResult, Revision, Row } from "./types.js";
+import type { CommitResult, Committed, MemberResult, Revision, Row } from "./types.js";
 
 export interface Failure {
   code: string;
@@ -43,7 +43,7 @@ export type Message =
   | Hello
   | Push
   | ({ op: "error"; id?: number; request?: string; nodes?: string[] } & Failure)
-  | ({ op: "committed"; id: number } & Committed)
+  | ({ op: "committed"; id: number } & CommitResult)
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "lagging"; id: number; ms: number }
   | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }

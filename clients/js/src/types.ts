@@ -50,11 +50,15 @@ export type Change =
   | ({ put: VertexId } & Update)
   | { delete: VertexId }
   | ({ link: EdgeId } & Update)
-  | { unlink: EdgePattern };
+  | { unlink: EdgePattern }
+  | { cypher: string; params?: Record<string, Value> };
 
 export type Guard =
   | { exists: VertexId | EdgePattern; with?: Record<string, Property | null> }
-  | { absent: VertexId | EdgePattern };
+  | { absent: VertexId | EdgePattern }
+  | { none: string; params?: Record<string, Value> }
+  | { some: string; params?: Record<string, Value> }
+  | { unchanged: string; params?: Record<string, Value>; member: string; digest: string };
 
 /** The client gives a commit its own `writer` and `seq` unless it has them. */
 export interface Commit {
@@ -70,6 +74,15 @@ export interface Committed {
   readonly revision: number;
   /** Unix milliseconds. */
   readonly time: number;
+}
+
+/** The answer to a commit. */
+export interface CommitResult extends Committed {
+  /** What each `cypher` change returned, in order. It is absent if none has a RETURN. */
+  readonly results?: readonly {
+    readonly columns: readonly string[];
+    readonly rows: readonly Row[];
+  }[];
 }
 
 /** What one commit did. */

@@ -6,6 +6,7 @@ import { copy, encode } from "./json.js";
 import { applyPush } from "./pushes.js";
 import { CLOSED } from "./session.js";
 import { Suspicion } from "./suspicion.js";
+import { noteQueries } from "./unchanged.js";
 
 /** A lagging group is told so each second, and never that it has caught up. */
 const LAG_OVER_MS = 1500;
@@ -196,6 +197,7 @@ export class Watch {
     }
     const members = applyPush(this.state, push, Object.keys(next), Object.keys(modify?.set ?? {}));
     this.#members = next;
+    noteQueries(members, next);
     this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
     const { revision, time } = push;
     const isNews =

@@ -74,7 +74,8 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Committed> commit(Commit commit) {
     return call(new Request.Commit(session.newId(), commit), Response.Committed.class)
-        .thenApply(answer -> new Committed(answer.revision(), answer.timeMillis()));
+        .thenApply(
+            answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
   }
 
   /** Reads a group once, at a revision that holds every commit acknowledged anywhere so far. */
@@ -90,9 +91,10 @@ public final class Client implements AutoCloseable {
             : freshness;
     var request =
         new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS);
+    Map<String, Member> asked = Parameters.detach(members);
     return call(request, Response.Result.class)
-        .thenApply(
-            read -> new GroupState(read.revision(), read.timeMillis(), read.members(), null));
+        .thenApply(read ->
+            new GroupState(read.revision(), read.timeMillis(), read.members(), null, asked));
   }
 
   /** The plan of each member. */

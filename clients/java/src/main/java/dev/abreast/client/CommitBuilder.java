@@ -6,12 +6,15 @@ import dev.abreast.model.CompoundType;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.RowDigest;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +65,42 @@ public final class CommitBuilder {
   /** Requires that there is no such edge. One end may be null, for any vertex. */
   public CommitBuilder ifAbsent(@Nullable VertexId from, String type, @Nullable VertexId to) {
     return ifAbsent(new EdgePattern(from, type, to));
+  }
+
+  /** Requires that a query gives no row. */
+  public CommitBuilder ifNone(String query, Map<String, ? extends @Nullable Object> params) {
+    guards.add(new Guard.None(member(query, params)));
+    return this;
+  }
+
+  /** Requires that a query gives at least one row. */
+  public CommitBuilder ifSome(String query, Map<String, ? extends @Nullable Object> params) {
+    guards.add(new Guard.Some(member(query, params)));
+    return this;
+  }
+
+  /**
+   * Requires that some members, or all if none is named, still have the rows that they have in a
+   * state. Each is one guard, and a refusal names the first that has changed.
+   *
+   * @throws dev.abreast.model.AbreastException if one has an error in place of rows
+   */
+  public CommitBuilder ifUnchanged(GroupState shown, String... members) {
+    for (String name : members.length == 0 ? shown.members().keySet() : List.of(members)) {
+      long digest = RowDigest.of(shown.rows(name));
+      Member query = shown.queries().get(name);
+      if (query == null) {
+        throw new IllegalArgumentException(
+            "this state did not come from a client, so it has no queries");
+      }
+      guards.add(new Guard.Unchanged(name, query, digest));
+    }
+    return this;
+  }
+
+  /** Runs a Cypher statement that writes. What it returns is in the commit's results. */
+  public CommitBuilder cypher(String statement, Map<String, ? extends @Nullable Object> params) {
+    return then(new Change.Cypher(member(statement, params)));
   }
 
   /** Creates a vertex if it is absent. */
@@ -123,6 +162,11 @@ public final class CommitBuilder {
   private CommitBuilder then(Change change) {
     changes.add(change);
     return this;
+  }
+
+  private static Member member(String query, Map<String, ? extends @Nullable Object> params) {
+    return Parameters.detach(
+        new Member(query, Collections.<String, @Nullable Object>unmodifiableMap(params)));
   }
 
   private static Object property(Object value) {

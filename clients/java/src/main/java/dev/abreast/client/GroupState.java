@@ -2,6 +2,7 @@ package dev.abreast.client;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
 import java.util.List;
@@ -13,12 +14,22 @@ import org.jspecify.annotations.Nullable;
  * unchanged member is the same object, and so is an unchanged row.
  *
  * @param staleReason why newer data may exist than this, or null if the state is live
+ * @param queries the query of each member
  */
 public record GroupState(
     long revision,
     long timeMillis,
     Map<String, MemberResult> members,
-    @Nullable String staleReason) {
+    @Nullable String staleReason,
+    Map<String, Member> queries) {
+  /** A state that doesn't know its queries, as for a test's stand-in. */
+  public GroupState(
+      long revision,
+      long timeMillis,
+      Map<String, MemberResult> members,
+      @Nullable String staleReason) {
+    this(revision, timeMillis, members, staleReason, Map.of());
+  }
 
   /** Whether the group keeps up with the cluster. A stale state is still exact at its revision. */
   public boolean isLive() {
@@ -60,6 +71,6 @@ public record GroupState(
   }
 
   GroupState withStaleReason(@Nullable String reason) {
-    return new GroupState(revision, timeMillis, members, reason);
+    return new GroupState(revision, timeMillis, members, reason, queries);
   }
 }

@@ -13,9 +13,12 @@ final class Parameters {
   /** The same members, sharing no map or list with the caller. */
   static Map<String, Member> detach(Map<String, Member> members) {
     var copies = new LinkedHashMap<String, Member>();
-    members.forEach(
-        (name, member) -> copies.put(name, new Member(member.query(), copy(member.params()))));
+    members.forEach((name, member) -> copies.put(name, detach(member)));
     return copies;
+  }
+
+  static Member detach(Member member) {
+    return new Member(member.query(), copy(member.params()));
   }
 
   private static Map<String, @Nullable Object> copy(Map<?, ? extends @Nullable Object> map) {

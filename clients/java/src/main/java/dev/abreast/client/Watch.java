@@ -136,7 +136,7 @@ final class Watch extends Subscription {
       markAnswered();
     }
     caughtUp = true;
-    var now = new GroupState(push.revision(), push.timeMillis(), results, staleReason());
+    var now = new GroupState(push.revision(), push.timeMillis(), results, staleReason(), members);
     publish(now);
     if (turnsLate) {
       session.reviewGroups();

@@ -34,4 +34,12 @@ public final class Cypher {
     }
     return query;
   }
+
+  /**
+   * Returns a checked statement that may write. It throws as {@link #parse} does, and caches
+   * nothing.
+   */
+  public static WritingQuery parseWriting(String text) {
+    return Checker.check(Syntax.parseWriting(text));
+  }
 }

@@ -16,11 +16,15 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Rows;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.StoredJson;
+import dev.abreast.transaction.Program;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +36,11 @@ import org.jspecify.annotations.Nullable;
  * static methods, and one thread may reuse an instance.
  *
  * <pre>
- * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards trailer
+ * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards [statements] trailer
  * body    = count name...  count (name id)...  count change...
  * guards  = count guard...
+ * statements = count (changes-before query)...
+ * query   = text parameters
  * trailer = [follows] [origin number]
  * </pre>
  *
@@ -53,6 +59,7 @@ public final class CommitCodec {
   private static final int IS_ENVELOPE = 4;
   public static final int HAS_FOLLOWS = 8;
   public static final int HAS_ORIGIN = 16;
+  public static final int HAS_QUERIES = 32;
 
   private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
 
@@ -74,6 +81,9 @@ public final class CommitCodec {
   // A guard starts with these flags.
   public static final int MUST_EXIST = 1;
   public static final int OF_EDGES = 2;
+  // A query follows. With the second of these, so do a name and a digest.
+  public static final int BY_QUERY = 4;
+  public static final int UNCHANGED = 8;
 
   // An edge or a pattern is: these flags, from, type, to and key, less those that are open.
   public static final int ANY_FROM = 1;
@@ -88,13 +98,19 @@ public final class CommitCodec {
   private final Bytes header = new Bytes();
   private int changes;
 
+  /** The Cypher changes, which are no part of the body. The writer turns them into plain ones. */
+  private final Bytes statements = new Bytes(0);
+
+  private int statementCount;
+  private boolean hasQueries;
+
   /** The level that the commit needs. Whatever writes a newer feature raises it. */
   private FeatureLevel level = FeatureLevel.ONE;
 
   /**
    * Checks all that can be checked without the data, and encodes.
    *
-   * @throws AbreastException {@code bad_request} or {@code too_large}
+   * @throws AbreastException {@code bad_request}, {@code too_large}, or what refuses a query
    */
   public static byte[] encode(Commit commit) {
     return new CommitCodec().finish(commit);
@@ -107,6 +123,9 @@ public final class CommitCodec {
     vertices.clear();
     steps.clear();
     changes = 0;
+    statements.clear();
+    statementCount = 0;
+    hasQueries = false;
     level = FeatureLevel.ONE;
   }
 
@@ -114,7 +133,7 @@ public final class CommitCodec {
    * Encodes the next change, so that a decoder need not keep it. It throws as {@link #encode} does.
    */
   public void add(Change change) {
-    if (++changes > Limits.CHANGES_IN_COMMIT) {
+    if (++changes + statementCount > Limits.CHANGES_IN_COMMIT) {
       throw new AbreastException(
           TOO_LARGE, "a commit has at most " + Limits.CHANGES_IN_COMMIT + " changes");
     }
@@ -159,6 +178,15 @@ public final class CommitCodec {
         : outcome;
   }
 
+  /** What a commit's Cypher changes returned, as it travels between nodes. */
+  public static byte[] encodeResults(List<Rows> results) {
+    return StoredJson.encodeResults(results);
+  }
+
+  public static List<Rows> decodeResults(byte[] results) {
+    return StoredJson.decodeResults(results, 0, results.length);
+  }
+
   /** The writer that an encoded commit names, or null. */
   public static @Nullable String writerOf(byte[] commit) {
     Bytes in = new Bytes(0).wrap(commit).seek(start(commit) + 1);
@@ -195,6 +223,9 @@ public final class CommitCodec {
     int changesLength = steps.length;
     steps.writeVarint(commit.guards().size());
     commit.guards().forEach(this::writeGuard);
+    if (hasQueries) {
+      steps.writeVarint(statementCount).write(statements);
+    }
 
     content.clear().writeVarint(namePlaces.size()).write(names);
     content.writeVarint(vertices.count()).write(vertices.bytes).writeVarint(changes);
@@ -221,7 +252,10 @@ public final class CommitCodec {
     RetryKey key = commit.retryKey();
     boolean hasDeadline = commit.deadlineMillis() != Commit.NO_DEADLINE;
     header.clear().writeByte(VERSION);
-    header.writeByte((hasDeadline ? HAS_DEADLINE : 0) | (key != null ? HAS_RETRY_KEY : 0));
+    header.writeByte(
+        (hasDeadline ? HAS_DEADLINE : 0)
+            | (key != null ? HAS_RETRY_KEY : 0)
+            | (hasQueries ? HAS_QUERIES : 0));
     if (hasDeadline) {
       header.writeLong(commit.deadlineMillis());
     }
@@ -251,7 +285,20 @@ public final class CommitCodec {
         steps.writeByte(UNLINK);
         writeEdges(edges.from(), edges.type(), edges.to(), edges.key());
       }
+      case Change.Cypher(Member statement) -> {
+        writeQuery(statement, true, statements.writeVarint(--changes));
+        statementCount++;
+      }
     }
+  }
+
+  /** Every query of a commit passes through here. */
+  private void writeQuery(Member member, boolean mayWrite, Bytes out) {
+    Program.check(member, mayWrite);
+    out.writeSized(utf8(member.query(), "a query", Limits.REQUEST_BYTES));
+    out.writeSized(StoredJson.encodeParameters(member.params()));
+    hasQueries = true;
+    level = FeatureLevel.TWO;
   }
 
   private static int flags(Update update) {
@@ -262,6 +309,13 @@ public final class CommitCodec {
     switch (guard) {
       case Guard.Exists exists -> writeGuard(MUST_EXIST, exists.target(), exists.with());
       case Guard.Absent absent -> writeGuard(0, absent.target(), Map.of());
+      case Guard.None(Member query) -> writeQuery(query, false, steps.writeByte(BY_QUERY));
+      case Guard.Some(Member query) ->
+          writeQuery(query, false, steps.writeByte(BY_QUERY | MUST_EXIST));
+      case Guard.Unchanged(String name, Member query, long digest) -> {
+        writeQuery(query, false, steps.writeByte(BY_QUERY | UNCHANGED));
+        steps.writeSized(utf8(name, "a member's name", Limits.NAME_BYTES)).writeLong(digest);
+      }
     }
   }
 

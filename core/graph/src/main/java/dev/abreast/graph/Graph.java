@@ -3,11 +3,14 @@ package dev.abreast.graph;
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.checkpoint.CheckpointLoader;
+import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.store.Effects;
 import dev.abreast.graph.store.Store;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import java.io.IOException;
@@ -202,7 +205,13 @@ public final class Graph implements AutoCloseable {
   private boolean buildIndex(Name label, Name property, boolean isForRanges) {
     return lock.get(() -> {
       store.horizon.checkRevision(revision());
-      return store.indexes.findOrStart(label, property, isForRanges).buildSlice();
+      if (store.indexes.count() >= Indexes.MAX_COUNT
+          && store.indexes.find(label, property, isForRanges) == null) {
+        throw new AbreastException(
+            ErrorCode.TOO_EXPENSIVE,
+            "a node keeps at most " + Indexes.MAX_COUNT + " property indexes");
+      }
+      return store.indexes.findOrStart(label, property, isForRanges).buildSlice(revision());
     });
   }
 

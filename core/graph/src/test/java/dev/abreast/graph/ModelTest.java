@@ -117,7 +117,7 @@ class ModelTest {
             case Change.Put put -> new Change.Delete(put.vertex());
             case Change.Link(EdgeId edge, _) ->
                 new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to(), edge.key()));
-            case Change.Delete _, Change.Unlink _ -> earlier;
+            case Change.Delete _, Change.Unlink _, Change.Cypher _ -> earlier;
           };
       if (undoing instanceof Change.Unlink unlink && random.nextInt(6) == 0) {
         guards.add(new Guard.Absent(unlink.edges()));

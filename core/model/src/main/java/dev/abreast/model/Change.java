@@ -13,4 +13,7 @@ public sealed interface Change {
 
   /** Removes every edge that matches. */
   record Unlink(EdgePattern edges) implements Change {}
+
+  /** Runs a Cypher statement that writes. It sees the changes before it. */
+  record Cypher(Member statement) implements Change {}
 }

@@ -10,4 +10,22 @@ public sealed interface Guard {
 
   /** No match exists. */
   record Absent(Target target) implements Guard {}
+
+  /** A condition on the rows of a query. */
+  sealed interface ByQuery extends Guard {
+    Member query();
+  }
+
+  /** The query gives no row. */
+  record None(Member query) implements ByQuery {}
+
+  /** The query gives at least one row. */
+  record Some(Member query) implements ByQuery {}
+
+  /**
+   * The query still gives the rows that had this digest.
+   *
+   * @param name what a refusal calls the member
+   */
+  record Unchanged(String name, Member query, long digest) implements ByQuery {}
 }

@@ -14,6 +14,12 @@ public final class Limits {
   /** Counts, at each visit to a vertex, its types and directions of edge past the first 1,000. */
   public static final int EDGE_LISTS_PASSED_IN_COMMIT = 200_000_000;
 
+  /** The steps that a commit's queries may take, before what its own size adds. */
+  public static final int QUERY_STEPS_IN_COMMIT = 250_000;
+
+  /** The JSON of all that a commit's Cypher changes return. It is kept, for retries. */
+  public static final int RESULT_BYTES_IN_COMMIT = 16_000;
+
   public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 

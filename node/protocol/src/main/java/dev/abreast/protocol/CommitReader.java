@@ -57,6 +57,7 @@ final class CommitReader {
     in.beginObject();
     Target target = null;
     boolean exists = false;
+    QueryFields query = null;
     Map<String, @Nullable Object> with = null;
     for (String name; (name = in.nextField()) != null; ) {
       switch (name) {
@@ -71,11 +72,20 @@ final class CommitReader {
           in.once(with == null);
           with = in.<@Nullable Object>map(CommitReader::property);
         }
-        default -> throw in.unknownField("exists, with and absent");
+        default -> {
+          query = query == null ? new QueryFields() : query;
+          if (!query.readForGuard(in, name)) {
+            throw in.unknownField(
+                "exists, with, absent, none, some, unchanged, params, member and digest");
+          }
+        }
       }
     }
+    if (query != null) {
+      return query.guard(in, target != null || with != null);
+    }
     if (target == null) {
-      throw in.bad("needs \"exists\" or \"absent\"");
+      throw in.bad("needs \"exists\", \"absent\", \"none\", \"some\" or \"unchanged\"");
     }
     if (exists) {
       return new Guard.Exists(target, with == null ? Map.of() : with);
@@ -93,6 +103,7 @@ final class CommitReader {
     Map<String, Number> add = null;
     Boolean replace = null;
     Boolean ifExists = null;
+    QueryFields query = null;
     for (String name; (name = in.nextField()) != null; ) {
       switch (name) {
         case "set" -> {
@@ -102,6 +113,14 @@ final class CommitReader {
         case "add" -> {
           in.once(add == null);
           add = in.map(CommitReader::amount);
+        }
+        case "cypher", "params" -> {
+          query = query == null ? new QueryFields() : query;
+          if (name.equals("cypher")) {
+            query.readText(in, name);
+          } else {
+            query.readParams(in);
+          }
         }
         case "replace" -> {
           in.once(replace == null);
@@ -120,10 +139,14 @@ final class CommitReader {
         }
       }
     }
-    if (change == null) {
-      throw in.bad("needs one of \"put\", \"delete\", \"link\" and \"unlink\"");
+    boolean hasUpdate = set != null || add != null || replace != null || ifExists != null;
+    if (query != null) {
+      return query.change(in, change != null || hasUpdate);
     }
-    if (set == null && add == null && replace == null && ifExists == null) {
+    if (change == null) {
+      throw in.bad("needs one of \"put\", \"delete\", \"link\", \"unlink\" and \"cypher\"");
+    }
+    if (!hasUpdate) {
       return change;
     }
     var update =
@@ -158,7 +181,8 @@ final class CommitReader {
         yield new Change.Link(new EdgeId(edge.from(), edge.type(), edge.to(), key), Update.NONE);
       }
       default ->
-          throw in.unknownField("put, delete, link, unlink, set, add, replace and if_exists");
+          throw in.unknownField(
+              "put, delete, link, unlink, cypher, params, set, add, replace and if_exists");
     };
   }
 

@@ -51,6 +51,8 @@ final class CommitWriter {
     } else if (guard instanceof Guard.Exists exists) {
       target(out, "exists", exists.target());
       properties(out, "with", exists.with());
+    } else if (guard instanceof Guard.ByQuery byQuery) {
+      QueryFields.write(out, byQuery);
     }
     out.writeEndObject();
   }
@@ -69,6 +71,8 @@ final class CommitWriter {
       String key = edge.key().isEmpty() ? null : edge.key();
       target(out, "link", new EdgePattern(edge.from(), edge.type(), edge.to(), key));
       update(out, link.update());
+    } else if (change instanceof Change.Cypher cypher) {
+      QueryFields.write(out, "cypher", cypher.statement());
     }
     out.writeEndObject();
   }

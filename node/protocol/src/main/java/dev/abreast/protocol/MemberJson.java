@@ -56,6 +56,27 @@ public final class MemberJson {
     out.writeNumberProperty("count", edit.count());
   }
 
+  static Map<String, @Nullable Object> parameters(JsonInput in) {
+    return in.<@Nullable Object>map(ValueJson::readParameter);
+  }
+
+  /** What the Cypher changes of a commit returned. */
+  static void writeResults(JsonGenerator out, List<Rows> results) {
+    out.writeStartArray();
+    results.forEach(rows -> write(out, rows));
+    out.writeEndArray();
+  }
+
+  static List<Rows> readResults(JsonInput in) {
+    return in.list(element -> {
+      if (read(element) instanceof MemberUpdate.Whole whole
+          && whole.result() instanceof Rows rows) {
+        return rows;
+      }
+      throw element.bad("needs columns and rows");
+    });
+  }
+
   static MemberUpdate read(JsonInput in) {
     in.beginObject();
     List<String> columns = null;

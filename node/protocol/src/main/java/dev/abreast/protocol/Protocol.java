@@ -18,7 +18,8 @@ public final class Protocol {
   public static final int GOING_AWAY = 1001;
 
   /** What this release's nodes can do that 0.2.0's can't, as {@code hello} names it. */
-  public static final List<String> FEATURES = List.of("parts", "follows", "every_ms");
+  public static final List<String> FEATURES =
+      List.of("parts", "follows", "queries_in_commits", "every_ms");
 
   /** The longest gap between pushes that a group may ask for. */
   public static final long MOST_EVERY_MILLIS = 60_000;

@@ -241,7 +241,7 @@ final class RequestReader {
         }
         case "params" -> {
           in.once(params == null);
-          params = in.<@Nullable Object>map(ValueJson::readParameter);
+          params = MemberJson.parameters(in);
         }
         default -> throw in.unknownField("query and params");
       }

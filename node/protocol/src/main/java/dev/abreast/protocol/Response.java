@@ -4,6 +4,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.Rows;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ public sealed interface Response {
   /** The answer to the commit with this id. */
   static Response of(long id, Outcome outcome) {
     return outcome instanceof dev.abreast.model.Committed done
-        ? new Committed(id, done.revision(), done.timeMillis())
+        ? new Committed(id, done.revision(), done.timeMillis(), done.results())
         : new Refused(id, (Failure) outcome);
   }
 
@@ -57,7 +58,12 @@ public sealed interface Response {
   }
 
   /** A commit is durable. */
-  record Committed(long id, long revision, long timeMillis) implements Response {}
+  record Committed(long id, long revision, long timeMillis, List<Rows> results)
+      implements Response {
+    public Committed(long id, long revision, long timeMillis) {
+      this(id, revision, timeMillis, List.of());
+    }
+  }
 
   /** The answer to a query. */
   record Result(long id, long revision, long timeMillis, Map<String, MemberResult> members)

@@ -124,6 +124,9 @@ public final class ResponseJson {
       }
     } else if (response instanceof Response.Committed committed) {
       stamp(out, committed.revision(), committed.timeMillis());
+      if (!committed.results().isEmpty()) {
+        MemberJson.writeResults(out.writeName("results"), committed.results());
+      }
     } else if (response instanceof Response.Result result) {
       stamp(out, result.revision(), result.timeMillis());
       out.writeObjectPropertyStart("members");

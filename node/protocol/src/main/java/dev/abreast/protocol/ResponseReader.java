@@ -4,6 +4,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -49,6 +50,7 @@ final class ResponseReader {
   private long millis = Protocol.NONE;
   private @Nullable String fingerprint;
   private @Nullable Map<String, MemberUpdate> members;
+  private List<Rows> returned = List.of();
   private List<Response.Revision> revisions = List.of();
   private final List<Change> changes = new ArrayList<>(0);
   private Map<String, @Nullable Object> plans = Map.of();
@@ -95,6 +97,7 @@ final class ResponseReader {
       case "ms", "retry_after_ms" -> millis = in.natural();
       case "fingerprint" -> fingerprint = in.string();
       case "members" -> members = in.map(MemberJson::read);
+      case "results" -> returned = MemberJson.readResults(in);
       case "revisions" -> revisions = in.list(ResponseReader::feedRevision);
       case "do" -> CommitReader.changes(in, changes::add);
       case "plans" -> plans = in.<@Nullable Object>map(ValueJson::readResult);
@@ -126,7 +129,7 @@ final class ResponseReader {
               timeMillis,
               epoch);
       case "alive" -> new Response.Alive(epoch);
-      case "committed" -> new Response.Committed(id, revision(), timeMillis);
+      case "committed" -> new Response.Committed(id, revision(), timeMillis, returned);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());
       case "subscribed" -> new Response.Subscribed(id);
       case "snapshot" ->

@@ -148,7 +148,7 @@ class InstalledTest extends InShell {
     shell.start("npm", "install", "--prefer-offline", "--no-audit", "abreast-0.2.0.tgz").result();
   }
 
-  private static void requireJavaScriptTools() {
+  static void requireJavaScriptTools() {
     assumeTrue(
         Boolean.getBoolean("abreast.javascript"),
         "needs Node and Chromium, which ./test looks for");

@@ -24,6 +24,7 @@ class ModuleLinesTest {
           "protocol",
           "graph",
           "cypher",
+          "transaction",
           "oracle",
           "view",
           "live",
@@ -34,7 +35,7 @@ class ModuleLinesTest {
           "bench",
           "cli");
   private static final String[] CORE =
-      packages(Stream.of("model", "graph", "cypher", "view", "live"));
+      packages(Stream.of("model", "graph", "cypher", "transaction", "view", "live"));
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -44,9 +45,10 @@ class ModuleLinesTest {
   @CsvSource({
     "model, ''",
     "protocol, model",
-    "graph, model",
+    "graph, model protocol cypher transaction",
+    "transaction, model protocol cypher",
     "cypher, model",
-    "oracle, model cypher",
+    "oracle, model protocol cypher",
     "view, model graph cypher",
     "live, model graph cypher view protocol",
     "replication, model graph",

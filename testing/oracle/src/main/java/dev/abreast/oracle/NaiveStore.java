@@ -11,11 +11,14 @@ import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Rows;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.RowDigest;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,8 +72,12 @@ public final class NaiveStore {
   private Outcome attempt(long time, Commit commit) {
     NaiveGraph old = newest();
     for (int i = 0; i < commit.guards().size(); i++) {
-      if (!holds(commit.guards().get(i), old)) {
-        return refusal(ErrorCode.GUARD_FAILED, i);
+      try {
+        if (!holds(commit.guards().get(i), old.atTime(time))) {
+          return refusal(ErrorCode.GUARD_FAILED, i);
+        }
+      } catch (AbreastException e) {
+        return refusal(e.code(), i);
       }
     }
     NaiveGraph next =
@@ -99,6 +106,17 @@ public final class NaiveStore {
       case Guard.Absent(var target) -> find(target, graph).isEmpty();
       case Guard.Exists(var target, var with) ->
           find(target, graph).stream().anyMatch(properties -> has(properties, with));
+      case Guard.None(var query) -> rows(query, graph).isEmpty();
+      case Guard.Some(var query) -> !rows(query, graph).isEmpty();
+      case Guard.Unchanged(var _, var query, long digest) ->
+          RowDigest.of(rows(query, graph)) == digest;
+    };
+  }
+
+  private static List<List<@Nullable Object>> rows(Member query, NaiveGraph graph) {
+    return switch (NaiveEvaluator.evaluate(query, graph)) {
+      case Rows found -> found.rows();
+      case Failure failure -> throw new AbreastException(failure);
     };
   }
 
@@ -151,6 +169,8 @@ public final class NaiveStore {
       }
       case Change.Unlink(var pattern) ->
           graph.edges().keySet().removeIf(edge -> matches(pattern, edge));
+      case Change.Cypher _ ->
+          throw new IllegalArgumentException("give the plain changes that it comes to");
     }
   }
 

@@ -3,9 +3,11 @@ package dev.abreast.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
@@ -14,7 +16,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +31,7 @@ import picocli.CommandLine.Parameters;
     description = "Applies one commit, at most once. For a file of many, see 'abreast import'.",
     footer = {
       "  abreast commit '{\"do\":[{\"put\":[\"Truck\",17],\"set\":{\"status\":\"idle\"}}]}'",
+      "  abreast commit -p id=17 --cypher 'MATCH (t:Truck {id: $id}) SET t.km = 0 RETURN t'",
       "  abreast commit --json < reassign.json"
     })
 final class CommitCommand implements Callable<Integer> {
@@ -38,22 +44,54 @@ final class CommitCommand implements Callable<Integer> {
   @Option(names = "--file", paramLabel = "FILE", description = "A file that holds the commit.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--cypher",
+      paramLabel = "STATEMENT",
+      description = "A Cypher write, in place of the JSON.")
+  private @Nullable String statement;
+
+  @Option(
+      names = {"-p", "--param"},
+      paramLabel = "NAME=VALUE",
+      description = "A parameter of --cypher: JSON such as 17, or else plain text.")
+  private Map<String, String> params = new LinkedHashMap<>();
+
   @Mixin private Format format;
 
   @Mixin private Connection connection;
 
   @Override
   public Integer call() throws IOException {
+    if (statement != null) {
+      if (body != null || file != null) {
+        throw new IllegalArgumentException("give --cypher or a commit's JSON, not both");
+      }
+      Map<String, @Nullable Object> values = new LinkedHashMap<>();
+      params.forEach((name, text) -> values.put(name, Members.value(text)));
+      return send(Commit.of(new Change.Cypher(new Member(statement, values))), null);
+    }
+    if (!params.isEmpty()) {
+      throw new IllegalArgumentException("--param goes with --cypher; in JSON, use \"params\"");
+    }
     byte[] bytes = read();
     String cluster = Json.clusterNamedIn(bytes);
-    Commit commit = RequestJson.decodeCommit(bytes, 0, bytes.length, cluster);
+    return send(RequestJson.decodeCommit(bytes, 0, bytes.length, cluster), cluster);
+  }
+
+  private int send(Commit commit, @Nullable String cluster) throws IOException {
     try (Client client = connection.client(cluster)) {
       Committed done = client.commit(commit).join();
       format.print(
-          () -> ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)),
-          () -> "committed at revision " + done.revision() + "\n");
+          () -> ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), () -> describe(done));
       return Exit.OK;
     }
+  }
+
+  private static String describe(Committed done) {
+    return done.results().stream()
+        .filter(rows -> !rows.columns().isEmpty())
+        .map(rows -> "\n" + GroupText.table(rows))
+        .collect(Collectors.joining("", "committed at revision " + done.revision() + "\n", ""));
   }
 
   private byte[] read() throws IOException {

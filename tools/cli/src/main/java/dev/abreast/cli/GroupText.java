@@ -28,13 +28,7 @@ final class GroupText {
         .forEach((name, member) -> {
           text.append('\n').append(Table.plain(name)).append(": ");
           switch (member) {
-            case Rows(var columns, var rows) -> {
-              Table table = new Table(columns);
-              rows.forEach(row -> table.add(row.stream().map(GroupText::cell).toArray()));
-              text.append(rows.size())
-                  .append(rows.size() == 1 ? " row\n" : " rows\n")
-                  .append(table);
-            }
+            case Rows rows -> text.append(table(rows));
             case Failure failure ->
                 text.append(failure.code().wireName())
                     .append(": ")
@@ -43,6 +37,12 @@ final class GroupText {
           }
         });
     return text.toString();
+  }
+
+  static String table(Rows result) {
+    Table table = new Table(result.columns());
+    result.rows().forEach(row -> table.add(row.stream().map(GroupText::cell).toArray()));
+    return result.rows().size() + (result.rows().size() == 1 ? " row\n" : " rows\n") + table;
   }
 
   /** The same object as {@code POST /v1/query} returns. */

@@ -80,7 +80,8 @@ final class Members {
     return new Member(member.query(), values);
   }
 
-  private static @Nullable Object value(String text) {
+  /** The value of a {@code --param}. */
+  static @Nullable Object value(String text) {
     try {
       return ValueJson.decode(text.getBytes(UTF_8));
     } catch (AbreastException notJson) {

@@ -83,8 +83,10 @@ final class CommitFile implements Source {
     packer.flush();
   }
 
+  /** A Cypher change doesn't count, since all those of a commit share one budget. */
   private static boolean hasOnlyChanges(Commit commit) {
-    return commit.equals(new Commit(List.of(), commit.changes()));
+    return commit.equals(new Commit(List.of(), commit.changes()))
+        && commit.changes().stream().noneMatch(Change.Cypher.class::isInstance);
   }
 
   private static boolean isRepeatable(Commit commit) {
@@ -94,7 +96,7 @@ final class CommitFile implements Source {
                 switch (change) {
                   case Change.Put put -> isRepeatable(put.update());
                   case Change.Link link -> isRepeatable(link.update());
-                  case Change.Delete _, Change.Unlink _ -> false;
+                  case Change.Delete _, Change.Unlink _, Change.Cypher _ -> false;
                 });
   }
 

@@ -174,7 +174,7 @@ public final class Export {
           apart(update).map(one -> new Change.Put(vertex, one));
       case Change.Link(var edge, var update) ->
           apart(update).map(one -> new Change.Link(edge, one));
-      case Change.Delete _, Change.Unlink _ -> Stream.of(change);
+      case Change.Delete _, Change.Unlink _, Change.Cypher _ -> Stream.of(change);
     };
   }
 

@@ -1,4 +1,4 @@
-// The read-only Cypher that Abreast accepts.
+// The Cypher that Abreast accepts.
 //
 // No decision looks more than a few tokens ahead. Where Cypher needs more, to tell (a)--(b) from a
 // subtraction or [x IN xs | f] from a list, the Tokens class has already given the brackets and
@@ -38,6 +38,26 @@ projection
     ;
 item : expression (AS name)? ;
 sortItem : expression (ASC | DESC)? ;
+
+// Writes
+
+writingQuery : (action+ result? | result) ';'? EOF ;
+
+action : clause | create | merge | set | remove | delete ;
+
+create : CREATE pattern ;
+
+merge : MERGE path mergeAction* ;
+
+mergeAction : ON (CREATE | MATCH) set ;
+
+set : SET assignment (',' assignment)* ;
+
+assignment : signed (PLUS? EQ expression)? ;
+
+remove : REMOVE signed (',' signed)* ;
+
+delete : DETACH? DELETE expression (',' expression)* ;
 
 // Patterns
 
@@ -112,6 +132,7 @@ variable
     : IDENTIFIER | QUOTED_NAME
     | ALL | ANY | ASC | BY | CALL | COLLECT | CONTAINS | COUNT | DESC | END | ENDS | EXISTS | LIMIT
     | NONE | OPTIONAL | ORDER | REDUCE | SINGLE | SKIP_ROWS | STARTS
+    | CREATE | DELETE | DETACH | MERGE | ON | REMOVE | SET
     ;
 name
     : variable
@@ -130,7 +151,10 @@ CASE : 'CASE' ;
 COLLECT : 'COLLECT' ;
 CONTAINS : 'CONTAINS' ;
 COUNT : 'COUNT' ;
+CREATE : 'CREATE' ;
+DELETE : 'DELETE' ;
 DESC : 'DESC' 'ENDING'? ;
+DETACH : 'DETACH' ;
 DISTINCT : 'DISTINCT' ;
 ELSE : 'ELSE' ;
 END : 'END' ;
@@ -141,14 +165,18 @@ IN : 'IN' ;
 IS : 'IS' ;
 LIMIT : 'LIMIT' ;
 MATCH : 'MATCH' ;
+MERGE : 'MERGE' ;
 NONE : 'NONE' ;
 NOT : 'NOT' ;
 NULL : 'NULL' ;
+ON : 'ON' ;
 OPTIONAL : 'OPTIONAL' ;
 OR : 'OR' ;
 ORDER : 'ORDER' ;
 REDUCE : 'REDUCE' ;
+REMOVE : 'REMOVE' ;
 RETURN : 'RETURN' ;
+SET : 'SET' ;
 SINGLE : 'SINGLE' ;
 SKIP_ROWS : 'SKIP' | 'OFFSET' ;
 STARTS : 'STARTS' ;

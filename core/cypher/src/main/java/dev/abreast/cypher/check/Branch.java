@@ -1,11 +1,13 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.grammar.CypherParser.ActionContext;
 import dev.abreast.cypher.grammar.CypherParser.BranchContext;
 import dev.abreast.cypher.grammar.CypherParser.CallContext;
 import dev.abreast.cypher.grammar.CypherParser.ClauseContext;
@@ -14,6 +16,7 @@ import dev.abreast.cypher.grammar.CypherParser.MatchContext;
 import dev.abreast.cypher.grammar.CypherParser.ProjectionContext;
 import dev.abreast.cypher.grammar.CypherParser.UnwindContext;
 import dev.abreast.cypher.grammar.CypherParser.WithContext;
+import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -45,22 +48,56 @@ final class Branch {
     return new Branch(checker, scope).check(syntax, use, isOrderSeen);
   }
 
+  /** Checks a statement that may write, and adds its writes to a list. */
+  static Body checkWriting(
+      Checker checker, WritingQueryContext syntax, List<WritingQuery.Step> writes) {
+    Branch branch = new Branch(checker, Scope.EMPTY);
+    for (ActionContext step : syntax.action()) {
+      if (step.clause() != null) {
+        branch.clause(step.clause(), true);
+      } else {
+        branch.write(step, writes);
+      }
+    }
+    if (syntax.result() != null) {
+      return branch.projection(syntax.result().projection(), true).result(false);
+    }
+    if (syntax.action().getLast().clause() != null) {
+      throw Position.of(syntax.action().getLast())
+          .bad("a write or a RETURN must follow this last clause");
+    }
+    return Body.of(branch.clauses, List.of());
+  }
+
+  private void write(ActionContext syntax, List<WritingQuery.Step> writes) {
+    Writes check = new Writes(checker, scope);
+    writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), check.write(syntax)));
+    if (!check.paths.isEmpty()) {
+      clauses.add(new Clause.Let(checker.stage(syntax), List.copyOf(check.paths)));
+    }
+    scope = check.scope;
+    sequence = check.added.isEmpty() ? sequence : sequence.extendedBy(check.added);
+  }
+
+  private void clause(ClauseContext clause, boolean isOrderSeen) {
+    if (clause.with() != null) {
+      Projection with = projection(clause.with().projection(), isOrderSeen);
+      scope = with.with(clause.with().where());
+      sequence = with.sequence();
+    } else if (clause.match() != null) {
+      match(clause.match());
+    } else if (clause.unwind() != null) {
+      unwind(clause.unwind(), isOrderSeen);
+    } else {
+      call(clause.call(), isOrderSeen);
+    }
+  }
+
   private Body check(BranchContext syntax, Body.Use use, boolean isOrderSeen) {
     List<ClauseContext> all = syntax.clause();
     boolean[] isSeenAfter = whereOrderIsSeen(syntax, isOrderSeen);
     for (int i = 0; i < all.size(); i++) {
-      ClauseContext clause = all.get(i);
-      if (clause.with() != null) {
-        Projection with = projection(clause.with().projection(), isSeenAfter[i]);
-        scope = with.with(clause.with().where());
-        sequence = with.sequence();
-      } else if (clause.match() != null) {
-        match(clause.match());
-      } else if (clause.unwind() != null) {
-        unwind(clause.unwind(), isSeenAfter[i]);
-      } else {
-        call(clause.call(), isSeenAfter[i]);
-      }
+      clause(all.get(i), isSeenAfter[i]);
     }
     if (syntax.result() != null) {
       boolean needsNames = use == Body.Use.CALL || use == Body.Use.CALL_WITH_IMPORTS;

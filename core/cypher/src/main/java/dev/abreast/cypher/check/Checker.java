@@ -1,11 +1,15 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.grammar.CypherParser.QueryContext;
+import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +38,20 @@ public final class Checker {
     Checker checker = new Checker();
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
-    checker.typing.checkPatternsAreConditions();
-    return new CheckedQuery(
-        body.ordered(0), body.names(), checker.slots, checker.parameters.sources());
+    return checker.finish(body);
+  }
+
+  /** Checks a whole statement that may write. */
+  public static WritingQuery check(WritingQueryContext syntax) {
+    Checker checker = new Checker();
+    List<WritingQuery.Step> writes = new ArrayList<>();
+    Body body = Branch.checkWriting(checker, syntax, writes);
+    return new WritingQuery(checker.finish(body), List.copyOf(writes));
+  }
+
+  private Query finish(Body body) {
+    typing.checkPatternsAreConditions();
+    return new CheckedQuery(body.ordered(0), body.names(), slots, parameters.sources());
   }
 
   /** Variables made from now on have this slot or a higher one. */

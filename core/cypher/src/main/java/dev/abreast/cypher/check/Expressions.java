@@ -240,7 +240,7 @@ final class Expressions {
     };
   }
 
-  private Expr signed(SignedContext syntax, Scope scope) {
+  Expr signed(SignedContext syntax, Scope scope) {
     boolean negative = isNegativeNumber(syntax);
     List<Token> signs = syntax.signs.subList(0, syntax.signs.size() - (negative ? 1 : 0));
     Expr result =

@@ -17,7 +17,10 @@ import static dev.abreast.cypher.grammar.CypherParser.COMMA;
 import static dev.abreast.cypher.grammar.CypherParser.CONCATENATE;
 import static dev.abreast.cypher.grammar.CypherParser.CONTAINS;
 import static dev.abreast.cypher.grammar.CypherParser.COUNT;
+import static dev.abreast.cypher.grammar.CypherParser.CREATE;
+import static dev.abreast.cypher.grammar.CypherParser.DELETE;
 import static dev.abreast.cypher.grammar.CypherParser.DESC;
+import static dev.abreast.cypher.grammar.CypherParser.DETACH;
 import static dev.abreast.cypher.grammar.CypherParser.DISTINCT;
 import static dev.abreast.cypher.grammar.CypherParser.DOT;
 import static dev.abreast.cypher.grammar.CypherParser.DOTS;
@@ -39,10 +42,12 @@ import static dev.abreast.cypher.grammar.CypherParser.LIMIT;
 import static dev.abreast.cypher.grammar.CypherParser.LT;
 import static dev.abreast.cypher.grammar.CypherParser.MATCH;
 import static dev.abreast.cypher.grammar.CypherParser.MATCHES;
+import static dev.abreast.cypher.grammar.CypherParser.MERGE;
 import static dev.abreast.cypher.grammar.CypherParser.MINUS;
 import static dev.abreast.cypher.grammar.CypherParser.NE;
 import static dev.abreast.cypher.grammar.CypherParser.NOT;
 import static dev.abreast.cypher.grammar.CypherParser.NULL;
+import static dev.abreast.cypher.grammar.CypherParser.ON;
 import static dev.abreast.cypher.grammar.CypherParser.OPEN;
 import static dev.abreast.cypher.grammar.CypherParser.OPEN_BRACE;
 import static dev.abreast.cypher.grammar.CypherParser.OPEN_BRACKET;
@@ -52,9 +57,11 @@ import static dev.abreast.cypher.grammar.CypherParser.ORDER;
 import static dev.abreast.cypher.grammar.CypherParser.PARAMETER;
 import static dev.abreast.cypher.grammar.CypherParser.PERCENT;
 import static dev.abreast.cypher.grammar.CypherParser.PLUS;
+import static dev.abreast.cypher.grammar.CypherParser.REMOVE;
 import static dev.abreast.cypher.grammar.CypherParser.RETURN;
 import static dev.abreast.cypher.grammar.CypherParser.RULE_name;
 import static dev.abreast.cypher.grammar.CypherParser.SEMICOLON;
+import static dev.abreast.cypher.grammar.CypherParser.SET;
 import static dev.abreast.cypher.grammar.CypherParser.SKIP_ROWS;
 import static dev.abreast.cypher.grammar.CypherParser.SLASH;
 import static dev.abreast.cypher.grammar.CypherParser.STAR;
@@ -91,7 +98,8 @@ final class Keywords {
   /** The keywords after which no operand is due. */
   private static final IntervalSet BEFORE_KEYWORD =
       new IntervalSet(
-          ORDER, OPTIONAL, STARTS, ENDS, UNION, ALL, DISTINCT, END, ASC, DESC, IS, NOT, NULL);
+          ORDER, OPTIONAL, STARTS, ENDS, UNION, ALL, DISTINCT, END, ASC, DESC, IS, NOT, NULL,
+          DETACH);
 
   private static final IntervalSet BEFORE_SUBQUERY =
       new IntervalSet(CALL, EXISTS, COUNT, COLLECT, CLOSE);
@@ -224,7 +232,14 @@ final class Keywords {
           UNWIND,
           CALL,
           RETURN,
-          UNION ->
+          UNION,
+          CREATE,
+          MERGE,
+          SET,
+          REMOVE,
+          DELETE,
+          DETACH,
+          ON ->
           true;
       default -> ONLY_AFTER.contains(type);
     };

@@ -39,15 +39,11 @@ public final class Refusals {
     String after = word(tokens, stop + 1);
     String refusal =
         switch (word) {
-          case "CREATE",
-              "MERGE",
-              "SET",
-              "REMOVE",
-              "DELETE",
-              "DETACH",
-              "FOREACH",
-              "INSERT",
-              "DROP" ->
+          case "CREATE", "MERGE", "SET", "REMOVE", "DELETE", "DETACH" ->
+              word
+                  + " is not supported here: queries and subqueries only read; write with a commit";
+          case "FOREACH" -> "FOREACH is not supported; use UNWIND, in a commit's \"cypher\" change";
+          case "INSERT", "DROP" ->
               word + " is not supported: queries only read; write with a commit";
           case "LOAD" -> "LOAD CSV is not supported; use `abreast import`";
           case "EXPLAIN", "PROFILE" -> word + " is not supported; use `abreast explain`";

@@ -2,9 +2,11 @@ package dev.abreast.cypher.syntax;
 
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.QueryContext;
+import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.model.AbreastException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -30,6 +32,15 @@ public final class Syntax {
    * @throws AbreastException if the text is malformed, too large, or uses what is left out
    */
   public static QueryContext parse(String text) {
+    return parse(text, CypherParser::query);
+  }
+
+  /** The same for a statement that may write. */
+  public static WritingQueryContext parseWriting(String text) {
+    return parse(text, CypherParser::writingQuery);
+  }
+
+  private static <T> T parse(String text, Function<CypherParser, T> rule) {
     if (text.length() > QueryLimits.TEXT_CHARS) {
       throw new Position(1, 1)
           .tooMany(QueryLimits.TEXT_CHARS, "characters; pass data as parameters");
@@ -40,7 +51,7 @@ public final class Syntax {
     parser.setErrorHandler(new BailErrorStrategy());
     parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
     try {
-      return parser.query();
+      return rule.apply(parser);
     } catch (ParseCancellationException e) {
       throw explain((RecognitionException) Objects.requireNonNull(e.getCause()), tokens);
     }

@@ -39,7 +39,7 @@ public final class Bounds {
     }
   }
 
-  static QueryError tooLarge() {
+  public static QueryError tooLarge() {
     return new QueryError(
         "a value is too large: the limits are "
             + ELEMENTS

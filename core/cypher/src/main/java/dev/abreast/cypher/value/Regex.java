@@ -28,8 +28,13 @@ public final class Regex {
 
   /** About what a match would cost now, in units of one graph read. */
   public static long work(String text, String regex) {
+    return work(text, regex, compiled.containsKey(regex));
+  }
+
+  /** The same, whatever this node happens to have compiled. */
+  public static long work(String text, String regex, boolean isCompiled) {
     long matching = (long) text.length() * regex.length() / STEPS_PER_UNIT;
-    if (regex.length() > RegexHazards.MAX_SIZE || compiled.containsKey(regex)) {
+    if (regex.length() > RegexHazards.MAX_SIZE || isCompiled) {
       return matching;
     }
     return matching

@@ -62,10 +62,7 @@ final class Editor {
   @Nullable Failure apply(EncodedCommit commit, long revision, @Nullable Limit limit) {
     int count = commit.changeCount;
     commit.in.seek(commit.changesAt);
-    remover.beginCommit(count);
-    finder.meter.reset();
-    effect = 0;
-    store.beginStep();
+    begin(count);
     for (int index = 0; index < count; index++) {
       if (index > 0 && index % Prefetcher.CHANGES_AT_ONCE == 0) {
         prefetcher.add(commit, count - index);
@@ -86,12 +83,21 @@ final class Editor {
     return null;
   }
 
+  /** Starts the step of a commit that has this many changes. */
+  void begin(int changeCount) {
+    remover.beginCommit(changeCount);
+    finder.meter.reset();
+    effect = 0;
+    store.beginStep();
+  }
+
   /** A hash of what the last commit did to the data, which no handle or layout enters. */
   long effect() {
     return Hashes.combine(effect, remover.changesLeft());
   }
 
-  private void applyChange(EncodedCommit commit) {
+  /** Applies the change that the commit is about to read. It may throw a {@link Refusal}. */
+  void applyChange(EncodedCommit commit) {
     int flags = commit.in.readByte();
     switch (flags & CommitCodec.KIND_MASK) {
       case CommitCodec.PUT -> put(commit, flags);

@@ -34,6 +34,10 @@ final class EncodedCommit {
 
   long deadlineMillis;
   boolean hasRetryKey;
+
+  /** Whether it has a guard by query or a Cypher change. */
+  boolean hasQueries;
+
   int writerFrom;
   int writerTo;
   long seq;
@@ -57,6 +61,9 @@ final class EncodedCommit {
   int changeCount;
   int changesAt;
   int guardsAt;
+
+  /** Where the trailer starts. */
+  int contentEnd;
 
   /** For each vertex: its handle, {@link Snapshot#NONE} if it is absent, or {@link #UNKNOWN}. */
   int[] handles = new int[0];
@@ -91,6 +98,7 @@ final class EncodedCommit {
     int flags = in.readByte();
     deadlineMillis = (flags & CommitCodec.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
     hasRetryKey = (flags & CommitCodec.HAS_RETRY_KEY) != 0;
+    hasQueries = (flags & CommitCodec.HAS_QUERIES) != 0;
     if (hasRetryKey) {
       writerFrom = in.skipSized();
       writerTo = in.at;
@@ -109,8 +117,8 @@ final class EncodedCommit {
       origin = in.longAt(end);
       numberAtOrigin = in.longAt(end + Long.BYTES);
     }
-    follows =
-        (flags & CommitCodec.HAS_FOLLOWS) != 0 ? in.longAt(end - Long.BYTES) : RetryKey.UNORDERED;
+    contentEnd = (flags & CommitCodec.HAS_FOLLOWS) != 0 ? end - Long.BYTES : end;
+    follows = contentEnd < end ? in.longAt(contentEnd) : RetryKey.UNORDERED;
   }
 
   /** Opens the body at {@code offset} of a block. The next one starts at {@link #guardsAt}. */

@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static dev.abreast.graph.Snapshot.NONE;
 import static dev.abreast.graph.apply.EncodedEdges.ANY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
@@ -65,6 +66,16 @@ final class Finder {
     }
     Edges.startIdentity(from, type, to, identity).write(commit.in.data, edge.keyAt, edge.keyEnd);
     int cell = cellOf(identity, 0);
+    return cell == 0 ? NO_EDGE : Edges.ofCell(cell);
+  }
+
+  /** The same for an edge that no commit spells out. */
+  long handle(int from, int type, int to, String key) {
+    if (key.isEmpty() && Edges.canPack(from, type, to)) {
+      return Edges.pack(from, type, to);
+    }
+    int cell =
+        cellOf(Edges.startIdentity(from, type, to, identity).writeSized(key.getBytes(UTF_8)), 0);
     return cell == 0 ? NO_EDGE : Edges.ofCell(cell);
   }
 

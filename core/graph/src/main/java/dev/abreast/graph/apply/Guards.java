@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class Guards {
   private final Store store;
   private final Finder finder;
+  private final Queries queries;
   private final Snapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
 
   /** How many more edges the commit's guards may compare with values. */
   private long comparisonsLeft;
 
-  Guards(Store store, Finder finder) {
+  Guards(Store store, Finder finder, Queries queries) {
+    this.queries = queries;
     this.store = store;
     this.finder = finder;
     this.data = finder.snapshot;
@@ -41,19 +43,26 @@ final class Guards {
     for (int index = 0, count = in.readVarint(); index < count; index++) {
       int flags = in.readByte();
       boolean mustExist = (flags & CommitCodec.MUST_EXIST) != 0;
+      boolean isByQuery = (flags & CommitCodec.BY_QUERY) != 0;
       String problem;
       try {
-        problem =
-            (flags & CommitCodec.OF_EDGES) != 0
-                ? checkEdges(commit, mustExist)
-                : checkVertex(commit, mustExist);
+        if (isByQuery) {
+          problem = queries.check(flags, in);
+        } else {
+          problem =
+              (flags & CommitCodec.OF_EDGES) != 0
+                  ? checkEdges(commit, mustExist)
+                  : checkVertex(commit, mustExist);
+        }
       } catch (Refusal refusal) {
         return refusal.at(index, revision);
       }
       if (problem != null) {
         return new Failure(ErrorCode.GUARD_FAILED, problem, index, revision, Failure.NONE);
       }
-      PropertyEditor.skip(in);
+      if (!isByQuery) {
+        PropertyEditor.skip(in);
+      }
     }
     return null;
   }

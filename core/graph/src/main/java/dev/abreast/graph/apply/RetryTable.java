@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Stamp;
 import dev.abreast.graph.layout.Entities;
@@ -19,6 +20,8 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Rows;
+import dev.abreast.protocol.StoredJson;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +50,8 @@ public final class RetryTable {
 
   // An outcome is five longs: the key's hash and the writer; the seq; the commit's hash, over the
   // low bits of the age; the revision, over the message's length; and either the time, or index and
-  // code. A failure's message follows.
+  // code. A failure's message follows. A success that returned rows is
+  // stored like a failure, with their JSON and its time for a message.
   private static final int KEY_AT = 0;
   private static final int SEQ_AT = 8;
   private static final int HASH_AND_AGE_AT = 16;
@@ -56,6 +60,8 @@ public final class RetryTable {
   private static final int MESSAGE_AT = 40;
   private static final long AGE_MASK = (1 << 17) - 1;
   private static final int LENGTH_BITS = 14;
+
+  private static final int RETURNED_ROWS = 1 << 16;
 
   private static final int FORGOTTEN_AT_ONCE = 128;
 
@@ -73,7 +79,8 @@ public final class RetryTable {
           ErrorCode.TOO_MANY_ROWS,
           ErrorCode.BAD_QUERY,
           ErrorCode.BAD_REQUEST,
-          ErrorCode.UNSUPPORTED);
+          ErrorCode.UNSUPPORTED,
+          ErrorCode.INTERNAL);
 
   public final WriterNames names;
   public final Entities writers;
@@ -153,7 +160,10 @@ public final class RetryTable {
     index.warm(KeyedHash.of(commit.writerGuess, commit.seq), pending);
   }
 
-  /** The answer that the commit's key gives it, or null: then {@link #remember} must follow. */
+  /**
+   * The answer that the commit's key gives it, or null: then {@link #remember} must follow, unless
+   * the outcome is transient.
+   */
   @Nullable Outcome lookUp(EncodedCommit commit, Limit limit) {
     currentWriter = names.activate(commit, limit.hasRoomForName());
     if (currentWriter == 0) {
@@ -210,9 +220,16 @@ public final class RetryTable {
     outcomes.append(commit.seq);
     outcomes.append((commit.contentHash & ~AGE_MASK) | (ageMillis & AGE_MASK));
     switch (outcome) {
-      case Committed(long revision, long timeMillis) -> {
-        outcomes.append(revision << LENGTH_BITS);
-        outcomes.append(timeMillis);
+      case Committed done when done.results().isEmpty() -> {
+        outcomes.append(done.revision() << LENGTH_BITS);
+        outcomes.append(done.timeMillis());
+      }
+      case Committed(long revision, long timeMillis, List<Rows> results) -> {
+        Bytes returned =
+            new Bytes().writeLong(timeMillis).writeSized(CommitCodec.encodeResults(results));
+        outcomes.append((revision << LENGTH_BITS) | returned.length);
+        outcomes.append(RETURNED_ROWS);
+        outcomes.append(returned.data, 0, returned.length);
       }
       case Failure failure -> {
         // A message is never empty.
@@ -251,6 +268,12 @@ public final class RetryTable {
     }
     Bytes text = new Bytes();
     outcomes.read(position + MESSAGE_AT, messageLength(position), text);
+    if (detail == RETURNED_ROWS) {
+      long timeMillis = text.seek(0).readLong();
+      int from = text.skipSized();
+      return new Committed(
+          revision, timeMillis, StoredJson.decodeResults(text.data, from, text.at));
+    }
     String message = new String(text.data, 0, text.length, UTF_8);
     return new Failure(CODES.get((int) detail), message, Node.high(detail), revision, Failure.NONE);
   }

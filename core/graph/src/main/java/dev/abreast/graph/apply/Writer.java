@@ -38,6 +38,7 @@ public final class Writer {
   private final Origins origins;
   private final Guards guards;
   private final Editor editor;
+  private final Queries queries;
   private final Prefetcher prefetcher;
   private final EncodedCommit[] window = new EncodedCommit[WINDOW];
   private final Bytes block = new Bytes();
@@ -63,9 +64,11 @@ public final class Writer {
     limit = new Limit(store, retries.names);
     origins = new Origins(store.registers.get(Register.ORIGINS));
     Finder finder = new Finder(store);
-    guards = new Guards(store, finder);
+
     prefetcher = new Prefetcher(store);
     editor = new Editor(store, finder, prefetcher);
+    queries = new Queries(store, finder, editor);
+    guards = new Guards(store, finder, queries);
     Arrays.setAll(window, _ -> new EncodedCommit());
   }
 
@@ -83,6 +86,7 @@ public final class Writer {
   public void saveRegisters() {
     if (store.level.atLeast(FeatureLevel.TWO)) {
       store.registers.set(Register.ORIGINS, origins.encode());
+      queries.saveRegisters();
     }
   }
 
@@ -175,7 +179,9 @@ public final class Writer {
     Outcome outcome = retries.lookUp(commit, limit);
     if (outcome == null) {
       outcome = decide(commit);
-      retries.remember(commit, outcome);
+      if (!(outcome instanceof Failure failure && failure.code().isTransient())) {
+        retries.remember(commit, outcome);
+      }
     }
     return outcome;
   }
@@ -186,8 +192,18 @@ public final class Writer {
           ErrorCode.EXPIRED,
           "the deadline was " + commit.deadlineMillis + ", and the time is " + clockMillis);
     }
+    if (!commit.hasQueries) {
+      Failure failure = guards.check(commit, revision);
+      return failure != null ? failure : record(commit);
+    }
+    queries.begin(commit, revision, clockMillis, retries.ageMillis());
     Failure failure = guards.check(commit, revision);
-    Outcome outcome = failure != null ? failure : change(commit, limit);
+    return queries.end(failure != null ? failure : queries.resolve(commit, this::record));
+  }
+
+  /** Applies plain changes, and adds them to the block. */
+  private Outcome record(EncodedCommit commit) {
+    Outcome outcome = change(commit, limit);
     if (outcome instanceof Committed) {
       block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
     }

@@ -6,8 +6,6 @@ import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,10 +52,7 @@ public final class Indexes {
   public PropertyIndex findOrStart(Name label, Name property, boolean isForRanges) {
     PropertyIndex index = find(label, property, isForRanges);
     if (index == null) {
-      if (count() == MAX_COUNT) {
-        throw new AbreastException(
-            ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
-      }
+
       index = new PropertyIndex(store, count(), label, property, isForRanges);
       byLabel.put(label, Stream.concat(of(label).stream(), Stream.of(index)).toList());
       byNumber.add(index);

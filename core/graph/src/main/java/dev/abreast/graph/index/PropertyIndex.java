@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * there before. Nobody reads it until the scan ends, so until then it keeps no history.
  */
 public final class PropertyIndex {
-  private static final int VERTICES_IN_SLICE = Scale.of(256, 3);
+  public static final int VERTICES_IN_SLICE = Scale.of(256, 3);
 
   /** The {@link #mark} of a value that is not filed. No key of a vertex is this. */
   private static final long UNFILED = Ranges.NOWHERE;
@@ -55,10 +55,14 @@ public final class PropertyIndex {
     return revision >= builtAtRevision;
   }
 
-  /** Scans some more, and returns whether the index is complete. */
-  public boolean buildSlice() {
-    StoreSnapshot newest = store.history.pinNewest();
-    if (answersAt(newest.revision())) {
+  /**
+   * Scans some more, and returns whether the index is complete.
+   *
+   * @param revision the writer's newest, which it may not have published yet
+   */
+  public boolean buildSlice(long revision) {
+    StoreSnapshot newest = StoreSnapshot.ofWriter(store);
+    if (answersAt(revision)) {
       return true;
     }
     Names.Entry known = store.labels.find(label);
@@ -75,7 +79,7 @@ public final class PropertyIndex {
       }
     }
     cells.keepHistory(true);
-    builtAtRevision = newest.revision();
+    builtAtRevision = revision;
     return true;
   }
 

@@ -65,6 +65,11 @@ public final class Names {
     /** The revision from which nothing has had the name, or 0 if that was at feature level 1. */
     private long unusedSince;
 
+    /** The exact {@link #count}, with the step that is running. Only the writer may ask. */
+    public long countWithStep() {
+      return count + countInStep;
+    }
+
     private Entry(String text, int number, int members) {
       this.name = Name.of(text);
       this.utf8 = text.getBytes(UTF_8);

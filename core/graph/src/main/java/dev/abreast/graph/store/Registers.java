@@ -24,7 +24,11 @@ public final class Registers {
     LIMIT,
 
     /** The newest commit that each node has passed on. It is current only in a checkpoint. */
-    ORIGINS
+    ORIGINS,
+    /** The steps that queries have taken beyond their share. It is current only in a checkpoint. */
+    QUERY_DEBT,
+    /** The property indexes that commits' queries use, and how far each has been paid for. */
+    QUERY_INDEXES
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -32,9 +32,26 @@ import java.util.stream.Stream;
  *
  * @param expectation the text of the step that says what happens
  * @param table the expected column names, and then the expected rows
+ * @param later the steps after that: the side effects, and any query that checks them
  */
 record Scenario(
-    String name, List<String> setup, Member member, String expectation, List<List<String>> table) {
+    String name,
+    List<String> setup,
+    Member member,
+    String expectation,
+    List<List<String>> table,
+    List<Step> later) {
+  Scenario(
+      String name,
+      List<String> setup,
+      Member member,
+      String expectation,
+      List<List<String>> table) {
+    this(name, setup, member, expectation, table, List.of());
+  }
+
+  /** A step, with its text in quotes or its table. */
+  record Step(String text, String quoted, List<List<String>> table) {}
 
   /** Every scenario in the TCK's jar, but for one that the TCK itself marks as ignored. */
   static List<Scenario> all() throws IOException, URISyntaxException {
@@ -72,12 +89,17 @@ record Scenario(
     }
     PickleStep outcome = steps.next();
     String name = file.getFileName() + " " + pickle.getName();
+    List<Step> later = new ArrayList<>();
+    steps.forEachRemaining(each ->
+        later.add(
+            new Step(
+                each.getText(), each.getText().endsWith("query:") ? text(each) : "", table(each))));
     return new Scenario(
-        name, setup, new Member(text(step), parameters), outcome.getText(), table(outcome));
+        name, setup, new Member(text(step), parameters), outcome.getText(), table(outcome), later);
   }
 
   Scenario withQuery(String query) {
-    return new Scenario(name, setup, new Member(query, member.params()), expectation, table);
+    return new Scenario(name, setup, new Member(query, member.params()), expectation, table, later);
   }
 
   boolean expectsError() {
@@ -93,6 +115,10 @@ record Scenario(
     }
     assertThat(result).isInstanceOf(Rows.class);
     Rows rows = (Rows) result;
+    if (table.isEmpty()) {
+      assertThat(rows.rows()).isEmpty();
+      return;
+    }
     assertThat(rows.columns()).isEqualTo(table.getFirst());
     boolean sortsLists = expectation.contains("ignoring element order");
     List<List<Object>> actual = cells(rows.rows(), Notation::of, sortsLists);

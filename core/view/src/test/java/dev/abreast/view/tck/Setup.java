@@ -68,7 +68,7 @@ final class Setup {
   }
 
   static boolean isMadeUp(Object id) {
-    return id instanceof String text && text.startsWith(MADE_UP);
+    return id instanceof String text && (text.startsWith(MADE_UP) || text.matches("#\\d+\\.\\d+"));
   }
 
   /** The changes in a few commits, so that a view sees the graph grow. */

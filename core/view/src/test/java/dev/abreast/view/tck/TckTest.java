@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** Runs every scenario of the openCypher TCK. The counts here are those in docs/queries.md. */
 final class TckTest {
   private static final String PASSED = "passed";
-  private static final Pattern WRITES = Pattern.compile("\\b(CREATE|MERGE|SET|REMOVE|DELETE)\\b");
+  static final Pattern WRITES = Pattern.compile("\\b(CREATE|MERGE|SET|REMOVE|DELETE)\\b");
   private static final Pattern UNBOUNDED =
       Pattern.compile("(\\[[\\w:|]*\\*)(?:(\\d*)\\.\\.)?(?=\\s*[\\]{])");
 

@@ -1,6 +1,7 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
@@ -91,8 +92,14 @@ final class MessageReader {
 
   private Outcome outcome() {
     return flag()
-        ? new Committed(number(), number())
+        ? committed(number(), number())
         : new Failure(ErrorCode.valueOf(text()), text(), integer(), number(), number());
+  }
+
+  private Committed committed(long revision, long timeMillis) {
+    return revision >= 0
+        ? new Committed(revision, timeMillis)
+        : new Committed(-revision, timeMillis, CommitCodec.decodeResults(bytes()));
   }
 
   private Summary summary() {

@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Failure;
@@ -90,7 +91,14 @@ final class MessageWriter {
 
   private void outcome(Outcome outcome) {
     switch (outcome) {
-      case Committed done -> flag(true).number(done.revision()).number(done.timeMillis());
+      case Committed done when done.results().isEmpty() ->
+          flag(true).number(done.revision()).number(done.timeMillis());
+      // No revision is negative. Release 0.2.0 never meets this, as it can't send a Cypher change.
+      case Committed done ->
+          flag(true)
+              .number(-done.revision())
+              .number(done.timeMillis())
+              .bytes(CommitCodec.encodeResults(done.results()));
       case Failure failure -> {
         flag(false).text(failure.code().name()).text(failure.message());
         number(failure.index()).number(failure.revision()).number(failure.retryAfterMillis());

@@ -62,6 +62,7 @@ final class Ledger {
           leave(item(delete.vertex()), revision);
           item(delete.vertex()).amount.set(revision, Versions.ABSENT);
         }
+        case Change.Cypher _ -> throw new IllegalArgumentException("the load sends no Cypher");
         case Change.Unlink unlink -> leave(item(requireNonNull(unlink.edges().from())), revision);
         case Change.Link link -> join(item(link.edge().from()), item(link.edge().to()), revision);
       }
@@ -88,7 +89,7 @@ final class Ledger {
               .allMatch(value -> became(item(put.vertex()).amount, (Long) value, revision));
       case Change.Link link ->
           item(link.edge().from()).team.at(revision) == item(link.edge().to()).number;
-      case Change.Delete _, Change.Unlink _ -> true;
+      case Change.Delete _, Change.Unlink _, Change.Cypher _ -> true;
     };
   }
 

@@ -124,7 +124,7 @@ final class PretendCluster {
     }
     var applied = new Commit(has(Bug.IGNORES_GUARDS) ? List.of() : body.guards(), changes);
     Outcome outcome = store.apply(millis, applied);
-    if (!(outcome instanceof Committed(long revision, long timeMillis))) {
+    if (!(outcome instanceof Committed(long revision, long timeMillis, var _))) {
       if (has(Bug.SPENDS_A_REVISION_ON_A_REFUSAL)) {
         store.apply(millis, Commit.of());
       }

@@ -1,0 +1,42 @@
+package dev.abreast.cypher.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A clause that changes the graph, once for each row. */
+public sealed interface Write {
+  /** Makes each element in turn, and binds its variable. */
+  record Create(List<Element> elements) implements Write {}
+
+  /** Extends the row by each match of the pattern, or makes all of it if there is none. */
+  record Merge(Clause.Match match, Create create, Assign onCreate, Assign onMatch)
+      implements Write {}
+
+  /** SET, or REMOVE, which sets null. */
+  record Assign(List<Assignment> assignments) implements Write {}
+
+  /** Deletes the vertices, edges and paths of all rows, edges first. */
+  record Delete(List<Expr> targets, boolean detach) implements Write {}
+
+  /** A new part of a pattern. */
+  sealed interface Element {
+    Expr.Variable variable();
+
+    /** A map. */
+    Expr properties();
+  }
+
+  record NewVertex(Expr.Variable variable, String label, Expr properties) implements Element {}
+
+  record NewEdge(
+      Expr.Variable variable, Expr.Variable from, String type, Expr.Variable to, Expr properties)
+      implements Element {}
+
+  /**
+   * Writes to a vertex or an edge. A null subject is skipped.
+   *
+   * @param name the property; or null if the value is a map of them
+   * @param replaces whether all other properties go
+   */
+  record Assignment(Expr subject, @Nullable Expr name, Expr value, boolean replaces) {}
+}

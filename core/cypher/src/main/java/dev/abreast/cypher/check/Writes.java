@@ -1,0 +1,295 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Clause.Binding;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.Write;
+import dev.abreast.cypher.grammar.CypherParser.ActionContext;
+import dev.abreast.cypher.grammar.CypherParser.AssignmentContext;
+import dev.abreast.cypher.grammar.CypherParser.DeleteContext;
+import dev.abreast.cypher.grammar.CypherParser.DetailContext;
+import dev.abreast.cypher.grammar.CypherParser.EntryContext;
+import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
+import dev.abreast.cypher.grammar.CypherParser.FillerContext;
+import dev.abreast.cypher.grammar.CypherParser.LabelsContext;
+import dev.abreast.cypher.grammar.CypherParser.MapContext;
+import dev.abreast.cypher.grammar.CypherParser.MergeActionContext;
+import dev.abreast.cypher.grammar.CypherParser.MergeContext;
+import dev.abreast.cypher.grammar.CypherParser.PathContext;
+import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
+import dev.abreast.cypher.grammar.CypherParser.SetContext;
+import dev.abreast.cypher.grammar.CypherParser.SignedContext;
+import dev.abreast.cypher.grammar.CypherParser.VariableContext;
+import dev.abreast.cypher.grammar.CypherParser.WhereContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one CREATE, MERGE, SET, REMOVE or DELETE. */
+final class Writes {
+  /** What names mean after it. */
+  Scope scope;
+
+  /** The vertices and edges that it binds. */
+  final List<Variable> added = new ArrayList<>();
+
+  /** Its named paths, which a clause after it must bind. */
+  final List<Binding> paths = new ArrayList<>();
+
+  private final Checker checker;
+  private final List<Write.Element> elements = new ArrayList<>();
+  private final Map<Variable, Node> nodes = new LinkedHashMap<>();
+  private final List<Hop> hops = new ArrayList<>();
+  private boolean isMerge;
+
+  /** The first new vertex that lacks a label. Faults of the Cypher itself are told first. */
+  private @Nullable FillerContext unlabelled;
+
+  Writes(Checker checker, Scope scope) {
+    this.checker = checker;
+    this.scope = scope;
+  }
+
+  Write write(ActionContext syntax) {
+    Write write;
+    if (syntax.create() != null) {
+      syntax.create().pattern().path().forEach(this::addPath);
+      write = new Write.Create(List.copyOf(elements));
+    } else if (syntax.merge() != null) {
+      write = merge(syntax.merge());
+    } else if (syntax.set() != null) {
+      write = assign(List.of(syntax.set()));
+    } else if (syntax.remove() != null) {
+      write = new Write.Assign(syntax.remove().signed().stream().map(this::removal).toList());
+    } else {
+      DeleteContext delete = syntax.delete();
+      write =
+          new Write.Delete(
+              delete.expression().stream().map(this::deleted).toList(), delete.DETACH() != null);
+    }
+    if (unlabelled != null) {
+      throw Position.of(unlabelled)
+          .unsupported("a new vertex needs a label, as in (t:Truck {id: 17})");
+    }
+    for (Binding path : paths) {
+      scope = scope.with(path.variable().name(), path.variable());
+    }
+    return write;
+  }
+
+  private Write merge(MergeContext syntax) {
+    isMerge = true;
+    addPath(syntax.path());
+    List<Expr> conditions = new ArrayList<>();
+    for (Write.Element element : elements) {
+      Expr.MapOf map = (Expr.MapOf) element.properties();
+      for (int i = 0; i < map.keys().size(); i++) {
+        Expr property = new Expr.Property(element.variable(), map.keys().get(i));
+        conditions.add(new Expr.Binary(BinaryOperator.EQUAL, property, map.values().get(i)));
+      }
+    }
+    return new Write.Merge(
+        new Clause.Match(
+            checker.stage(syntax),
+            List.copyOf(nodes.values()),
+            List.copyOf(hops),
+            List.copyOf(conditions)),
+        new Write.Create(List.copyOf(elements)),
+        assign(
+            syntax.mergeAction().stream()
+                .filter(on -> on.CREATE() != null)
+                .map(MergeActionContext::set)
+                .toList()),
+        assign(
+            syntax.mergeAction().stream()
+                .filter(on -> on.MATCH() != null)
+                .map(MergeActionContext::set)
+                .toList()));
+  }
+
+  private void addPath(PathContext syntax) {
+    Variable start = vertex(syntax.node(0).filler(), syntax.relationship().isEmpty());
+    Variable left = start;
+    List<Expr> edges = new ArrayList<>();
+    for (int i = 0; i < syntax.relationship().size(); i++) {
+      Variable right = vertex(syntax.node(i + 1).filler(), false);
+      edges.add(edge(left, syntax.relationship(i), right));
+      left = right;
+    }
+    if (syntax.variable() != null) {
+      String name = Literals.name(syntax.variable());
+      Variable path = checker.variable(name, Types.PATH, syntax);
+      if (scope.find(name) != null
+          || paths.stream().anyMatch(other -> other.variable().name().equals(name))) {
+        throw Position.of(syntax).bad(Literals.quote(name) + " is already defined");
+      }
+      paths.add(
+          new Binding(
+              path,
+              new Expr.Call(
+                  ScalarFunction.PATH_OF, List.of(start, new Expr.ListOf(List.copyOf(edges))))));
+    }
+  }
+
+  private Variable vertex(FillerContext syntax, boolean standsAlone) {
+    Variable known =
+        syntax.variable() == null ? null : scope.find(Literals.name(syntax.variable()));
+    if (known != null) {
+      if (standsAlone || syntax.getChildCount() > 1) {
+        throw Position.of(syntax)
+            .bad(
+                Literals.quote(syntax.variable().getText())
+                    + " is already defined; change it with SET");
+      }
+      checker.typing.expect(known, Types.VERTEX, "the end of an edge", syntax);
+      nodes.putIfAbsent(known, new Node(known, true, null));
+      return known;
+    }
+    String label = "";
+    if (syntax.labels() == null) {
+      unlabelled = unlabelled == null ? syntax : unlabelled;
+    } else if (syntax.labels().anyLabel().size() > 1) {
+      throw Position.of(syntax)
+          .unsupported("a vertex has one label; keep the others in a property");
+    } else {
+      label = onlyName(syntax.labels(), "a new vertex needs exactly one label");
+    }
+    Expr properties = properties(syntax.map(), syntax.PARAMETER(), syntax.where());
+    Variable vertex = declare(syntax.variable(), Types.VERTEX, syntax);
+    nodes.put(vertex, new Node(vertex, false, label));
+    elements.add(new Write.NewVertex(vertex, label, properties));
+    return vertex;
+  }
+
+  private Variable edge(Variable left, RelationshipContext syntax, Variable right) {
+    DetailContext detail = syntax.detail();
+    if (detail == null || detail.labels() == null) {
+      throw Position.of(syntax).bad("a new edge needs a type, as in -[:ON]->");
+    }
+    if (detail.length() != null || syntax.repeat() != null) {
+      throw Position.of(syntax).bad("a new edge cannot have a length");
+    }
+    boolean isDirected = (syntax.LT() == null) != (syntax.GT() == null);
+    if (!isDirected && (!isMerge || syntax.LT() != null)) {
+      throw Position.of(syntax).bad("a new edge needs one direction");
+    }
+    if (hops.size() == QueryLimits.EDGES && isMerge) {
+      throw Position.of(syntax).tooMany(QueryLimits.EDGES, "edges in its patterns");
+    }
+    String type = onlyName(detail.labels(), "a new edge needs exactly one type");
+    Expr properties = properties(detail.map(), detail.PARAMETER(), detail.where());
+    Variable edge = declare(detail.variable(), Types.EDGE, syntax);
+    Variable from = syntax.LT() == null ? left : right;
+    Variable to = syntax.LT() == null ? right : left;
+    hops.add(
+        new Hop(
+            from,
+            edge,
+            to,
+            false,
+            List.of(type),
+            isDirected ? Hop.Direction.LEFT_TO_RIGHT : Hop.Direction.EITHER,
+            null));
+    elements.add(new Write.NewEdge(edge, from, type, to, properties));
+    return edge;
+  }
+
+  private static String onlyName(LabelsContext syntax, String otherwise) {
+    List<String> names = Labels.alternatives(syntax);
+    if (names.size() != 1) {
+      throw Position.of(syntax).bad(otherwise);
+    }
+    return names.getFirst();
+  }
+
+  private Variable declare(@Nullable VariableContext name, Types types, ParserRuleContext at) {
+    Variable variable = checker.variable(name == null ? null : Literals.name(name), types, at);
+    scope = name == null ? scope : scope.declare(variable.name(), variable, name);
+    added.add(variable);
+    return variable;
+  }
+
+  private Expr properties(
+      @Nullable MapContext map, @Nullable TerminalNode parameter, @Nullable WhereContext where) {
+    if (where != null) {
+      throw Position.of(where).bad("a pattern that is written cannot have a WHERE");
+    }
+    if (parameter != null) {
+      Position position = Position.of(parameter.getSymbol());
+      if (isMerge) {
+        throw position.bad("MERGE needs its properties spelled out; write {name: $map.name}");
+      }
+      return checker.parameters.named(Literals.name(parameter.getText().substring(1)), position);
+    }
+    Map<String, Expr> entries = new LinkedHashMap<>();
+    for (EntryContext entry : map == null ? List.<EntryContext>of() : map.entry()) {
+      entries.put(
+          Literals.name(entry.name()), checker.expressions.value(entry.expression(), scope));
+    }
+    return new Expr.MapOf(List.copyOf(entries.keySet()), List.copyOf(entries.values()));
+  }
+
+  private Write.Assign assign(List<SetContext> sets) {
+    return new Write.Assign(
+        sets.stream().flatMap(set -> set.assignment().stream()).map(this::assignment).toList());
+  }
+
+  private Write.Assignment assignment(AssignmentContext syntax) {
+    Expr target = target(syntax.signed());
+    if (syntax.expression() == null) {
+      throw Position.of(syntax).bad("SET needs a value, as in SET t.status = 'busy'");
+    }
+    Expr value = checker.expressions.value(syntax.expression(), scope);
+    if (target instanceof Variable) {
+      checker.typing.expect(target, Types.ENTITY, "SET", syntax);
+      checker.typing.expect(value, Types.KEYED, "setting all properties", syntax.expression());
+      return new Write.Assignment(target, null, value, syntax.PLUS() == null);
+    }
+    if (syntax.PLUS() != null) {
+      throw Position.of(syntax).bad("+= adds a map to a vertex or an edge; write n.x = n.x + 1");
+    }
+    return ofProperty(target, value, syntax.signed());
+  }
+
+  private Write.Assignment removal(SignedContext syntax) {
+    return ofProperty(target(syntax), new Expr.Literal(null), syntax);
+  }
+
+  private Expr target(SignedContext syntax) {
+    if (syntax.labels() != null) {
+      throw Position.of(syntax)
+          .unsupported("a vertex's label never changes; keep its state in a property");
+    }
+    return checker.expressions.signed(syntax, scope);
+  }
+
+  private Write.Assignment ofProperty(Expr target, Expr value, SignedContext syntax) {
+    List<Expr> parts =
+        switch (target) {
+          case Expr.Property(var subject, var name) -> List.of(subject, new Expr.Literal(name));
+          case Expr.Call(var function, var arguments) when function == ScalarFunction.INDEX ->
+              arguments;
+          default -> throw Position.of(syntax).bad("expected a property, such as t.status");
+        };
+    checker.typing.expect(parts.getFirst(), Types.ENTITY, "writing a property", syntax);
+    return new Write.Assignment(parts.getFirst(), parts.getLast(), value, false);
+  }
+
+  private Expr deleted(ExpressionContext syntax) {
+    return checker.typing.expect(
+        checker.expressions.value(syntax, scope), Types.ENTITY.or(Types.PATH), "DELETE", syntax);
+  }
+}

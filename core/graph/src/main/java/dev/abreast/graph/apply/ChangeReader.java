@@ -1,0 +1,65 @@
+package dev.abreast.graph.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Update;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the plain changes of an {@link EncodedCommit} back. */
+final class ChangeReader {
+  private ChangeReader() {}
+
+  /** The change that the commit is about to read. */
+  static Change next(EncodedCommit commit) {
+    int flags = commit.in.readByte();
+    return switch (flags & CommitCodec.KIND_MASK) {
+      case CommitCodec.PUT ->
+          new Change.Put(commit.vertexId(commit.in.readVarint()), update(commit, flags));
+      case CommitCodec.DELETE -> new Change.Delete(commit.vertexId(commit.in.readVarint()));
+      case CommitCodec.LINK -> {
+        EdgePattern edge = edges(commit);
+        yield new Change.Link(
+            new EdgeId(
+                requireNonNull(edge.from()),
+                edge.type(),
+                requireNonNull(edge.to()),
+                requireNonNull(edge.key())),
+            update(commit, flags));
+      }
+      default -> new Change.Unlink(edges(commit));
+    };
+  }
+
+  private static EdgePattern edges(EncodedCommit commit) {
+    EncodedEdges edges = new EncodedEdges();
+    edges.read(commit.in);
+    return new EdgePattern(
+        edges.from == EncodedEdges.ANY ? null : commit.vertexId(edges.from),
+        commit.name(edges.type),
+        edges.to == EncodedEdges.ANY ? null : commit.vertexId(edges.to),
+        edges.keyAt == EncodedEdges.ANY ? null : edges.key(commit));
+  }
+
+  private static Update update(EncodedCommit commit, int flags) {
+    Map<String, @Nullable Object> set = new HashMap<>();
+    Map<String, Number> add = new HashMap<>();
+    for (int count = commit.in.readVarint(); count > 0; count--) {
+      int place = commit.in.readVarint();
+      int tag = commit.in.readByte();
+      if ((place & 1) != 0) {
+        add.put(commit.name(place >>> 1), (Number) Values.read(tag, commit.in));
+      } else {
+        set.put(commit.name(place >>> 1), tag == Values.NULL ? null : Values.read(tag, commit.in));
+      }
+    }
+    return new Update(
+        set, add, (flags & CommitCodec.REPLACE) != 0, (flags & CommitCodec.IF_EXISTS) != 0);
+  }
+}

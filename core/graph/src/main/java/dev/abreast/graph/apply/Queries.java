@@ -1,0 +1,252 @@
+package dev.abreast.graph.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Registers.Register;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.Rows;
+import dev.abreast.protocol.StoredJson;
+import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Transaction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the queries of one commit after another. Cypher changes are rehearsed in a step that is then
+ * undone, and the plain changes that they made are applied as one ordinary commit. That is what the
+ * block holds, so a replica runs no query.
+ */
+final class Queries {
+  /** A commit that brings much data may take more steps, as a plain one of its size takes time. */
+  private static final int STEPS_PER_BYTE = 4;
+
+  private static final int MOST_STEPS_FOR_BYTES = 2_000_000;
+  private static final int PARAMETER_BYTES_PER_STEP = 8;
+  private static final Commit NO_MORE = Commit.of();
+
+  private record Statement(int changesBefore, Member member) {}
+
+  private final Store store;
+  private final Editor editor;
+  private final QueryShare share;
+  private final QueryIndexes indexes;
+  private final QueryData data;
+  private final CommitCodec oneChange = new CommitCodec();
+  private final EncodedCommit encoded = new EncodedCommit();
+
+  private long revision;
+  private long mostSteps;
+  private boolean isHeldBack;
+  private Budget budget = new Budget(0);
+  private @Nullable Transaction transaction;
+
+  /** The plain changes so far, and for each the index of the commit's change that made it. */
+  private List<Change> resolved = new ArrayList<>();
+
+  private IntList sources = new IntArrayList();
+
+  /** The index of the commit's change that is running. */
+  private int index;
+
+  Queries(Store store, Finder finder, Editor editor) {
+    this.store = store;
+    this.editor = editor;
+    share = new QueryShare(store.registers.get(Register.QUERY_DEBT));
+    indexes = new QueryIndexes(store, share);
+    data = new QueryData(store, finder, indexes, this::rehearse);
+  }
+
+  void saveRegisters() {
+    store.registers.set(Register.QUERY_DEBT, share.encode());
+  }
+
+  /** Starts on a commit that comes after revision {@code newest}. */
+  void begin(EncodedCommit commit, long newest, long clockMillis, long ageMillis) {
+    revision = newest;
+    share.age(ageMillis);
+    isHeldBack = share.isUsedUp();
+    // The trailer is left out, since it may differ from one attempt to the next.
+    long bytes = (long) commit.contentEnd - commit.sizeAt;
+    mostSteps =
+        Limits.QUERY_STEPS_IN_COMMIT + Math.min(bytes * STEPS_PER_BYTE, MOST_STEPS_FOR_BYTES);
+    budget = new Budget(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
+    transaction = new Transaction(data, budget, newest + 1, clockMillis);
+  }
+
+  /** Ends the commit, and returns its outcome. One that must wait says for how long. */
+  Outcome end(Outcome outcome) {
+    share.spend(budget.spent());
+    transaction = null;
+    return outcome instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED
+        ? new Failure(failure.code(), failure.message()).retryAfter(share.waitMillis())
+        : outcome;
+  }
+
+  /**
+   * Reads a guard, and says why it doesn't hold, or returns null.
+   *
+   * @throws Refusal if there is no telling
+   */
+  @Nullable String check(int flags, Bytes in) {
+    return this.<@Nullable String>refusing(() -> {
+      Member query = read(in, false);
+      Guard.ByQuery guard;
+      if ((flags & CommitCodec.UNCHANGED) != 0) {
+        guard = new Guard.Unchanged(in.readString(), query, in.readLong());
+      } else {
+        guard =
+            (flags & CommitCodec.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
+      }
+      return requireNonNull(transaction).check(guard);
+    });
+  }
+
+  /** Has {@code apply} apply what the changes come to. The commit has just read its last guard. */
+  Outcome resolve(EncodedCommit commit, Function<EncodedCommit, Outcome> apply) {
+    int count = commit.in.readVarint();
+    if (count == 0) {
+      return apply.apply(commit);
+    }
+    try {
+      List<Statement> statements = new ArrayList<>();
+      while (statements.size() < count) {
+        int changesBefore = commit.in.readVarint();
+        index = changesBefore + statements.size();
+        statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true))));
+      }
+      List<Rows> results = refusing(() -> run(commit, statements));
+      encoded.open(
+          refusing(() -> CommitCodec.encode(new Commit(List.of(), resolved))), store.level);
+      return switch (apply.apply(encoded)) {
+        case Committed done -> new Committed(done.revision(), done.timeMillis(), results);
+        case Failure failure when failure.index() == Failure.NONE -> failure;
+        case Failure failure ->
+            new Refusal(failure.code(), failure.message())
+                .at(sources.getInt(failure.index()), revision);
+      };
+    } catch (Refusal refusal) {
+      return refusal.at(index, revision);
+    } finally {
+      resolved = new ArrayList<>();
+      sources = new IntArrayList();
+    }
+  }
+
+  private Member read(Bytes in, boolean mayWrite) {
+    String text = in.readString();
+    int from = in.skipSized();
+    budget.charge((in.at - from) / PARAMETER_BYTES_PER_STEP);
+    Member member = new Member(text, StoredJson.decodeParameters(in.data, from, in.at));
+    requireNonNull(transaction)
+        .prepare(
+            member,
+            mayWrite,
+            wanted ->
+                indexes.prepare(
+                    wanted, data.name(wanted.label()), data.name(wanted.property()), revision));
+    return member;
+  }
+
+  /** Rehearses the commit up to its last statement, and returns what those returned. */
+  private List<Rows> run(EncodedCommit commit, List<Statement> statements) {
+    Transaction running = requireNonNull(transaction);
+    List<Rows> results = new ArrayList<>();
+    commit.in.seek(commit.changesAt);
+    editor.begin(commit.changeCount);
+    try {
+      index = 0;
+      for (Statement statement : statements) {
+        for (; index - results.size() < statement.changesBefore(); index++) {
+          running.apply(ChangeReader.next(commit));
+        }
+        results.add(running.run(statement.member()));
+        index++;
+      }
+    } finally {
+      store.undoStep();
+    }
+    int last = index - 1;
+    for (; index - results.size() < commit.changeCount; index++) {
+      note(ChangeReader.next(commit));
+    }
+    index = last;
+    if (results.stream().allMatch(rows -> rows.columns().isEmpty())) {
+      return List.of();
+    }
+    if (CommitCodec.encodeResults(results).length > Limits.RESULT_BYTES_IN_COMMIT) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "a commit returns at most "
+              + Limits.RESULT_BYTES_IN_COMMIT
+              + " bytes; return less, and read the rest at its revision");
+    }
+    return results;
+  }
+
+  /** Applies one change within the rehearsal, and returns its size. */
+  private int rehearse(Change change) {
+    byte[] bytes;
+    try {
+      oneChange.reset();
+      oneChange.add(change);
+      bytes = oneChange.finish(NO_MORE);
+    } catch (AbreastException refused) {
+      throw new Refusal(
+          refused.code() == ErrorCode.BAD_REQUEST ? ErrorCode.BAD_VALUE : refused.code(),
+          refused.failure().message());
+    }
+    encoded.open(bytes, store.level);
+    editor.applyChange(encoded);
+    note(change);
+    return bytes.length;
+  }
+
+  private void note(Change change) {
+    resolved.add(change);
+    sources.add(index);
+  }
+
+  /** Turns whatever stops a query into a {@link Refusal}. */
+  private <T extends @Nullable Object> T refusing(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (Refusal refusal) {
+      throw refusal;
+    } catch (Budget.Exhausted _) {
+      throw isHeldBack
+          ? new Refusal(
+              ErrorCode.OVERLOADED,
+              "long queries have had their share of the log's time; nothing was applied")
+          : new Refusal(
+              ErrorCode.TOO_EXPENSIVE,
+              "the queries of this commit take more than "
+                  + mostSteps
+                  + " steps; start each pattern from an id or a selective property, or use several commits");
+    } catch (AbreastException refused) {
+      throw new Refusal(refused.code(), refused.failure().message());
+    } catch (RuntimeException bug) {
+      // Every voter meets it alike, so halting would let one query stop the cluster. The JVM may
+      // drop
+      // a hot exception's message, so only its class is told.
+      throw new Refusal(
+          ErrorCode.INTERNAL, "the query met a fault in Abreast: " + bug.getClass().getName());
+    }
+  }
+}

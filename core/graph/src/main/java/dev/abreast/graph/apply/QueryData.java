@@ -1,0 +1,187 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.Change;
+import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The writer's newest data, as the queries of a commit read and change them. */
+final class QueryData implements Data {
+  private static final int MAX_NAMES = 4096;
+
+  private static final Name NO_NAME = Name.of("?".repeat(Limits.NAME_BYTES + 1));
+
+  private final Store store;
+  private final Finder finder;
+  private final Snapshot data;
+  private final QueryIndexes indexes;
+  private final ToIntFunction<Change> changes;
+  private final Cursor cursor = new Cursor();
+  private final Map<String, Name> names = new HashMap<>();
+
+  QueryData(Store store, Finder finder, QueryIndexes indexes, ToIntFunction<Change> changes) {
+    this.store = store;
+    this.finder = finder;
+    this.data = finder.snapshot;
+    this.indexes = indexes;
+    this.changes = changes;
+  }
+
+  /** Text that no stored name can have gets one that none has. */
+  Name name(String text) {
+    if (names.size() == MAX_NAMES) {
+      names.clear();
+    }
+    return text.length() > Limits.NAME_BYTES || !Values.isWellFormed(text)
+        ? NO_NAME
+        : names.computeIfAbsent(text, Name::of);
+  }
+
+  @Override
+  public @Nullable Vertex find(VertexId id) {
+    int vertex = data.findVertex(name(id.label()), id.id());
+    return vertex == Snapshot.NONE ? null : new Vertex(vertex, id);
+  }
+
+  @Override
+  public @Nullable List<Vertex> vertices(@Nullable String label, long most) {
+    List<Name> labels = new ArrayList<>();
+    long count = 0;
+    for (int i = 0; i < (label == null ? store.labels.size() : 1); i++) {
+      Names.Entry known = label == null ? store.labels.get(i) : store.labels.find(name(label));
+      if (known != null && known.countWithStep() > 0) {
+        labels.add(known.name);
+        count += known.countWithStep();
+      }
+    }
+    if (count > most) {
+      return null;
+    }
+    List<Vertex> vertices = new ArrayList<>();
+    for (Name each : labels) {
+      for (data.vertices(each, cursor).prefetchVertices(); cursor.next(); ) {
+        vertices.add(vertex(cursor.vertex()));
+      }
+    }
+    return vertices;
+  }
+
+  @Override
+  public boolean has(Index index) {
+    return indexes.isReady(index);
+  }
+
+  @Override
+  public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
+    IntList handles = new IntArrayList();
+    for (data.verticesWith(name(index.label()), name(index.property()), value, cursor);
+        cursor.next(); ) {
+      if (handles.size() == most) {
+        return null;
+      }
+      handles.add(cursor.vertex());
+    }
+    return handles.intStream().mapToObj(this::vertex).toList();
+  }
+
+  @Override
+  public @Nullable List<Edge> edges(
+      Vertex vertex, @Nullable String type, boolean outgoing, long most) {
+    Direction direction = outgoing ? Direction.OUT : Direction.IN;
+    data.edges(visit(vertex), type == null ? null : name(type), direction, cursor);
+    return listEdges(vertex, type, outgoing, most);
+  }
+
+  @Override
+  public @Nullable List<Edge> edgesBetween(
+      Vertex from, @Nullable String type, Vertex to, long most) {
+    data.edgesBetween(visit(from), type == null ? null : name(type), to.handle(), cursor);
+    return listEdges(from, type, true, most);
+  }
+
+  /** The handles come first, so that a list that is too long is found out cheaply. */
+  private @Nullable List<Edge> listEdges(
+      Vertex near, @Nullable String type, boolean outgoing, long most) {
+    LongList handles = new LongArrayList();
+    while (cursor.next()) {
+      if (handles.size() == most) {
+        return null;
+      }
+      handles.add(cursor.edge());
+    }
+    List<Edge> edges = new ArrayList<>(handles.size());
+    for (int i = 0; i < handles.size(); i++) {
+      long edge = handles.getLong(i);
+      Vertex from = outgoing ? near : vertex(data.from(edge));
+      Vertex to = outgoing ? vertex(data.to(edge)) : near;
+      String typeName = type == null ? data.type(edge).text() : type;
+      edges.add(new Edge(edge, new EdgeId(from.id(), typeName, to.id(), data.key(edge)), from, to));
+    }
+    return edges;
+  }
+
+  @Override
+  public @Nullable Edge find(Vertex from, String type, Vertex to, String key) {
+    Names.Entry known = store.types.find(name(type));
+    long edge =
+        known == null ? Finder.NO_EDGE : finder.handle(visit(from), known.number, to.handle(), key);
+    return edge == Finder.NO_EDGE || !data.hasEdge(edge)
+        ? null
+        : new Edge(edge, new EdgeId(from.id(), type, to.id(), key), from, to);
+  }
+
+  @Override
+  public @Nullable Object property(Entity entity, String name) {
+    return entity instanceof Vertex vertex
+        ? data.vertexProperty(visit(vertex), name(name))
+        : data.edgeProperty(visit((Edge) entity), name(name));
+  }
+
+  @Override
+  public Map<String, Object> properties(Entity entity) {
+    return entity instanceof Vertex vertex
+        ? data.vertexProperties(visit(vertex))
+        : data.edgeProperties(visit((Edge) entity));
+  }
+
+  @Override
+  public int apply(Change change) {
+    return changes.applyAsInt(change);
+  }
+
+  private Vertex vertex(int handle) {
+    finder.meter.visit(handle);
+    return new Vertex(handle, data.vertexId(handle));
+  }
+
+  private int visit(Vertex vertex) {
+    finder.meter.visit(vertex.handle());
+    return vertex.handle();
+  }
+
+  private long visit(Edge edge) {
+    visit(edge.from());
+    return edge.handle();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.abreast.graph.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.Name;
+import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.store.Registers.Register;
+import dev.abreast.graph.store.Store;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
+import dev.abreast.transaction.Data.Index;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The property indexes that the queries of commits may use. An index belongs to one node, but this
+ * list is replicated, and it alone decides what a query costs. Each entry is paid for in slices,
+ * from the {@link QueryShare}, while every voter builds as much. A voter that has restarted since
+ * builds the index again when it is next needed.
+ */
+final class QueryIndexes {
+  /** A label with no more vertices than this is scanned. */
+  private static final int FEW_VERTICES = Scale.of(64, 2);
+
+  private static final int MAX_COUNT = 256;
+  private static final int VERTICES_AT_ONCE = Scale.of(200_000, 20);
+  private static final int STEPS_PER_VERTEX = 2;
+  private static final long READY = Integer.MAX_VALUE;
+
+  private final Store store;
+  private final QueryShare share;
+
+  /** For each index: how many vertices have been paid for, or {@link #READY}. */
+  private final Map<Index, Long> paid = new LinkedHashMap<>();
+
+  QueryIndexes(Store store, QueryShare share) {
+    this.store = store;
+    this.share = share;
+    for (Bytes in = new Bytes(0).wrap(store.registers.get(Register.QUERY_INDEXES));
+        in.hasMore(); ) {
+      paid.put(new Index(in.readString(), in.readString()), in.readVarlong());
+    }
+  }
+
+  boolean isReady(Index index) {
+    return paid.getOrDefault(index, 0L) == READY;
+  }
+
+  /**
+   * Makes an index ready if it is worth having. No step may be open.
+   *
+   * @throws Refusal {@code overloaded} if that takes more than one commit's time
+   */
+  void prepare(Index index, Name label, Name property, long revision) {
+    if (!isReady(index)) {
+      Names.Entry known = store.labels.find(label);
+      long vertices = known == null ? 0 : known.count;
+      boolean isFull = paid.size() == MAX_COUNT && !paid.containsKey(index);
+      if (vertices <= FEW_VERTICES || isFull || index.property().length() > Limits.NAME_BYTES) {
+        return;
+      }
+      if (!share.isUsedUp()) {
+        pay(index, vertices, store.indexes.findOrStart(label, property, false), revision);
+      }
+      if (!isReady(index)) {
+        throw new Refusal(
+            ErrorCode.OVERLOADED,
+            "an index on " + label + "." + property + " is being built for this query");
+      }
+    }
+    PropertyIndex own = store.indexes.findOrStart(label, property, false);
+    for (boolean isBuilt = own.answersAt(revision); !isBuilt; ) {
+      isBuilt = own.buildSlice(revision);
+    }
+  }
+
+  private void pay(Index index, long vertices, PropertyIndex own, long revision) {
+    long total = paid.getOrDefault(index, 0L) + VERTICES_AT_ONCE;
+    paid.put(index, total >= vertices ? READY : total);
+    share.spend(Math.min(vertices, VERTICES_AT_ONCE) * STEPS_PER_VERTEX);
+    for (int built = 0; built < VERTICES_AT_ONCE && !own.buildSlice(revision); ) {
+      built += PropertyIndex.VERTICES_IN_SLICE;
+    }
+    Bytes saved = new Bytes();
+    paid.forEach((each, count) ->
+        saved
+            .writeSized(each.label().getBytes(UTF_8))
+            .writeSized(each.property().getBytes(UTF_8))
+            .writeVarint(count));
+    store.registers.set(Register.QUERY_INDEXES, saved.toArray());
+  }
+}

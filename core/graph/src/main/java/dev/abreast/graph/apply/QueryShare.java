@@ -1,0 +1,51 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.memory.Bytes;
+
+/**
+ * Keeps queries to a share of the log's time, so that a flood of long ones can't hold up other
+ * commits. Steps past a small allowance are a debt, which the log's own clock pays off. While it is
+ * high, a commit gets only the allowance.
+ */
+final class QueryShare {
+  /** What any commit's queries may take. It costs about as much as a hundred plain changes. */
+  static final long FREE_STEPS = 2000;
+
+  private static final long STEPS_PER_MILLI = 3000;
+  private static final long MOST_DEBT = 200_000;
+
+  private long debt;
+  private long ageMillis;
+
+  QueryShare(byte[] saved) {
+    if (saved.length > 0) {
+      Bytes in = new Bytes(0).wrap(saved);
+      debt = in.readLong();
+      ageMillis = in.readLong();
+    }
+  }
+
+  /** Empty while nothing is owed, as then the time doesn't matter. */
+  byte[] encode() {
+    return debt == 0 ? new byte[0] : new Bytes().writeLong(debt).writeLong(ageMillis).toArray();
+  }
+
+  /** Lets time pass, on the clock of the {@link RetryTable}. */
+  void age(long nowMillis) {
+    debt = Math.max(0, debt - Math.clamp(nowMillis - ageMillis, 0, debt) * STEPS_PER_MILLI);
+    ageMillis = nowMillis;
+  }
+
+  boolean isUsedUp() {
+    return debt > MOST_DEBT;
+  }
+
+  void spend(long steps) {
+    debt += Math.max(0, steps - FREE_STEPS);
+  }
+
+  /** Until a long query may run again. */
+  long waitMillis() {
+    return 1 + Math.max(0, debt - MOST_DEBT) / STEPS_PER_MILLI;
+  }
+}

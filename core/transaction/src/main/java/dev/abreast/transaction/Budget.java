@@ -1,0 +1,75 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.value.PathValue;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that the queries of one commit may take. A step is about one read of the graph. */
+public final class Budget {
+  /** The unit of account. Evaluating one node of an expression costs one. */
+  private static final int TICKS_PER_STEP = 8;
+
+  private static final int CHARS_PER_TICK = 2;
+
+  private final long limitTicks;
+  private long ticks;
+
+  /** The budget has run out. This is routine, so it carries no stack trace. */
+  public static final class Exhausted extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Exhausted() {
+      super(null, null, false, false);
+    }
+  }
+
+  public Budget(long steps) {
+    limitTicks = steps * TICKS_PER_STEP;
+  }
+
+  public long spent() {
+    return Math.min(ticks, limitTicks) / TICKS_PER_STEP;
+  }
+
+  long left() {
+    return limitTicks / TICKS_PER_STEP - spent();
+  }
+
+  public void charge(long steps) {
+    tick(steps * TICKS_PER_STEP);
+  }
+
+  void tick(long count) {
+    ticks += count;
+    if (ticks > limitTicks) {
+      throw new Exhausted();
+    }
+  }
+
+  /** Pays for going through a value once, so that no loop over long values escapes the limit. */
+  <T extends @Nullable Object> T weigh(T value) {
+    tick(ticksFor(value));
+    return value;
+  }
+
+  static long ticksFor(@Nullable Object value) {
+    return switch (value) {
+      case Long _ -> 0;
+      case String text -> text.length() / CHARS_PER_TICK;
+      case List<?> list -> ticksForAll(list);
+      case Map<?, ?> map -> ticksForAll(map.keySet()) + ticksForAll(map.values());
+      case PathValue path -> (long) TICKS_PER_STEP * path.vertices().size();
+      case null, default -> 0;
+    };
+  }
+
+  private static long ticksForAll(Collection<?> elements) {
+    long total = 0;
+    for (Object element : elements) {
+      total += 1 + ticksFor(element);
+    }
+    return total;
+  }
+}

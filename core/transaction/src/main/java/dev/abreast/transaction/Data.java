@@ -1,0 +1,54 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.value.EdgeHandle;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.VertexHandle;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest graph, with the changes of the commit so far. Lists may come in any order. One that
+ * would be longer than {@code most} is null.
+ */
+public interface Data {
+  /** The handle is this node's own, and only the graph looks at it. */
+  record Vertex(int handle, VertexId id) implements VertexHandle {}
+
+  record Edge(long handle, EdgeId id, Vertex from, Vertex to) implements EdgeHandle {}
+
+  /** Finds the vertices of a label by the value of a property. */
+  record Index(String label, String property) {}
+
+  @Nullable Vertex find(VertexId id);
+
+  /** Those with a label, or all if that is null. */
+  @Nullable List<Vertex> vertices(@Nullable String label, long most);
+
+  /** Whether {@link #verticesWith} may be used. All voters give the same answer. */
+  boolean has(Index index);
+
+  /** It may leave out those that got the value in this commit. */
+  @Nullable List<Vertex> verticesWith(Index index, Object value, long most);
+
+  /** Those of a type, or of all if that is null. */
+  @Nullable List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing, long most);
+
+  @Nullable List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to, long most);
+
+  @Nullable Edge find(Vertex from, String type, Vertex to, String key);
+
+  @Nullable Object property(Entity entity, String name);
+
+  Map<String, Object> properties(Entity entity);
+
+  /**
+   * Applies a plain change, and returns how many bytes it takes in the log.
+   *
+   * @throws dev.abreast.model.AbreastException if it is refused
+   */
+  int apply(Change change);
+}

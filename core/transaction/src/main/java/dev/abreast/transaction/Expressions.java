@@ -1,0 +1,202 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.Logic;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.Regex;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.SearchableList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the expressions of one run, and charges for each. */
+final class Expressions {
+  private final Run run;
+  private final Budget budget;
+  private final List<@Nullable Object> arguments;
+  private final long clockMillis;
+  private final Set<String> regexesPaidFor = new HashSet<>();
+
+  Expressions(Run run, List<@Nullable Object> arguments, long clockMillis) {
+    this.run = run;
+    this.budget = run.budget;
+    this.arguments = arguments;
+    this.clockMillis = clockMillis;
+  }
+
+  @Nullable Object eval(Expr expr, Row row) {
+    budget.tick(1);
+    return switch (expr) {
+      case Expr.Variable variable -> row.get(variable);
+      case Expr.Parameter(int index) -> arguments.get(index);
+      case Expr.Property(var subject, var name) ->
+          Entities.property(eval(subject, row), name, run.reader);
+      case Expr.Binary(var operator, var left, var right) ->
+          apply(operator, weighed(left, row), eval(right, row));
+      case Expr.Literal literal -> literal.value();
+      case Expr.Timestamp _ -> clockMillis;
+      case Expr.HasLabel(var subject, var label) -> Entities.hasLabel(eval(subject, row), label);
+      case Expr.Unary(var operator, var operand) -> operator.apply(eval(operand, row));
+      case Expr.Call call -> call(call, row);
+      case Expr.And(var operands) -> junction(false, operands, row);
+      case Expr.Or(var operands) -> junction(true, operands, row);
+      case Expr.Coalesce(var operands) -> {
+        Object value = null;
+        for (int i = 0; value == null && i < operands.size(); i++) {
+          value = eval(operands.get(i), row);
+        }
+        yield value;
+      }
+      case Expr.Case choice -> choose(choice, row);
+      case Expr.ListOf(var elements) -> Bounds.checked(weighed(elements, row));
+      case Expr.MapOf(var keys, var values) -> {
+        Map<String, @Nullable Object> map = new LinkedHashMap<>();
+        keys.forEach(key -> map.put(key, weighed(values.get(map.size()), row)));
+        yield Bounds.checked(map);
+      }
+      case Expr.Comprehension loop -> over(loop.list(), row, list -> comprehend(loop, list, row));
+      case Expr.Quantified loop -> over(loop.list(), row, list -> quantify(loop, list, row));
+      case Expr.Reduce loop -> reduce(loop, row);
+      case Expr.Exists(var body) -> !run.rows(body, row).isEmpty();
+      case Expr.Count(var body) -> (long) run.rows(body, row).size();
+      case Expr.Collect(var body) -> {
+        List<@Nullable Object> column = new ArrayList<>();
+        run.rows(body, row)
+            .forEach(found -> column.add(budget.weigh(found.get(body.columns().getFirst()))));
+        yield Bounds.checked(column);
+      }
+    };
+  }
+
+  @Nullable Object weighed(Expr expr, Row row) {
+    return budget.weigh(eval(expr, row));
+  }
+
+  private List<@Nullable Object> weighed(List<Expr> expressions, Row row) {
+    List<@Nullable Object> values = new ArrayList<>(expressions.size());
+    expressions.forEach(expr -> values.add(weighed(expr, row)));
+    return values;
+  }
+
+  private @Nullable Object apply(BinaryOperator operator, @Nullable Object a, @Nullable Object b) {
+    if (operator == BinaryOperator.MATCHES
+        && a instanceof String text
+        && b instanceof String regex) {
+      budget.charge(Regex.work(text, regex, !regexesPaidFor.add(regex)));
+    }
+    if (operator == BinaryOperator.CONTAINS
+        && a instanceof String text
+        && b instanceof String part) {
+      budget.tick((long) text.length() * part.length() / 64);
+    }
+    return operator.apply(
+        a, operator == BinaryOperator.IN && b instanceof SearchableList ? b : budget.weigh(b));
+  }
+
+  private @Nullable Object call(Expr.Call call, Row row) {
+    ScalarFunction function = call.function();
+    budget.charge(1);
+    @Nullable Object[] values = new Object[call.arguments().size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = eval(call.arguments().get(i), row);
+      // These two cost the same however long their list is.
+      if (!(values[i] instanceof List
+          && (function == ScalarFunction.INDEX || function == ScalarFunction.SIZE))) {
+        budget.weigh(values[i]);
+      }
+    }
+    if (function == ScalarFunction.LABELS && values[0] instanceof Entity entity) {
+      run.reader.requireAlive(entity);
+    }
+    try {
+      return budget.weigh(function.apply(values, run.reader));
+    } catch (QueryError error) {
+      // It may have built most of a huge value first.
+      budget.charge(error.equals(Bounds.tooLarge()) ? Bounds.ELEMENTS / 16 : 0);
+      throw error;
+    }
+  }
+
+  /** AND if {@code decisive} is false, OR if it is true. */
+  private @Nullable Boolean junction(boolean decisive, List<Expr> operands, Row row) {
+    Object undecided = !decisive;
+    for (Expr operand : operands) {
+      Object truth;
+      try {
+        truth = Logic.truth(eval(operand, row));
+      } catch (QueryError error) {
+        truth = error;
+      }
+      if (Boolean.valueOf(decisive).equals(truth)) {
+        return decisive;
+      }
+      undecided = undecided instanceof QueryError || truth instanceof Boolean ? undecided : truth;
+    }
+    if (undecided instanceof QueryError first) {
+      throw first;
+    }
+    return (Boolean) undecided;
+  }
+
+  private @Nullable Object choose(Expr.Case choice, Row row) {
+    Expr subject = choice.subject();
+    Object compared = subject == null ? null : eval(subject, row);
+    for (Expr.When branch : choice.branches()) {
+      Object test = weighed(branch.test(), row);
+      if (Logic.accepts(subject == null ? test : Equality.equal(compared, test))) {
+        return eval(branch.result(), row);
+      }
+    }
+    return eval(choice.otherwise(), row);
+  }
+
+  private @Nullable Object over(Expr list, Row row, Function<List<?>, @Nullable Object> loop) {
+    List<?> elements = Lists.orNull(eval(list, row));
+    return elements == null ? null : loop.apply(elements);
+  }
+
+  private Object comprehend(Expr.Comprehension loop, List<?> list, Row row) {
+    List<@Nullable Object> kept = new ArrayList<>();
+    for (Object element : list) {
+      if (Logic.accepts(eval(loop.filter(), row.set(loop.element(), element)))) {
+        kept.add(weighed(loop.result(), row));
+      }
+    }
+    return Bounds.checked(kept);
+  }
+
+  private @Nullable Object quantify(Expr.Quantified loop, List<?> list, Row row) {
+    int[] counts = new int[3];
+    for (Iterator<?> rest = list.iterator();
+        rest.hasNext() && !loop.quantifier().isDecided(counts[0], counts[1]); ) {
+      Boolean truth = Logic.truth(eval(loop.test(), row.set(loop.element(), rest.next())));
+      counts[truth == null ? 2 : truth ? 0 : 1]++;
+    }
+    return loop.quantifier().result(counts[0], counts[1], counts[2]);
+  }
+
+  private @Nullable Object reduce(Expr.Reduce loop, Row row) {
+    row.set(loop.accumulator(), eval(loop.initial(), row));
+    return over(
+        loop.list(),
+        row,
+        list -> {
+          list.forEach(element ->
+              row.set(loop.accumulator(), eval(loop.step(), row.set(loop.element(), element))));
+          return row.get(loop.accumulator());
+        });
+  }
+}

@@ -1,0 +1,204 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.Logic;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Vertex;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the matches of a pattern for one row, depth first. It binds variables in that row. */
+final class Matcher {
+  private static final List<@Nullable String> ANY_TYPE = Collections.singletonList(null);
+
+  private final Run run;
+  private final Reader reader;
+  private final List<Move> moves;
+  private final Row row;
+  private final List<Row> found;
+  private final int stage;
+  private final List<Edge> used = new ArrayList<>();
+
+  /**
+   * The least error of the conditions so far. It counts only if none of the others rejects the row.
+   */
+  private @Nullable QueryError pending;
+
+  private Matcher(Run run, Clause.Match match, Row row, List<Row> found) {
+    this.run = run;
+    this.reader = run.reader;
+    this.moves = run.program.movesOf(match);
+    this.stage = match.stage();
+    this.row = row;
+    this.found = found;
+  }
+
+  static void addMatches(Run run, Clause.Match match, Row row, List<Row> found) {
+    run.budget.tick(1L + match.nodes().size());
+    for (Node node : match.nodes()) {
+      if (node.bound()
+          && !(row.get(node.variable()) instanceof Vertex vertex
+              && fits(node, vertex)
+              && !run.reader.isDeleted(vertex))) {
+        return;
+      }
+    }
+    new Matcher(run, match, row, found).from(0);
+  }
+
+  private static boolean fits(Node node, Vertex vertex) {
+    return node.label() == null || node.label().equals(vertex.id().label());
+  }
+
+  private void from(int index) {
+    QueryError before = pending;
+    int next = index;
+    boolean isAccepted = true;
+    for (; isAccepted && next < moves.size() && moves.get(next) instanceof Move.Test test; next++) {
+      isAccepted = accepts(test.condition());
+    }
+    if (isAccepted && next < moves.size()) {
+      move(next);
+    } else if (isAccepted) {
+      run.note(pending);
+      found.add(row.copy(run.budget));
+    }
+    pending = before;
+  }
+
+  private boolean accepts(Expr condition) {
+    try {
+      return Logic.accepts(run.expressions.eval(condition, row));
+    } catch (QueryError error) {
+      pending = error.atStage(stage).least(pending);
+      return true;
+    }
+  }
+
+  private void move(int index) {
+    switch (moves.get(index)) {
+      case Move.Scan(var node) -> bindEach(node, reader.vertices(node.label()), index);
+      case Move.Seek seek -> bindEach(seek.node(), seek(seek), index);
+      case Move.Expand expand -> {
+        Hop hop = expand.hop();
+        walk(
+            index,
+            expand,
+            (Vertex) requireNonNull(row.get(expand.startsLeft() ? hop.left() : hop.right())),
+            0);
+      }
+      case Move.Test _ -> from(index);
+    }
+  }
+
+  private void bindEach(Node node, Collection<Vertex> vertices, int index) {
+    for (Vertex vertex : vertices) {
+      row.set(node.variable(), vertex);
+      from(index + 1);
+    }
+  }
+
+  /** Every vertex for which the seek's condition holds or fails. The condition is tested later. */
+  private Collection<Vertex> seek(Move.Seek seek) {
+    String label = seek.index().label();
+    List<?> keys = seek.isById() || reader.has(seek.index()) ? keys(seek) : null;
+    if (keys == null) {
+      return reader.vertices(label);
+    }
+    Set<Vertex> vertices = new TreeSet<>(Reader::compare);
+    for (Object key : keys) {
+      if (seek.isById()) {
+        Optional.ofNullable(reader.find(label, key)).ifPresent(vertices::add);
+      } else if (key != null) {
+        reader.lookUp(seek.index(), key, vertices);
+      }
+    }
+    return vertices;
+  }
+
+  /** Null if the condition would fail for every vertex. */
+  private @Nullable List<?> keys(Move.Seek seek) {
+    try {
+      Object key = run.expressions.weighed(seek.key(), row);
+      if (key == null) {
+        return List.of();
+      }
+      return seek.isList() ? Lists.orNull(key) : List.of(key);
+    } catch (QueryError _) {
+      return null;
+    }
+  }
+
+  /** Ends the hop at this vertex if it may, and goes on by one more edge if it may. */
+  private void walk(int index, Move.Expand expand, Vertex at, int edges) {
+    Hop hop = expand.hop();
+    Hop.Length length = hop.length();
+    if (edges >= (length == null ? 1 : length.min())) {
+      arrive(index, expand, at, edges);
+    }
+    int most = length == null ? 1 : length.max();
+    if (edges == most) {
+      return;
+    }
+    Vertex goal =
+        expand.closes() && edges == most - 1 ? (Vertex) row.get(expand.far().variable()) : null;
+    boolean isEither = hop.direction() == Hop.Direction.EITHER;
+    boolean isForwards = expand.startsLeft() == (hop.direction() == Hop.Direction.LEFT_TO_RIGHT);
+    for (String type : hop.types().isEmpty() ? ANY_TYPE : hop.types()) {
+      if (isEither || isForwards) {
+        for (Edge edge :
+            goal == null ? reader.edges(at, type, true) : reader.edgesBetween(at, type, goal)) {
+          cross(index, expand, edge, edge.to(), edges);
+        }
+      }
+      if (isEither || !isForwards) {
+        for (Edge edge :
+            goal == null ? reader.edges(at, type, false) : reader.edgesBetween(goal, type, at)) {
+          if (!isEither || !edge.from().equals(at)) {
+            cross(index, expand, edge, edge.from(), edges);
+          }
+        }
+      }
+    }
+  }
+
+  private void cross(int index, Move.Expand expand, Edge edge, Vertex to, int edges) {
+    run.budget.tick(used.size() / 2);
+    if (!used.contains(edge)) {
+      used.add(edge);
+      walk(index, expand, to, edges + 1);
+      used.removeLast();
+    }
+  }
+
+  private void arrive(int index, Move.Expand expand, Vertex at, int edges) {
+    Hop hop = expand.hop();
+    if (expand.closes() ? !at.equals(row.get(expand.far().variable())) : !fits(expand.far(), at)) {
+      return;
+    }
+    Object value;
+    if (hop.length() == null) {
+      value = used.getLast();
+    } else {
+      List<Edge> chain = used.subList(used.size() - edges, used.size());
+      value = List.copyOf(expand.startsLeft() ? chain : chain.reversed());
+    }
+    if (!hop.bound() || value.equals(row.get(hop.edge()))) {
+      row.set(hop.edge(), value).set(expand.far().variable(), at);
+      from(index + 1);
+    }
+  }
+}

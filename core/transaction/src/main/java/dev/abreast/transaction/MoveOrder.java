@@ -1,0 +1,134 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.value.BinaryOperator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans one MATCH from its text alone. It takes every vertex that is named by id, then follows
+ * edges in the order written, and only then looks up a property or scans a label.
+ */
+final class MoveOrder {
+  private final Map<Variable, Node> nodes = new LinkedHashMap<>();
+  private final Set<Variable> unbound = new HashSet<>();
+  private final List<Hop> hops;
+  private final List<Expr> conditions;
+
+  /** The variables that each condition, and each of its operands, reads. */
+  private final IdentityHashMap<Expr, Set<Variable>> reads = new IdentityHashMap<>();
+
+  private final List<Move> moves = new ArrayList<>();
+
+  private MoveOrder(Clause.Match match) {
+    hops = new ArrayList<>(match.hops());
+    conditions = new ArrayList<>(match.conditions());
+    match.nodes().forEach(node -> nodes.put(node.variable(), node));
+    match.nodes().stream()
+        .filter(node -> !node.bound())
+        .forEach(node -> unbound.add(node.variable()));
+    hops.stream().filter(hop -> !hop.bound()).forEach(hop -> unbound.add(hop.edge()));
+  }
+
+  static List<Move> of(Clause.Match match) {
+    MoveOrder order = new MoveOrder(match);
+    order.addTests();
+    while (!order.unbound.isEmpty() || !order.hops.isEmpty()) {
+      order.moves.add(order.next());
+      order.addTests();
+    }
+    return List.copyOf(order.moves);
+  }
+
+  private void addTests() {
+    conditions.removeIf(condition -> isKnown(condition) && moves.add(new Move.Test(condition)));
+  }
+
+  private Move next() {
+    List<Move.Seek> seeks = seeks();
+    Move.Seek byId = seeks.stream().filter(Move.Seek::isById).findFirst().orElse(null);
+    Hop hop = hopWithBoundEnds(2);
+    hop = hop == null && byId == null ? hopWithBoundEnds(1) : hop;
+    if (hop != null) {
+      hops.remove(hop);
+      boolean startsLeft = !unbound.contains(hop.left());
+      Variable far = startsLeft ? hop.right() : hop.left();
+      unbound.remove(hop.edge());
+      return new Move.Expand(hop, startsLeft, requireNonNull(nodes.get(far)), !unbound.remove(far));
+    }
+    if (!seeks.isEmpty()) {
+      Move.Seek seek = byId != null ? byId : seeks.getFirst();
+      unbound.remove(seek.node().variable());
+      return seek;
+    }
+    Node start =
+        nodes.values().stream()
+            .filter(node -> unbound.contains(node.variable()))
+            .min(Comparator.comparing(node -> node.label() == null))
+            .orElseThrow();
+    unbound.remove(start.variable());
+    return new Move.Scan(start);
+  }
+
+  private @Nullable Hop hopWithBoundEnds(int count) {
+    return hops.stream()
+        .filter(hop ->
+            Stream.of(hop.left(), hop.right()).filter(end -> !unbound.contains(end)).count()
+                == count)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<Move.Seek> seeks() {
+    List<Move.Seek> seeks = new ArrayList<>();
+    for (Expr condition : conditions) {
+      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
+        if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
+          addSeek(left, right, operator == BinaryOperator.IN, seeks);
+        }
+        if (operator == BinaryOperator.EQUAL) {
+          addSeek(right, left, false, seeks);
+        }
+      }
+    }
+    return seeks;
+  }
+
+  private void addSeek(Expr sought, Expr key, boolean isList, List<Move.Seek> seeks) {
+    if (sought instanceof Expr.Property(Variable subject, String name)
+        && unbound.contains(subject)) {
+      Node node = nodes.get(subject);
+      if (node != null && node.label() != null && isKnown(key)) {
+        seeks.add(new Move.Seek(node, new Data.Index(node.label(), name), key, isList));
+      }
+    }
+  }
+
+  private boolean isKnown(Expr expr) {
+    return Collections.disjoint(
+        unbound, reads.computeIfAbsent(expr, _ -> addReads(expr, new HashSet<>())));
+  }
+
+  private static Set<Variable> addReads(Expr expr, Set<Variable> found) {
+    if (expr instanceof Variable variable) {
+      found.add(variable);
+    }
+    expr.children().forEach(child -> addReads(child, found));
+    return found;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Write;
+import dev.abreast.model.Member;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A query of a commit, with the plan of each of its patterns. Immutable; any thread may use it. */
+public final class Program {
+  /** The cache is emptied when its texts pass this length: the few that matter are soon back. */
+  private static final int CACHED_CHARS = 1 << 19;
+
+  private record Source(String text, boolean mayWrite) {}
+
+  private static final Map<Source, Program> recent = new ConcurrentHashMap<>();
+  private static final AtomicLong recentChars = new AtomicLong();
+
+  final Query query;
+  final List<WritingQuery.Step> writes;
+  private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
+  private final Set<Data.Index> indexes = new LinkedHashSet<>();
+
+  private Program(WritingQuery checked) {
+    query = checked.reads();
+    writes = checked.writes();
+    plan(query.shape());
+    writes.forEach(step -> plan(step.write()));
+  }
+
+  /**
+   * Checks a guard's query or a statement, with its parameters.
+   *
+   * @throws dev.abreast.model.AbreastException {@code bad_query}, {@code unsupported} or {@code
+   *     too_large}
+   */
+  public static void check(Member member, boolean mayWrite) {
+    of(member.query(), mayWrite).query.arguments(member.params());
+  }
+
+  static Program of(String text, boolean mayWrite) {
+    Source source = new Source(text, mayWrite);
+    Program program = recent.get(source);
+    if (program == null) {
+      program =
+          new Program(
+              mayWrite
+                  ? Cypher.parseWriting(text)
+                  : new WritingQuery(Cypher.parse(text), List.of()));
+      if (recentChars.addAndGet(text.length()) > CACHED_CHARS) {
+        recentChars.set(text.length());
+        recent.clear();
+      }
+      recent.put(source, program);
+    }
+    return program;
+  }
+
+  /** The indexes that it would use. */
+  Set<Data.Index> indexes() {
+    return indexes;
+  }
+
+  List<Move> movesOf(Clause.Match match) {
+    return requireNonNull(plans.get(match));
+  }
+
+  private void plan(Block block) {
+    block.clauses().forEach(this::plan);
+  }
+
+  private void plan(Clause clause) {
+    switch (clause) {
+      case Clause.Match match -> {
+        plans.put(match, MoveOrder.of(match));
+        for (Move move : movesOf(match)) {
+          if (move instanceof Move.Seek seek && !seek.isById()) {
+            indexes.add(seek.index());
+          }
+        }
+        match.conditions().forEach(this::plan);
+      }
+      case Clause.Filter filter -> filter.conditions().forEach(this::plan);
+      case Clause.Let let -> let.bindings().forEach(binding -> plan(binding.value()));
+      case Clause.Unwind unwind -> plan(unwind.list());
+      case Clause.Apply apply -> plan(apply.body());
+      case Clause.Union union -> union.branches().forEach(this::plan);
+      case Clause.Aggregate _, Clause.Slice _ -> {}
+    }
+  }
+
+  private void plan(Write write) {
+    switch (write) {
+      case Write.Create create -> create.elements().forEach(element -> plan(element.properties()));
+      case Write.Merge merge -> {
+        plan(merge.match());
+        plan(merge.onCreate());
+        plan(merge.onMatch());
+      }
+      case Write.Assign assign ->
+          assign.assignments().stream()
+              .flatMap(each -> Stream.of(each.subject(), each.name(), each.value()))
+              .forEach(this::plan);
+      case Write.Delete delete -> delete.targets().forEach(this::plan);
+    }
+  }
+
+  private void plan(@Nullable Expr expr) {
+    if (expr instanceof Expr.Subquery subquery) {
+      plan(subquery.body());
+    } else if (expr != null) {
+      expr.children().forEach(this::plan);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.Logic;
+import dev.abreast.cypher.value.Order;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Index;
+import dev.abreast.transaction.Data.Vertex;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link Data} in an order and at a price that are the same on every voter. */
+final class Reader implements GraphReader {
+  private static final int STEPS_PER_LISTED = 2;
+
+  /** The vertices and edges that the current statement has deleted, by id. */
+  final Set<Object> deleted = new HashSet<>();
+
+  private final Data data;
+  private final Budget budget;
+
+  /** An index learns of a commit only once that is whole, so its writes so far are filed here. */
+  private final Map<Index, Map<Object, List<Vertex>>> written = new HashMap<>();
+
+  Reader(Data data, Budget budget) {
+    this.data = data;
+    this.budget = budget;
+  }
+
+  @Nullable Vertex find(String label, @Nullable Object id) {
+    budget.charge(STEPS_PER_LISTED);
+    Object key = asId(id);
+    return key == null ? null : data.find(new VertexId(label, key));
+  }
+
+  /** The id that equals a value, or null if none can. */
+  static @Nullable Object asId(@Nullable Object value) {
+    if (value instanceof Double real && Logic.accepts(Equality.equal(real, real.longValue()))) {
+      return real.longValue();
+    }
+    return value instanceof Long || value instanceof String ? value : null;
+  }
+
+  List<Vertex> vertices(@Nullable String label) {
+    return sorted(data.vertices(label, most()), Reader::compare);
+  }
+
+  /** Starts to follow the commit's writes for an index. No write may have come before. */
+  void follow(Index index) {
+    if (data.has(index)) {
+      written.putIfAbsent(index, new TreeMap<>(Order.ASCENDING));
+    }
+  }
+
+  boolean has(Index index) {
+    return written.containsKey(index);
+  }
+
+  /** Notes that the commit has put a vertex. */
+  void wrote(Change.Put put) {
+    written.forEach((index, byValue) -> {
+      String property = index.property();
+      if (index.label().equals(put.vertex().label())
+          && (put.update().set().containsKey(property)
+              || put.update().add().containsKey(property))) {
+        Vertex vertex = data.find(put.vertex());
+        Object value = vertex == null ? null : data.property(vertex, property);
+        if (value != null) {
+          byValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(vertex);
+        }
+      }
+    });
+  }
+
+  /** Adds the vertices whose property has this value. */
+  void lookUp(Index index, Object value, Set<Vertex> found) {
+    budget.charge(STEPS_PER_LISTED);
+
+    Set<Vertex> matches = new HashSet<>(listed(data.verticesWith(index, value, most())));
+    List<Vertex> recent = requireNonNull(written.get(index)).getOrDefault(value, List.of());
+    for (Vertex vertex : recent) {
+      if (Logic.accepts(Equality.equal(data.property(vertex, index.property()), value))) {
+        matches.add(vertex);
+      }
+    }
+    budget.charge(price(matches.size()) + recent.size());
+    found.addAll(matches);
+  }
+
+  List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing) {
+    return sorted(
+        data.edges(vertex, type, outgoing, most()),
+        outgoing ? Reader::compareOut : Reader::compareIn);
+  }
+
+  List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to) {
+    return sorted(data.edgesBetween(from, type, to, most()), Reader::compareOut);
+  }
+
+  @Override
+  public @Nullable Object property(Entity entity, String name) {
+    budget.charge(1);
+    requireAlive(entity);
+    return budget.weigh(data.property(entity, name));
+  }
+
+  @Override
+  public Map<String, Object> properties(Entity entity) {
+    requireAlive(entity);
+    Map<String, Object> properties = data.properties(entity);
+    budget.charge(1L + properties.size());
+    return budget.weigh(properties);
+  }
+
+  boolean isDeleted(Entity entity) {
+    return !deleted.isEmpty()
+        && deleted.contains(entity instanceof Vertex vertex ? vertex.id() : ((Edge) entity).id());
+  }
+
+  void requireAlive(Entity entity) {
+    if (isDeleted(entity)) {
+      throw new QueryError(
+          "the statement uses a vertex or an edge that it has deleted; copy what you need with WITH first");
+    }
+  }
+
+  /** The longest list that the budget might still pay for. */
+  private long most() {
+    return budget.left() / STEPS_PER_LISTED;
+  }
+
+  private <T> List<T> listed(@Nullable List<T> list) {
+    if (list == null) {
+      budget.charge(budget.left() + 1);
+    }
+    return requireNonNull(list);
+  }
+
+  private <T> List<T> sorted(@Nullable List<T> listing, Comparator<T> order) {
+    List<T> list = listed(listing);
+    budget.charge(1 + price(list.size()));
+    list.sort(order);
+    return list;
+  }
+
+  /** Of listing and sorting. */
+  private static long price(int count) {
+    return (long) count
+        * (STEPS_PER_LISTED + (Integer.SIZE - Integer.numberOfLeadingZeros(count)) / 10);
+  }
+
+  static int compare(Vertex a, Vertex b) {
+    return compare(a.id(), b.id());
+  }
+
+  private static int compare(VertexId a, VertexId b) {
+    return a.label().equals(b.label())
+        ? Order.TOTAL.compare(a.id(), b.id())
+        : a.label().compareTo(b.label());
+  }
+
+  private static int compareOut(Edge a, Edge b) {
+    int order = compare(a.to(), b.to());
+    return order != 0 ? order : compareParallel(a.id(), b.id());
+  }
+
+  private static int compareIn(Edge a, Edge b) {
+    int order = compare(a.from(), b.from());
+    return order != 0 ? order : compareParallel(a.id(), b.id());
+  }
+
+  private static int compareParallel(EdgeId a, EdgeId b) {
+    int order = a.type().compareTo(b.type());
+    return order != 0 ? order : a.key().compareTo(b.key());
+  }
+}

@@ -1,0 +1,149 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
+import dev.abreast.protocol.RowDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries of one commit. Its methods throw {@link Budget.Exhausted}, or an {@link
+ * AbreastException} that refuses the commit.
+ */
+public final class Transaction {
+  /** Parsing is charged whether or not this node has the text in its cache. */
+  private static final int STEPS_PER_CHAR = 2;
+
+  private static final int STEPS_PER_CHANGE = 12;
+  private static final int BYTES_PER_STEP = 4;
+
+  final Data data;
+  private final Budget budget;
+  private final Reader reader;
+  private final long revision;
+  private final long clockMillis;
+  private long namesMade;
+
+  /** {@code revision} is the one that the commit would make. */
+  public Transaction(Data data, Budget budget, long revision, long clockMillis) {
+    this.data = data;
+    this.budget = budget;
+    this.reader = new Reader(data, budget);
+    this.revision = revision;
+    this.clockMillis = clockMillis;
+  }
+
+  /**
+   * Plans a query, which must come before the commit's first change.
+   *
+   * @param indexes is told of each index that would serve, and may make the data have it
+   */
+  public void prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
+    budget.charge((long) STEPS_PER_CHAR * member.query().length());
+
+    for (Data.Index index : Program.of(member.query(), mayWrite).indexes()) {
+      indexes.accept(index);
+      reader.follow(index);
+    }
+  }
+
+  /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
+  public @Nullable String check(Guard.ByQuery guard) {
+    Run run = start(guard.query(), false);
+    try {
+      List<Row> rows = run.rows((_, unchanged) -> unchanged);
+      return switch (guard) {
+        case Guard.None _ -> rows.isEmpty() ? null : "the query has a row, and must have none";
+        case Guard.Some _ -> rows.isEmpty() ? "the query has no row, and must have some" : null;
+        case Guard.Unchanged(var name, var _, long digest) ->
+            RowDigest.of(export(run, rows).rows()) == digest
+                ? null
+                : "the member \"" + name + "\" has changed";
+      };
+    } catch (QueryError error) {
+      throw new AbreastException(error.failure());
+    }
+  }
+
+  /** Runs a statement, and returns what its RETURN gives. */
+  public Rows run(Member statement) {
+    Run run = start(statement, true);
+    try {
+      List<Row> rows = run.rows(new Writes(run, this)::apply);
+      return export(run, run.program.query.columns().isEmpty() ? List.of() : rows);
+    } catch (QueryError error) {
+      throw new AbreastException(error.failure());
+    } finally {
+      reader.deleted.clear();
+    }
+  }
+
+  /**
+   * Applies one of the commit's plain changes, for later statements to see. That costs no steps.
+   */
+  public void apply(Change change) {
+    applyAndMeasure(change);
+  }
+
+  void write(Change change) {
+    budget.charge(STEPS_PER_CHANGE + applyAndMeasure(change) / BYTES_PER_STEP);
+  }
+
+  /** For a vertex that is given no id, or an edge that needs a key. */
+  String newName() {
+    return "#" + revision + "." + namesMade++;
+  }
+
+  private int applyAndMeasure(Change change) {
+    int bytes = data.apply(change);
+    if (change instanceof Change.Put put) {
+      reader.wrote(put);
+    }
+    return bytes;
+  }
+
+  private Run start(Member member, boolean mayWrite) {
+    return new Run(
+        Program.of(member.query(), mayWrite), member.params(), reader, budget, clockMillis);
+  }
+
+  private Rows export(Run run, List<Row> rows) {
+    Query query = run.program.query;
+    GraphReader remains = new Remains();
+    List<List<@Nullable Object>> values = new ArrayList<>(rows.size());
+    for (Row row : rows) {
+      budget.charge(2L * query.columns().size());
+      values.add(
+          Lists.map(
+              budget.weigh(row.get(query.shape().columns())),
+              value -> Entities.export(value, remains)));
+    }
+    return new Rows(query.columns(), values);
+  }
+
+  /** A deleted vertex or edge can be returned, and has no properties. */
+  private final class Remains implements GraphReader {
+    @Override
+    public @Nullable Object property(Entity entity, String name) {
+      return reader.property(entity, name);
+    }
+
+    @Override
+    public Map<String, Object> properties(Entity entity) {
+      budget.charge(8);
+      return reader.isDeleted(entity) ? Map.of() : reader.properties(entity);
+    }
+  }
+}

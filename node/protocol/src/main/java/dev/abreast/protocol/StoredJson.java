@@ -1,0 +1,42 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Rows;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters and results of a commit's queries, as the log and the table of outcomes keep them.
+ */
+public final class StoredJson {
+  private StoredJson() {}
+
+  /**
+   * Equal parameters give equal bytes, so a retry is the same commit however it orders its maps.
+   */
+  public static byte[] encodeParameters(Map<String, @Nullable Object> parameters) {
+    return ValueJson.encode(sorted(parameters));
+  }
+
+  public static Map<String, @Nullable Object> decodeParameters(byte[] bytes, int from, int to) {
+    return JsonInput.read(JsonInput.RESPONSES, bytes, from, to - from, MemberJson::parameters);
+  }
+
+  public static byte[] encodeResults(List<Rows> results) {
+    return JsonOutput.write(out -> MemberJson.writeResults(out, results));
+  }
+
+  public static List<Rows> decodeResults(byte[] bytes, int from, int to) {
+    return JsonInput.read(JsonInput.RESPONSES, bytes, from, to - from, MemberJson::readResults);
+  }
+
+  private static @Nullable Object sorted(@Nullable Object value) {
+    if (value instanceof Map<?, ?> map) {
+      var sorted = new TreeMap<String, @Nullable Object>();
+      map.forEach((name, element) -> sorted.put(name.toString(), sorted(element)));
+      return sorted;
+    }
+    return value instanceof List<?> list ? list.stream().map(StoredJson::sorted).toList() : value;
+  }
+}
