@@ -1,9 +1,9 @@
 package dev.abreast.faults;
 
-import dev.abreast.faults.check.Verdict;
 import dev.abreast.faults.cluster.Cluster;
 import dev.abreast.faults.cluster.ClusterOptions;
 import dev.abreast.faults.cluster.Fault;
+import dev.abreast.faults.cluster.MemoryGauge;
 import dev.abreast.faults.cluster.Saboteur;
 import dev.abreast.faults.load.Load;
 import java.io.IOException;
@@ -15,7 +15,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,6 +52,11 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--java-options", description = "For each node.")
   private String javaOptions = "-Xmx1g";
 
+  @Option(
+      names = "--workload",
+      description = "Has abreast bench run this folder for --minutes, and judge, in place of the suite.")
+  private @Nullable Path workload;
+
   @Override
   public Integer call() throws Exception {
     if (voters.stream().anyMatch(count -> count < 3) || replicas < 0) {
@@ -58,37 +65,62 @@ final class RunCommand implements Callable<Integer> {
     Path folder = load.createFolder();
     for (int count : voters) {
       System.out.printf("%d voters, --seed %d, in %s%n", count, load.seed, folder);
-      if (!run(count, Files.createDirectory(folder.resolve(count + "-voters")))
-          .broken()
-          .isEmpty()) {
+      Path own = Files.createDirectory(folder.resolve(count + "-voters"));
+      if (!(workload == null ? run(count, own) : runBench(count, own, workload))) {
         return Faults.BROKEN;
       }
     }
     return 0;
   }
 
-  private Verdict run(int voterCount, Path folder) throws Exception {
-    Path fakeTime = faults.contains(Fault.CLOCK_JUMP) ? findFakeTime() : null;
-    var options = new ClusterOptions(launcher, voterCount, replicas, port, javaOptions, fakeTime);
+  /** Says whether every promise held. */
+  private boolean run(int voterCount, Path folder) throws Exception {
     var trial = new Trial(folder);
-    try (var cluster = new Cluster(folder, options, trial::onNodeFailed)) {
-      if (!cluster.recover()) {
-        throw new IOException("the cluster did not start; its logs are in " + folder);
-      }
+    try (var cluster = start(voterCount, folder, trial::onNodeFailed);
+        var _ = new MemoryGauge(cluster, trial::onMemory)) {
       int stalling = faults.contains(Fault.STALL) ? load.consoles / 10 : 0;
-      return trial.run(
-          cluster.urls(),
-          load.options(stalling, null),
-          () -> ", nodes' MiB " + cluster.residentMib(),
-          running -> makeFaults(trial, cluster, running));
+      return trial
+          .run(
+              cluster.urls(),
+              load.options(stalling, null),
+              () -> ", nodes' MiB " + cluster.residentMib(),
+              running -> makeFaults(cluster, running, trial::beginFault, trial::log))
+          .broken()
+          .isEmpty();
     }
   }
 
-  private void makeFaults(Trial trial, Cluster cluster, Load running)
+  private boolean runBench(int voterCount, Path folder, Path workload) throws Exception {
+    if (minutes <= 0 || faults.stream().anyMatch(Fault::needsOwnLoad)) {
+      throw new IllegalArgumentException(
+          "--workload needs --minutes, and --faults without any of "
+              + Stream.of(Fault.values()).filter(Fault::needsOwnLoad).toList());
+    }
+    var bench = new BenchTrial(folder);
+    try (var cluster = start(voterCount, folder, bench::onNodeFailed); bench) {
+      bench.start(launcher, cluster, workload, load.rate, Duration.ofSeconds((long) (minutes * 60)));
+      makeFaults(cluster, null, _ -> {}, bench::log);
+      return bench.finish();
+    }
+  }
+
+  private Cluster start(int voterCount, Path folder, Consumer<String> onFailure)
+      throws IOException, InterruptedException {
+    Path fakeTime = faults.contains(Fault.CLOCK_JUMP) ? findFakeTime() : null;
+    var options = new ClusterOptions(launcher, voterCount, replicas, port, javaOptions, fakeTime);
+    var cluster = new Cluster(folder, options, onFailure);
+    if (!cluster.recover()) {
+      cluster.close();
+      throw new IOException("the cluster did not start; its logs are in " + folder);
+    }
+    return cluster;
+  }
+
+  private void makeFaults(
+      Cluster cluster, @Nullable Load running, Consumer<String> onFault, Consumer<String> log)
       throws IOException, InterruptedException {
     var random = new SplittableRandom(load.seed);
-    var saboteur =
-        new Saboteur(cluster, running, Duration.ofSeconds(overloadSeconds), random, trial::log);
+    var saboteur = new Saboteur(cluster, running, Duration.ofSeconds(overloadSeconds), random, log);
     long endNanos = System.nanoTime() + (long) (minutes * 60e9);
     var round = new ArrayList<>(faults);
     Thread.sleep(3000);
@@ -97,8 +129,8 @@ final class RunCommand implements Callable<Integer> {
         Collections.shuffle(round, random);
       }
       for (Fault fault : round) {
-        trial.log("== " + fault);
-        trial.beginFault(fault.toString());
+        log.accept("== " + fault);
+        onFault.accept(fault.toString());
         saboteur.strike(fault);
         if (!cluster.recover()) {
           return;

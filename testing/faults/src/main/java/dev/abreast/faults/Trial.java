@@ -3,6 +3,7 @@ package dev.abreast.faults;
 import dev.abreast.faults.check.Checker;
 import dev.abreast.faults.check.Verdict;
 import dev.abreast.faults.history.Event;
+import dev.abreast.faults.history.MemorySample;
 import dev.abreast.faults.history.Recorder;
 import dev.abreast.faults.history.Segments;
 import dev.abreast.faults.load.Load;
@@ -90,6 +91,10 @@ final class Trial {
 
   void onNodeFailed(String what) {
     recorder.note(Event.Kind.NODE_FAILED, Event.NOBODY, what);
+  }
+
+  void onMemory(MemorySample sample) {
+    recorder.note(Event.Kind.MEMORY, Event.NOBODY, sample.toString());
   }
 
   /** Gives the time of day, as nodes' logs do, and the record's own time. */

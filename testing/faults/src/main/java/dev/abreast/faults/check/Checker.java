@@ -38,6 +38,7 @@ public final class Checker implements Consumer<Event> {
   private final Verdict verdict;
   private final Replay replay;
   private final CommitChecker commits;
+  private final MemoryChecker memory;
   private final Delays pauses = new Delays("longest pause of any writer");
   private final Delays staleness = new Delays("longest that any console was out of date");
   private final Map<Integer, ClientState> clients = new HashMap<>();
@@ -58,6 +59,7 @@ public final class Checker implements Consumer<Event> {
     verdict = new Verdict(out);
     replay = new Replay(verdict, mayUseAllCores);
     commits = new CommitChecker(verdict, replay);
+    memory = new MemoryChecker(verdict);
   }
 
   @Override
@@ -90,6 +92,7 @@ public final class Checker implements Consumer<Event> {
       }
       case NODE_FAILED -> verdict.check(Promise.NODES_RECOVER, false, seen, () -> "");
       case COMMIT_FAILED -> verdict.check(Promise.RESTARTS_FAIL_NO_COMMIT, false, seen, () -> "");
+      case MEMORY -> memory.onSample(seen);
       case SETTLED -> onSettled(seen);
     }
   }

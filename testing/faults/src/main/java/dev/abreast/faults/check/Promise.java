@@ -56,6 +56,9 @@ public enum Promise {
   /** No node exits by itself, and all become ready after each fault. */
   NODES_RECOVER,
 
+  /** No node's memory keeps growing under a load whose data does not. */
+  MEMORY_LEVELS_OFF,
+
   /** In the end every commit has an outcome, and every console is at the last revision. */
   EVERYTHING_SETTLES
 }

@@ -16,9 +16,9 @@ public final class Cluster implements AutoCloseable {
 
   final List<Node> nodes = new ArrayList<>();
   final Network network = new Network();
+  final Consumer<String> onFailure;
 
   private final Path launcher;
-  private final Consumer<String> onFailure;
   private final Thread reaper = new Thread(() -> kill(nodes));
 
   /**
@@ -38,6 +38,7 @@ public final class Cluster implements AutoCloseable {
         network.route(from, number, options.port(number) + 2);
       }
     }
+    nodes.forEach(node -> node.listVoters(voters()));
     Runtime.getRuntime().addShutdownHook(reaper);
   }
 
@@ -50,21 +51,39 @@ public final class Cluster implements AutoCloseable {
     return nodes.stream().map(Node::residentMib).toList();
   }
 
+  /** A number from the first node's status, or 0 if it gives none. */
+  public long figure(String field) {
+    return nodes.getFirst().status().get(field) instanceof Long figure ? figure : 0;
+  }
+
   /** Heals the network, starts each node that is down, and says whether all became ready. */
   public boolean recover() throws IOException, InterruptedException {
     network.heal();
     for (Node node : nodes) {
       node.start();
     }
-    if (Patience.await(RECOVERY, () -> nodes.stream().allMatch(Node::isReady))) {
+    return awaitReady(nodes);
+  }
+
+  /** Says whether these nodes became ready in time. One that did not is a failure. */
+  boolean awaitReady(List<Node> expected) throws InterruptedException {
+    if (Patience.await(RECOVERY, () -> expected.stream().allMatch(Node::isReady))) {
       return true;
     }
-    for (Node node : nodes) {
+    for (Node node : expected) {
       if (!node.isReady()) {
         onFailure.accept(node + " is not ready after two minutes: " + node.status());
       }
     }
     return false;
+  }
+
+  static List<Node> except(List<Node> nodes, List<Node> others) {
+    return nodes.stream().filter(node -> !others.contains(node)).toList();
+  }
+
+  List<Node> replicas() {
+    return except(nodes, voters());
   }
 
   List<Node> voters() {
@@ -84,12 +103,33 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Runs {@code abreast voters add} or {@code remove} through the other nodes. */
-  void changeVoters(String action, Node voter) throws IOException, InterruptedException {
+  void runVoters(Node voter, boolean joins) throws IOException, InterruptedException {
     Patience.await(Duration.ofMinutes(1), () -> !voter.status().isEmpty());
     var others = new ArrayList<>(urls());
     others.remove(voter.url);
     String url = "--url=" + String.join(",", others);
+    String action = joins ? "add" : "remove";
     Shell.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
+  }
+
+  /** As an operator would among faults: after a failure, it looks at the voters and tries again. */
+  void changeVoters(Node voter, boolean joins) throws IOException, InterruptedException {
+    List<Node> staying = except(voters(), List.of(voter));
+    for (int attempt = 1; ; attempt++) {
+      try {
+        runVoters(voter, joins);
+        return;
+      } catch (IOException failed) {
+        System.out.println(failed.getMessage());
+        if (attempt == 5 || !awaitReady(staying)) {
+          throw failed;
+        }
+        if (staying.stream()
+            .allMatch(it -> it.status().get("voters") instanceof List<?> named && named.contains(voter.address) == joins)) {
+          return;
+        }
+      }
+    }
   }
 
   /** Kills these nodes at the same moment, and waits until they are gone. */

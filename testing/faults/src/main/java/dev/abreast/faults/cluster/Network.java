@@ -8,11 +8,12 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * TCP proxies between every two nodes, which can hold back what one sends to the other.
+ * TCP proxies between every two nodes, which can hold back or slow what one sends to the other.
  *
  * <p>A proxy has to know who dials it. So all nodes advertise the host {@link #HOST}, and each
  * node's JVM resolves that name to a loopback address of its own, on which the proxies listen at
@@ -28,6 +29,7 @@ final class Network implements AutoCloseable {
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final Set<Socket> diallers = ConcurrentHashMap.newKeySet();
   private final Set<Direction> cuts = new HashSet<>();
+  private final Map<Direction, BadLink> badLinks = new ConcurrentHashMap<>();
 
   /** What {@link #HOST} means to one node. */
   static String address(int node) {
@@ -46,8 +48,14 @@ final class Network implements AutoCloseable {
     cuts.add(new Direction(from, to));
   }
 
+  /** Makes all that {@code from} sends to {@code to} pass this link, which others may share. */
+  void degrade(int from, int to, BadLink link) {
+    badLinks.put(new Direction(from, to), link);
+  }
+
   synchronized void heal() {
     cuts.clear();
+    badLinks.clear();
     notifyAll();
   }
 
@@ -94,6 +102,10 @@ final class Network implements AutoCloseable {
         awaitOpen(direction);
         if (length < 0) {
           return;
+        }
+        BadLink link = badLinks.get(direction);
+        if (link != null) {
+          Thread.sleep(link.delay(length));
         }
         sink.getOutputStream().write(buffer, 0, length);
       }

@@ -10,10 +10,10 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's process. The thread that makes the faults steers it. */
@@ -21,11 +21,13 @@ final class Node {
   private static final int STATUS_TIMEOUT_MILLIS = 2000;
 
   final int number;
-  final boolean votes;
   final String name;
   final String url;
   final String address;
   final Disk disk;
+
+  /** Whether the cluster counts it as a voter. */
+  volatile boolean votes;
 
   private final Path clock;
   private final ProcessBuilder command;
@@ -39,7 +41,7 @@ final class Node {
     this.number = number;
     this.onFailure = onFailure;
     votes = number < options.voters();
-    name = (votes ? "voter-" : "replica-") + (number + 1);
+    name = "node-" + (number + 1);
     String listen = "127.0.0.1:" + options.port(number);
     url = "http://" + listen;
     Path home = Files.createDirectory(folder.resolve(name));
@@ -50,10 +52,6 @@ final class Node {
         Files.writeString(
             home.resolve("hosts"),
             Network.address(number) + " " + Network.HOST + "\n127.0.0.1 localhost\n");
-    String voters =
-        IntStream.range(0, options.voters())
-            .mapToObj(voter -> Network.HOST + ":" + options.port(voter))
-            .collect(joining(","));
     command =
         new ProcessBuilder(
                 options.launcher().toString(),
@@ -62,12 +60,11 @@ final class Node {
                 "--data=" + disk.data(),
                 "--listen=" + listen,
                 "--advertise=" + address,
-                "--client-url=" + url,
-                "--voters=" + voters)
+                "--client-url=" + url)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(folder.resolve(name + ".log").toFile()));
     Map<String, String> environment = command.environment();
-    environment.put("ABREAST_JAVA_OPTS", options.javaOptions() + " -Djdk.net.hosts.file=" + hosts);
+    environment.put("ABREAST_JAVA_OPTS", String.join(" ", options.javaOptions(), MemoryGauge.JAVA_OPTION, "-Djdk.net.hosts.file=" + hosts));
     if (options.fakeTimeLibrary() != null) {
       setClock(0);
       environment.put("LD_PRELOAD", options.fakeTimeLibrary().toString());
@@ -78,6 +75,12 @@ final class Node {
       environment.put("FAKETIME_DISABLE_SHM", "1");
       environment.put("NO_FAKE_STAT", "1");
     }
+  }
+
+  /** Sets {@code --voters} for the node's next start. */
+  void listVoters(List<Node> voters) {
+    command.command().removeIf(argument -> argument.startsWith("--voters="));
+    command.command().add(voters.stream().map(it -> it.address).collect(joining(",", "--voters=", "")));
   }
 
   /** Starts the node, unless it runs. */
@@ -126,6 +129,13 @@ final class Node {
     signal("CONT");
   }
 
+  /** Keeps a snapshot of the running node's volume, in place of any earlier one. */
+  void copyDisk() throws IOException, InterruptedException {
+    pause();
+    disk.copy();
+    resume();
+  }
+
   private void signal(String signal) throws IOException, InterruptedException {
     Process running = process;
     if (running != null) {
@@ -142,15 +152,24 @@ final class Node {
   /** The fields of {@code /v1/status}; none if the node does not answer. */
   Map<?, ?> status() {
     try {
-      URLConnection connection = URI.create(url + "/v1/status").toURL().openConnection();
-      connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
-      connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
-      try (var body = connection.getInputStream()) {
-        return ValueJson.decode(body.readAllBytes()) instanceof Map<?, ?> map ? map : Map.of();
-      }
+      return ValueJson.decode(get("/v1/status")) instanceof Map<?, ?> map ? map : Map.of();
     } catch (IOException down) {
       return Map.of();
     }
+  }
+
+  byte[] get(String path) throws IOException {
+    URLConnection connection = URI.create(url + path).toURL().openConnection();
+    connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+    connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
+    try (var body = connection.getInputStream()) {
+      return body.readAllBytes();
+    }
+  }
+
+  /** Null while the node is down. Any thread may ask. */
+  @Nullable Process process() {
+    return process;
   }
 
   boolean isReady() {

@@ -1,31 +1,46 @@
 package dev.abreast.faults.cluster;
 
+import static dev.abreast.faults.cluster.Cluster.except;
+
 import dev.abreast.faults.load.Load;
 import dev.abreast.faults.load.Patience;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes faults. It leaves nodes down and links cut, for {@link Cluster#recover} to mend. */
 public final class Saboteur {
   private static final Duration CLOSE_WATCH = Duration.ofMillis(1);
   private static final List<Long> JUMP_SECONDS = List.of(-90_000L, -60L, -5L, 5L, 60L, 90_000L);
 
+  /** Large commits a second: 8 Mbit/s of them, and enough for a checkpoint every 10 s or so. */
+  private static final int SLOW_LINK_BALLAST = 30;
+
+  private static final int CHECKPOINT_BALLAST = 200;
+
   private final Cluster cluster;
-  private final Load load;
+  private final @Nullable Load load;
   private final Duration overloadTime;
   private final RandomGenerator random;
+  private final Chance chance;
   private final Consumer<String> log;
 
-  /** {@code overloadTime} is the length of a stall or a surge. */
+  /**
+   * Makes faults in one cluster.
+   *
+   * @param load null if something else loads the cluster
+   * @param overloadTime the length of a stall or a surge
+   */
   public Saboteur(
       Cluster cluster,
-      Load load,
+      @Nullable Load load,
       Duration overloadTime,
       RandomGenerator random,
       Consumer<String> log) {
@@ -33,20 +48,21 @@ public final class Saboteur {
     this.load = load;
     this.overloadTime = overloadTime;
     this.random = random;
+    chance = new Chance(random);
     this.log = log;
   }
 
   public void strike(Fault fault) throws IOException, InterruptedException {
     switch (fault) {
       case KILL_LEADER -> killForAWhile(List.of(cluster.leader()));
-      case KILL_ANY -> killForAWhile(List.of(any(cluster.nodes)));
+      case KILL_ANY -> killForAWhile(List.of(chance.any(cluster.nodes)));
       case KILL_MINORITY -> killForAWhile(minority());
       case KILL_ALL -> kill(cluster.nodes);
       case KILL_IN_HOT_COMMIT -> killInHotCommit();
       case KILL_IN_CHECKPOINT -> killInCheckpoint();
       case KILL_IN_CATCH_UP -> killInCatchUp();
       case PAUSE_LEADER -> pause(cluster.leader());
-      case PAUSE_ANY -> pause(any(cluster.nodes));
+      case PAUSE_ANY -> pause(chance.any(cluster.nodes));
       case CUT_LEADER -> cutOff(withSomeReplicas(cluster.leader()), true, true);
       case CUT_ONE_WAY -> {
         boolean mute = random.nextBoolean();
@@ -54,6 +70,16 @@ public final class Saboteur {
       }
       case CUT_ONE_LINK -> cutOneLink();
       case CUT_REPLICA -> cutOff(List.of(replicaIfAny()), true, true);
+      case SLOW_LINK -> {
+        int megabits = random.nextInt(1, 9);
+        sendBallast(SLOW_LINK_BALLAST);
+        degrade(leaderOrAny(), () -> BadLink.slow(megabits), megabits + " Mbit/s");
+        sendBallast(0);
+      }
+      case LOSSY_LINK -> {
+        int percent = random.nextInt(5, 31);
+        degrade(leaderOrAny(), () -> BadLink.lossy(percent), percent + "% loss");
+      }
       case EMPTY_DISK -> wipe(leaderOrAny());
       case OLD_DISK -> {
         Node node = leaderOrAny();
@@ -67,18 +93,24 @@ public final class Saboteur {
         log.accept(node.disk.damage(random));
       }
       case CHANGE_VOTERS -> changeVoters();
+      case CHURN -> {
+        sendBallast(CHECKPOINT_BALLAST);
+        new Churn(cluster, chance, log).run();
+        sendBallast(0);
+      }
+      case RESTART_BESIDE_DEAD -> restartBesideDead();
       case CHAOS -> makeChaos();
       case OLD_MAJORITY -> startOldMajority();
       case CLOCK_JUMP -> jumpClock(leaderOrAny());
       case ROLLING_RESTART -> restartInTurn();
       case STALL -> {
-        load.stall(overloadTime);
+        load().stall(overloadTime);
         Thread.sleep(overloadTime);
       }
       case SURGE -> {
-        load.multiplyRate(10);
+        load().multiplyRate(10);
         Thread.sleep(overloadTime);
-        load.multiplyRate(1);
+        load().multiplyRate(1);
       }
     }
   }
@@ -90,7 +122,7 @@ public final class Saboteur {
 
   private void killForAWhile(List<Node> victims) throws InterruptedException {
     kill(victims);
-    sleepSeconds(2, 5);
+    chance.sleepSeconds(2, 5);
   }
 
   private void wipe(Node node) throws IOException, InterruptedException {
@@ -100,7 +132,7 @@ public final class Saboteur {
 
   private void killInHotCommit() throws IOException, InterruptedException {
     Node victim = leaderOrAny();
-    load.commitHot();
+    load().commitHot();
     Thread.sleep(random.nextInt(2, 30));
     killForAWhile(List.of(victim));
   }
@@ -116,7 +148,7 @@ public final class Saboteur {
             () -> {
               ballast.removeIf(CompletableFuture::isDone);
               if (ballast.size() < 16) {
-                ballast.add(load.commitBallast());
+                ballast.add(load().commitBallast());
               }
               return victim.disk.hasCheckpointDraft();
             });
@@ -129,7 +161,7 @@ public final class Saboteur {
 
   /** Kills an emptied node while it copies a checkpoint, or else soon after it has started. */
   private void killInCatchUp() throws IOException, InterruptedException {
-    Node node = any(cluster.nodes);
+    Node node = chance.any(cluster.nodes);
     wipe(node);
     node.start();
     Patience.await(Duration.ofMinutes(1), () -> !node.status().isEmpty());
@@ -142,7 +174,7 @@ public final class Saboteur {
   private void pause(Node node) throws IOException, InterruptedException {
     log.accept("pausing " + node);
     node.pause();
-    sleepSeconds(1, 12);
+    chance.sleepSeconds(1, 12);
     node.resume();
   }
 
@@ -158,26 +190,44 @@ public final class Saboteur {
         }
       }
     }
-    sleepSeconds(4, 10);
+    chance.sleepSeconds(4, 10);
   }
 
   /** The leader and one follower lose each other, while both still reach all the rest. */
   private void cutOneLink() throws IOException, InterruptedException {
     Node leader = cluster.leader();
-    Node follower = any(except(cluster.voters(), List.of(leader)));
+    Node follower = chance.any(except(cluster.voters(), List.of(leader)));
     log.accept("cutting " + leader + " from " + follower);
     cluster.network.cut(leader.number, follower.number);
     cluster.network.cut(follower.number, leader.number);
-    sleepSeconds(4, 10);
+    chance.sleepSeconds(4, 10);
+  }
+
+  /** Gives a node one bad link to all its peers, and another from them. */
+  private void degrade(Node node, Supplier<BadLink> kind, String what)
+      throws IOException, InterruptedException {
+    log.accept("giving " + node + " a link with " + what + "; " + cluster.leader() + " leads");
+    BadLink out = kind.get();
+    BadLink in = kind.get();
+    for (Node peer : except(cluster.nodes, List.of(node))) {
+      cluster.network.degrade(node.number, peer.number, out);
+      cluster.network.degrade(peer.number, node.number, in);
+    }
+    chance.sleepSeconds(8, 15);
+    log.accept(cluster.leader() + " leads");
+  }
+
+  private void sendBallast(int perSecond) {
+    if (load != null) {
+      load.sendBallast(perSecond);
+    }
   }
 
   /** Makes sure of a saved disk that lacks some commits. Often it is from long ago. */
   private void ageDisk(Node node) throws IOException, InterruptedException {
     if (!node.disk.hasCopy() || random.nextBoolean()) {
-      node.pause();
-      node.disk.copy();
-      node.resume();
-      sleepSeconds(1, 3);
+      node.copyDisk();
+      chance.sleepSeconds(1, 3);
     }
   }
 
@@ -188,7 +238,7 @@ public final class Saboteur {
   private void startOldMajority() throws IOException, InterruptedException {
     List<Node> absent = minority();
     List<Node> present = except(cluster.voters(), absent);
-    Node forgetful = any(present);
+    Node forgetful = chance.any(present);
     ageDisk(forgetful);
     killForAWhile(absent);
     kill(present);
@@ -199,52 +249,80 @@ public final class Saboteur {
       node.start();
     }
     Patience.await(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
-    sleepSeconds(5, 7);
+    chance.sleepSeconds(5, 7);
   }
 
   private void jumpClock(Node node) throws IOException, InterruptedException {
-    long seconds = any(JUMP_SECONDS);
+    long seconds = chance.any(JUMP_SECONDS);
     log.accept("moving the clock of " + node + " by " + seconds + " s");
     node.setClock(seconds);
-    sleepSeconds(4, 8);
+    chance.sleepSeconds(4, 8);
     node.setClock(0);
   }
 
   private void restartInTurn() throws IOException, InterruptedException {
-    load.requireCommitsToSucceed(true);
-    for (Node node : shuffled(cluster.nodes)) {
+    load().requireCommitsToSucceed(true);
+    for (Node node : chance.shuffled(cluster.nodes)) {
       node.terminate();
       if (!cluster.recover()) {
         break;
       }
     }
-    load.requireCommitsToSucceed(false);
+    load().requireCommitsToSucceed(false);
+  }
+
+  /**
+   * With a minority dead, each other voter stops cleanly and must come back. The last then goes
+   * back to the disk on which it stopped, whose token is spent, and must not.
+   */
+  private void restartBesideDead() throws IOException, InterruptedException {
+    List<Node> dead = minority();
+    List<Node> living = chance.shuffled(except(cluster.voters(), dead));
+    killForAWhile(dead);
+    for (Node node : living) {
+      log.accept("restarting " + node + " cleanly");
+      node.terminate();
+      node.disk.copy();
+      node.start();
+      if (!cluster.awaitReady(living)) {
+        return;
+      }
+      chance.sleepSeconds(1, 2);
+    }
+    Node forgetful = living.getLast();
+    kill(List.of(forgetful));
+    forgetful.disk.restore();
+    forgetful.start();
+    Patience.await(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
+    if (Patience.await(Duration.ofSeconds(4), forgetful::isReady)) {
+      cluster.onFailure.accept(forgetful + " rejoined on an old disk, with a spent token");
+    }
   }
 
   private void changeVoters() throws IOException, InterruptedException {
-    Node voter = random.nextBoolean() ? cluster.leader() : any(cluster.voters());
+    Node voter = random.nextBoolean() ? cluster.leader() : chance.any(cluster.voters());
     log.accept("taking the vote from " + voter + ", and giving it back");
-    cluster.changeVoters("remove", voter);
-    sleepSeconds(1, 3);
+    cluster.runVoters(voter, false);
+    chance.sleepSeconds(1, 3);
     kill(List.of(voter));
     if (random.nextBoolean()) {
       voter.disk.wipe();
     }
     voter.start();
-    cluster.changeVoters("add", voter);
+    cluster.runVoters(voter, true);
   }
 
   /** Faults that overlap, each striking before the cluster is over the last. */
   private void makeChaos() throws IOException, InterruptedException {
-    Node forgetful = any(cluster.nodes);
+    Node forgetful = chance.any(cluster.nodes);
     for (int blow = 0; blow < 30; blow++) {
-      Node node = any(cluster.nodes);
+      Node node = chance.any(cluster.nodes);
       switch (random.nextInt(10)) {
         case 0 -> kill(List.of(node));
         case 1 -> wipe(forgetful);
         case 2 -> node.pause();
         case 3, 4 -> {
-          Node other = any(except(cluster.nodes, List.of(node)));
+          Node other = chance.any(except(cluster.nodes, List.of(node)));
           log.accept("cutting " + node + " to " + other);
           cluster.network.cut(node.number, other.number);
         }
@@ -265,12 +343,12 @@ public final class Saboteur {
   }
 
   private Node leaderOrAny() throws IOException, InterruptedException {
-    return random.nextBoolean() ? cluster.leader() : any(cluster.nodes);
+    return random.nextBoolean() ? cluster.leader() : chance.any(cluster.nodes);
   }
 
   private Node replicaIfAny() {
-    List<Node> replicas = except(cluster.nodes, cluster.voters());
-    return any(replicas.isEmpty() ? cluster.nodes : replicas);
+    List<Node> replicas = cluster.replicas();
+    return chance.any(replicas.isEmpty() ? cluster.nodes : replicas);
   }
 
   private List<Node> withSomeReplicas(Node voter) {
@@ -280,24 +358,10 @@ public final class Saboteur {
   }
 
   private List<Node> minority() {
-    return shuffled(cluster.voters()).subList(0, cluster.voters().size() / 2);
+    return chance.shuffled(cluster.voters()).subList(0, cluster.voters().size() / 2);
   }
 
-  private static List<Node> except(List<Node> nodes, List<Node> others) {
-    return nodes.stream().filter(node -> !others.contains(node)).toList();
-  }
-
-  private List<Node> shuffled(List<Node> nodes) {
-    var copy = new ArrayList<>(nodes);
-    Collections.shuffle(copy, random);
-    return copy;
-  }
-
-  private <T> T any(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
-  }
-
-  private void sleepSeconds(int least, int most) throws InterruptedException {
-    Thread.sleep(random.nextLong(least * 1000L, most * 1000L));
+  private Load load() {
+    return Objects.requireNonNull(load, "this fault needs the suite's own load");
   }
 }

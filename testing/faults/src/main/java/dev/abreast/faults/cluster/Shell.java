@@ -6,11 +6,13 @@ import java.io.IOException;
 final class Shell {
   private Shell() {}
 
-  static void run(String... command) throws IOException, InterruptedException {
+  /** Returns what the command printed. */
+  static String run(String... command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = process.inputReader().readAllAsString();
     if (process.waitFor() != 0) {
       throw new IOException(String.join(" ", command) + " failed: " + output);
     }
+    return output;
   }
 }

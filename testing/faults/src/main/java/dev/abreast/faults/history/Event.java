@@ -31,7 +31,9 @@ public record Event(Kind kind, int client, long millis, byte[] body) {
     /** All faults are over, and the consoles have had time to reach the last commit. */
     SETTLED,
     /** The client's next message has waited for the client's own thread, for the body's millis. */
-    BACKLOG
+    BACKLOG,
+    /** The body is a {@link MemorySample}. */
+    MEMORY
   }
 
   public String text() {

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +31,7 @@ public final class Load implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int CONSOLES_PER_THREAD = 1000;
   private static final int MOST_UNANSWERED = 20_000;
+  private static final int MOST_UNANSWERED_BALLAST = 64;
 
   /** A stalled console watches this many teams, so that its socket's buffers fill. */
   private static final int STALLING_WIDTH = 8;
@@ -51,7 +53,9 @@ public final class Load implements AutoCloseable {
   private final AtomicLong ballast = new AtomicLong();
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+  private final Semaphore ballastRoom = new Semaphore(MOST_UNANSWERED_BALLAST);
   private volatile int rate;
+  private volatile int ballastRate;
   private volatile boolean commitsMustSucceed;
   private volatile boolean stopping;
 
@@ -98,6 +102,7 @@ public final class Load implements AutoCloseable {
     follow(connect(newThread(), urls));
     every(20, this::read);
     every(100, this::modify);
+    every(100, this::paceBallast);
     every(10_000, this::commitHot);
   }
 
@@ -176,6 +181,17 @@ public final class Load implements AutoCloseable {
   public CompletableFuture<Void> commitBallast() {
     Writer writer = writers.getFirst();
     return writer.send(writer.name(bank.ballast(ballast.getAndIncrement())));
+  }
+
+  /** Sends this many of those a second from now on, or as many as the cluster takes. */
+  public void sendBallast(int perSecond) {
+    ballastRate = perSecond;
+  }
+
+  private void paceBallast() {
+    for (int i = 0; i < ballastRate / 10 && ballastRoom.tryAcquire(); i++) {
+      var _ = commitBallast().whenComplete((_, _) -> ballastRoom.release());
+    }
   }
 
   /** Has the stalling consoles read nothing for this long. */

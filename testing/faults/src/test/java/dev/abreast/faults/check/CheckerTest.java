@@ -21,6 +21,7 @@ class CheckerTest {
     Verdict verdict = check(null, System.out);
     assertThat(verdict.broken()).isEmpty();
     assertThat(verdict.checks(Promise.PUSHES_EXACT)).isGreaterThan(300);
+    assertThat(verdict.checks(Promise.MEMORY_LEVELS_OFF)).isPositive();
   }
 
   @ParameterizedTest

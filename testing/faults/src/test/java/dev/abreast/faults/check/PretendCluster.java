@@ -1,8 +1,10 @@
 package dev.abreast.faults.check;
 
 import static dev.abreast.protocol.Protocol.NONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.faults.history.Event;
+import dev.abreast.faults.history.MemorySample;
 import dev.abreast.faults.load.Bank;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -80,7 +82,19 @@ final class PretendCluster {
     if (has(Bug.CRASHES) || has(Bug.FAILS_A_COMMIT_IN_A_RESTART)) {
       note(has(Bug.CRASHES) ? Event.Kind.NODE_FAILED : Event.Kind.COMMIT_FAILED);
     }
+    idle();
     note(Event.Kind.SETTLED);
+  }
+
+  /** Ten minutes in which a node's memory has bursts and one lasting step, and perhaps a leak. */
+  private void idle() {
+    for (int sample = 0; sample < 30; sample++) {
+      millis += 20_000;
+      long mib = 100 + (sample % 3 == 0 ? 10L * sample : 0) + (sample > 15 ? 50 : 0);
+      long leaked = has(Bug.LEAKS_MEMORY) ? sample : 0;
+      String text = new MemorySample("node", (mib + leaked) << 20).toString();
+      record.accept(new Event(Event.Kind.MEMORY, Event.NOBODY, millis, text.getBytes(UTF_8)));
+    }
   }
 
   /** Bugs show in the second half of the run. */

@@ -1,0 +1,90 @@
+package dev.abreast.faults.cluster;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+
+/**
+ * Grows and shrinks the set of voters at random. During each change some voters are killed, and
+ * come back on their own disks, on empty ones, or on old ones from any earlier membership. They are
+ * a minority both before the change and after it.
+ */
+final class Churn {
+  private static final int RANDOM_CHANGES = 5;
+
+  private final Cluster cluster;
+  private final Chance chance;
+  private final Consumer<String> log;
+
+  Churn(Cluster cluster, Chance chance, Consumer<String> log) {
+    this.cluster = cluster;
+    this.chance = chance;
+    this.log = log;
+  }
+
+  /** Ends with as many voters as it began with, though seldom the same. */
+  void run() throws IOException, InterruptedException {
+    int usual = cluster.voters().size();
+    for (int step = 0; step < RANDOM_CHANGES || cluster.voters().size() != usual; step++) {
+      int size = cluster.voters().size();
+      boolean grows =
+          step >= RANDOM_CHANGES
+              ? size < usual
+              : size == 2 || (size < cluster.nodes.size() && chance.random().nextBoolean());
+      chance.any(cluster.nodes).copyDisk();
+      change(grows ? chance.any(cluster.replicas()) : chance.any(cluster.voters()), grows);
+      if (!cluster.recover()) {
+        return;
+      }
+    }
+  }
+
+  private void change(Node node, boolean joins) throws IOException, InterruptedException {
+    List<Node> staying = Cluster.except(cluster.voters(), List.of(node));
+    log.accept((joins ? "adding %s to %s" : "removing %s, which leaves %s").formatted(node, staying));
+    if (joins) {
+      Cluster.kill(List.of(node));
+      node.disk.wipe();
+      node.listVoters(cluster.nodes.stream().filter(it -> it.votes || it.equals(node)).toList());
+      node.start();
+    }
+    List<Node> victims = chance.shuffled(cluster.voters()).subList(0, (staying.size() - 1) / 2);
+    var change =
+        new FutureTask<Void>(() -> {
+          cluster.changeVoters(node, joins);
+          return null;
+        });
+    Thread.ofPlatform().daemon().start(change);
+    chance.sleepSeconds(0, joins ? 5 : 2);
+    for (Node victim : victims) {
+      restartOnAnyDisk(victim);
+    }
+    try {
+      change.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    }
+    node.votes = joins;
+    cluster.nodes.forEach(each -> each.listVoters(cluster.voters()));
+    if (!joins) {
+      restartOnAnyDisk(node);
+    }
+  }
+
+  private void restartOnAnyDisk(Node node) throws IOException, InterruptedException {
+    Cluster.kill(List.of(node));
+    int kind = chance.random().nextInt(4);
+    if (kind == 0) {
+      log.accept("restarting " + node + " on its own disk");
+    } else if (kind == 1 || !node.disk.hasCopy()) {
+      log.accept("restarting " + node + " on an empty disk");
+      node.disk.wipe();
+    } else {
+      log.accept("restarting " + node + " on an old disk");
+      node.disk.restore();
+    }
+    node.start();
+  }
+}
