@@ -100,7 +100,8 @@ export class History {
 
   #received(connection, { t, message }) {
     connection.heard.push(t);
-    if (message.time !== undefined) this.stamps.push(message);
+    // The time in a greeting is the node's clock, which a probe checks.
+    if (message.time !== undefined && message.op !== "hello") this.stamps.push(message);
     const request = connection.requests.get(message.id);
     if (!request) return;
     request.answer ??= message;

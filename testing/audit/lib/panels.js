@@ -120,8 +120,8 @@ const FREIGHT = {
      UNION MATCH (t:Truck {status: 'idle'}) RETURN t.slots AS n`,
     (g, me) => {
       const idle = g.vertices("Truck").filter((t) => get(t, "status") === "idle");
-      const all = [...owned(g, me).map((l) => get(l, "rank")), ...idle.map((t) => get(t, "slots"))];
-      return sorted([...new Set(all)].map((n) => [n]));
+      const parts = [owned(g, me).map((l) => [get(l, "rank")]), idle.map((t) => [get(t, "slots")])];
+      return [...new Set(parts.flatMap(sorted).flat())].map((n) => [n]);
     },
   ],
   clock: [

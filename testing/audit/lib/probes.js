@@ -40,7 +40,7 @@ const REFUSALS = {
     ["a far revision", "query", { min: 1e12, wait_ms: 10, ...trivial(1) }, "behind", 503],
   ],
   limits: [
-    ["65 members", "query", trivial(65), "too_large", 413],
+    ["1,001 members", "query", trivial(1001), "too_large", 413],
     ["a long label", "commit", { do: [{ put: ["L".repeat(257), 1] }] }, "too_large", 413],
     ["a long id", "commit", { do: [{ put: ["L", "é".repeat(513)] }] }, "too_large", 413],
     ["brackets", "query", group(`RETURN ${"[".repeat(51)}${"]".repeat(51)}`), "too_large", 413],
@@ -49,9 +49,15 @@ const REFUSALS = {
   ],
 };
 
+const MIXED = "UNWIND [2, null, 'b', 1.0, 1, true] AS x";
+
 /** Queries, with the text of their rows. */
 const VALUES = [
-  ["UNWIND [2, null, 'b', 1.0, 1, true] AS x RETURN collect(x)", '[[["b",true,1,1.0,2]]]'],
+  [`${MIXED} RETURN collect(x)`, '[[[2,"b",1.0,1,true]]]'],
+  [`${MIXED} WITH x ORDER BY x RETURN collect(x)`, '[[["b",true,1,1.0,2]]]'],
+  ["UNWIND [1, 3, 2, 3] AS x WITH x ORDER BY x DESC RETURN DISTINCT x LIMIT 2", "[[3],[2]]"],
+  ["UNWIND [2, 1] AS x UNWIND [x, 0] AS y RETURN y", "[[2],[0],[1],[0]]"],
+  ["RETURN date('2027-01-31') + duration('P1M')", '[[{"$date":"2027-02-28"}]]'],
   ["UNWIND ['😀', '～'] AS x RETURN size(x), x < '😀' ORDER BY x", "[[1,true],[1,false]]"],
   ["UNWIND [1e100, 1.0, -1e100] AS x RETURN sum(x)", "[[1.0]]"],
   ["UNWIND [1.0, 1] AS x RETURN DISTINCT x", "[[1]]"],
@@ -70,6 +76,8 @@ async function connect(url, token) {
 
 async function requests({ token }, url) {
   const connection = await connect(url, token);
+  const age = now() - (await connection.hello).time;
+  expect("status", "the time in hello", { age }, { age: { from: -250, to: 1250 } });
   const ask = (body) => http(`${url}/v1/query`, token, json(body));
   for (const [promise, refusals] of Object.entries(REFUSALS)) {
     for (const [name, op, body, code, status, has = ""] of refusals) {
@@ -81,7 +89,7 @@ async function requests({ token }, url) {
     connection.sendUnrecorded(text);
     expect("errors", text, await connection.answer(id), { code: "bad_request" });
   }
-  expect("limits", "64 members", await ask(trivial(64)), { status: 200 });
+  expect("limits", "1,000 members", await ask(trivial(1000)), { status: 200 });
   for (const [query, has] of VALUES) {
     expect("values", query, await ask(group(query)), { text: { has: `"rows":${has}` } });
   }
@@ -89,6 +97,8 @@ async function requests({ token }, url) {
   const { code } = await ask({ at: 1e12, wait_ms: 300, ...trivial(1) });
   const waited = { code, ms: now() - asked };
   expect("errors", "wait_ms", waited, { code: "behind", ms: { from: 295, to: 1800 } });
+  const feed = await connection.request("changes", { after: 1e12 });
+  expect("errors", "a feed from another history", feed, { code: "bad_request" });
   const status = await http(`${url}/v1/status`, token);
   const { cluster, node } = status;
   expect("status", "hello", await connection.hello, { op: "hello", protocol: 1, cluster, node });
@@ -149,6 +159,41 @@ async function clock({ urls, token }) {
   await sleep(3200);
   const ticks = pushes.filter((push) => push.id === 101 && push.op === "delta");
   expect("clock", "one push a second", ticks, { length: { from: 1, to: 4 } });
+  connection.close();
+}
+
+/** One writer's commits arrive out of order, each through another node. */
+async function follows({ urls, token }) {
+  const steps = [
+    ["before the one that it follows", 2, 1, { code: "out_of_order", status: 409 }],
+    ["the first", 1, 0, { op: "committed" }],
+    ["sent again in order", 2, 1, { op: "committed" }],
+    ["after one that was given up", 4, 0, { op: "committed" }],
+    ["the one that was given up", 3, 2, { code: "expired" }],
+  ];
+  for (const [i, [name, seq, earlier, want]] of steps.entries()) {
+    const body = { writer: "orderly", seq, follows: earlier, ...put({ set: { seq } }) };
+    expect("follows", name, await post(urls[i % urls.length], "probe", token, "commit", body), want);
+  }
+}
+
+/** A group that asks for few pushes, under a commit every 50 ms. */
+async function fewerPushes({ urls, token }) {
+  const connection = await connect(urls.at(-1), token);
+  const pushes = [];
+  connection.onMessage = (push) => push.members && pushes.push(push);
+  const began = now();
+  const watched = group("MATCH (p:Probe {id: 1}) RETURN p.tick");
+  await connection.request("subscribe", { ...watched, every_ms: 500 });
+  let last;
+  for (let tick = 0; tick < 20; tick++) {
+    last = await post(urls[0], "probe", token, "commit", put({ set: { tick } }));
+    await sleep(50);
+  }
+  await sleep(1600);
+  const most = 1 + Math.floor((now() - began) / 500);
+  expect("every-ms", "pushes", pushes, { length: { from: 2, to: most } });
+  expect("every-ms", "the last push", pushes.at(-1) ?? {}, { revision: last.revision });
   connection.close();
 }
 
@@ -242,4 +287,6 @@ export async function calmProbes(target) {
     target.secretFile && tokens(target),
     ...target.urls.map((url) => heartbeats(target, url)),
   ]);
+  await follows(target);
+  await fewerPushes(target);
 }

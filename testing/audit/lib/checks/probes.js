@@ -13,6 +13,8 @@ export const PROBES = Object.fromEntries(
     values: "numbers, strings, nulls and their order are as the manual says",
     status: "hello, status and metrics describe the node",
     still: "with no commit, a resume or a sync gets a push only where one is owed",
+    follows: "a commit waits for the one that it follows, and one given up can't land late",
+    "every-ms": "a group that asks for fewer pushes gets them, and still the last change",
     heartbeat: "an idle connection hears alive every 0.5 to 1 s",
     clock: "time alone moves a row within a second, with at most one push a second",
     tokens: "a token gives its role's rights, until it expires",
