@@ -4,10 +4,14 @@ import static dev.abreast.graph.memory.Memory.PAGE_BITS;
 import static dev.abreast.graph.memory.Memory.PAGE_BYTES;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
 
 /**
- * Hands out blocks of any size, to the writer. Each page serves one size, and goes back to {@link
- * Memory} when its last block is freed: as records grow, one size's pages become the next one's.
+ * Hands out blocks of any size, to the writer. A <b>slab</b> is one page or a few that serve one
+ * size. It goes back to {@link Memory} when its last block is freed: as records grow, one size's
+ * pages become the next one's. A block that is a whole number of pages needs no slab.
+ *
+ * <p>The graph's limit counts the bytes of the data, so no length may waste much of its memory.
  */
 public final class Allocator {
   private static final int STEP_BYTES = 8;
@@ -17,28 +21,36 @@ public final class Allocator {
   private static final int COARSE_STEP_BYTES = 32;
 
   private static final int MAX_STEPPED_BYTES = 512;
-  private static final int MAX_SHARED_BYTES = PAGE_BYTES / 2;
 
-  /** More than the room that one unfilled page of each size has. */
-  private static final int USUAL_ROOM_BYTES = Scale.of(4 << 20, 0);
+  /** Up to here there are four sizes to each doubling, and from here on eight. */
+  private static final int MAX_SMALL_BYTES = 4096;
 
-  // What is known of each page.
+  /** From here on, every size is a whole number of pages. */
+  private static final int MAX_SHARED_BYTES = 8 * PAGE_BYTES;
+
+  // What is known of each slab, at its first page. Only the last is known of its other pages.
   private static final int BLOCKS_IN_USE = 0;
-  private static final int FIRST_FREE = 1;
-  private static final int NEXT = 2;
-  private static final int PREVIOUS = 3;
-  private static final int FIELDS = 4;
+  private static final int BLOCKS = 1;
+  private static final int FIRST_FREE = 2;
+  private static final int NEXT = 3;
+  private static final int PREVIOUS = 4;
+  private static final int FIRST_PAGE = 5;
+  private static final int FIELDS = 6;
 
   private final Memory memory;
 
-  /** For each size, the first of a list of pages that have room, or 0. */
-  private final int[] pagesWithRoom = new int[MAX_SHARED_BYTES / STEP_BYTES + 1];
+  /** For each size, the first of a list of slabs that have room, or 0. */
+  private final int[] slabsWithRoom = new int[placeOf(MAX_SHARED_BYTES) + 1];
 
-  private int[] pages = new int[0];
+  private final BitSet sizesInUse = new BitSet();
+  private int[] slabs = new int[0];
 
-  // Of the blocks in shared pages: the bytes of all, and of those in use.
+  // Of the blocks in slabs: the bytes of all, and of those in use.
   private long capacityBytes;
   private long usedBytes;
+
+  /** More than the room that one unfilled slab of each size has. */
+  private long usualRoomBytes = Scale.of(4 << 20, 0);
 
   public Allocator(Memory memory) {
     this.memory = memory;
@@ -49,105 +61,137 @@ public final class Allocator {
     int step =
         length <= MAX_STEPPED_BYTES
             ? (length <= MAX_FINE_BYTES ? STEP_BYTES : COARSE_STEP_BYTES)
-            : length <= MAX_SHARED_BYTES ? Integer.highestOneBit(length) / 4 : PAGE_BYTES;
+            : Math.min(
+                Integer.highestOneBit(length) / (length <= MAX_SMALL_BYTES ? 4 : 8), PAGE_BYTES);
     return (length + step - 1) & -step;
   }
 
   /** Takes a size from {@link #sizeFor}, other than 0. */
   public long allocate(int size) {
-    if (size > MAX_SHARED_BYTES) {
+    if (isWholePages(size)) {
       return memory.allocatePages(size / PAGE_BYTES);
     }
-    int page = pagesWithRoom[size / STEP_BYTES];
-    if (page == 0) {
-      page = addPage(size);
+    int slab = slabsWithRoom[placeOf(size)];
+    if (slab == 0) {
+      slab = addSlab(size);
     }
     usedBytes += size;
-    int fields = page * FIELDS;
+    int fields = slab * FIELDS;
     // Each freed block holds the next free offset. The list ends in the complement of the offset at
-    // which the page's never-used blocks start, so that a new page needs no preparing.
-    int free = pages[fields + FIRST_FREE];
-    long address = ((long) page << PAGE_BITS) + (free < 0 ? ~free : free);
-    pages[fields + FIRST_FREE] = free < 0 ? free - size : (int) memory.getLong(address);
-    if (isFull(++pages[fields + BLOCKS_IN_USE], size)) {
-      unlink(page, size);
+    // which the slab's never-used blocks start, so that a new slab needs no preparing.
+    int free = slabs[fields + FIRST_FREE];
+    long address = addressOf(slab) + (free < 0 ? ~free : free);
+    slabs[fields + FIRST_FREE] = free < 0 ? free - size : (int) memory.getLong(address);
+    if (++slabs[fields + BLOCKS_IN_USE] == slabs[fields + BLOCKS]) {
+      unlink(slab, size);
     }
     return address;
   }
 
   public void free(long address, int size) {
-    if (size > MAX_SHARED_BYTES) {
+    if (isWholePages(size)) {
       memory.freePages(address, size / PAGE_BYTES);
       return;
     }
-    int page = (int) (address >>> PAGE_BITS);
-    int fields = page * FIELDS;
+    int slab = slabAt(address);
+    int fields = slab * FIELDS;
     usedBytes -= size;
-    if (isFull(pages[fields + BLOCKS_IN_USE]--, size)) {
-      link(page, size);
+    if (slabs[fields + BLOCKS_IN_USE]-- == slabs[fields + BLOCKS]) {
+      link(slab, size);
     }
-    // A size keeps its last page with room, or a growing record would take and free one each time.
-    if (pages[fields + BLOCKS_IN_USE] == 0
-        && (pages[fields + NEXT] | pages[fields + PREVIOUS]) != 0) {
-      unlink(page, size);
-      memory.freePages(address, 1);
-      capacityBytes -= capacity(size);
+    // A size keeps its last slab with room, or a growing record would take and free one each time.
+    if (slabs[fields + BLOCKS_IN_USE] == 0
+        && (slabs[fields + NEXT] | slabs[fields + PREVIOUS]) != 0) {
+      unlink(slab, size);
+      memory.freePages(addressOf(slab), pagesInSlab(size));
+      capacityBytes -= (long) slabs[fields + BLOCKS] * size;
     } else {
-      memory.setLong(address, pages[fields + FIRST_FREE]);
-      pages[fields + FIRST_FREE] = (int) address & (PAGE_BYTES - 1);
+      memory.setLong(address, slabs[fields + FIRST_FREE]);
+      slabs[fields + FIRST_FREE] = (int) (address - addressOf(slab));
     }
   }
 
-  /** Whether a third of the shared pages' room is unused. Any thread may ask. */
+  /** Whether a third of the slabs' room is unused. Any thread may ask. */
   public boolean isFragmented() {
-    return capacityBytes - usedBytes > usedBytes / 2 + USUAL_ROOM_BYTES;
+    return capacityBytes - usedBytes > usedBytes / 2 + usualRoomBytes;
   }
 
   /**
-   * Whether the block's page is less than three quarters full, and not the one being filled. Moving
+   * Whether the block's slab is less than three quarters full, and not the one being filled. Moving
    * each such block to a new one ends {@link #isFragmented}.
    */
   public boolean isWorthMoving(long address, int size) {
-    int page = (int) (address >>> PAGE_BITS);
-    return size > 0
-        && size <= MAX_SHARED_BYTES
-        && page != pagesWithRoom[size / STEP_BYTES]
-        && pages[page * FIELDS + BLOCKS_IN_USE] * size < capacity(size) / 4 * 3;
+    if (isWholePages(size)) {
+      return false;
+    }
+    int slab = slabAt(address);
+    return slab != slabsWithRoom[placeOf(size)]
+        && 4 * slabs[slab * FIELDS + BLOCKS_IN_USE] < 3 * slabs[slab * FIELDS + BLOCKS];
   }
 
-  private static int capacity(int size) {
-    return PAGE_BYTES - PAGE_BYTES % size;
+  private static boolean isWholePages(int size) {
+    return size % PAGE_BYTES == 0;
   }
 
-  private static boolean isFull(int blocksInUse, int size) {
-    return (blocksInUse + 1) * size > PAGE_BYTES;
+  /** Each size has its own. */
+  private static int placeOf(int size) {
+    return size <= MAX_SMALL_BYTES
+        ? size / STEP_BYTES
+        : MAX_SMALL_BYTES / STEP_BYTES + size / (MAX_SMALL_BYTES / 8);
   }
 
-  private int addPage(int size) {
-    int page = (int) (memory.allocatePages(1) >>> PAGE_BITS);
-    pages = IntArrays.grow(pages, (page + 1) * FIELDS);
-    pages[page * FIELDS + FIRST_FREE] = ~0;
-    capacityBytes += capacity(size);
-    link(page, size);
-    return page;
+  /** The fewest pages of which the blocks leave at most a sixteenth over. */
+  private static int pagesInSlab(int size) {
+    int pages = 1;
+    while (pages * PAGE_BYTES % size > pages * PAGE_BYTES / 16) {
+      pages++;
+    }
+    return pages;
   }
 
-  private void link(int page, int size) {
-    int next = pagesWithRoom[size / STEP_BYTES];
-    pages[page * FIELDS + NEXT] = next;
-    pages[page * FIELDS + PREVIOUS] = 0;
-    pages[next * FIELDS + PREVIOUS] = page;
-    pagesWithRoom[size / STEP_BYTES] = page;
+  private static long addressOf(int slab) {
+    return (long) slab << PAGE_BITS;
   }
 
-  private void unlink(int page, int size) {
-    int next = pages[page * FIELDS + NEXT];
-    int previous = pages[page * FIELDS + PREVIOUS];
-    pages[next * FIELDS + PREVIOUS] = previous;
+  private int slabAt(long address) {
+    return slabs[(int) (address >>> PAGE_BITS) * FIELDS + FIRST_PAGE];
+  }
+
+  private int addSlab(int size) {
+    int pages = pagesInSlab(size);
+    int slab = (int) (memory.allocatePages(pages) >>> PAGE_BITS);
+    slabs = IntArrays.grow(slabs, (slab + pages) * FIELDS);
+    for (int page = slab; page < slab + pages; page++) {
+      slabs[page * FIELDS + FIRST_PAGE] = slab;
+    }
+    int blocks = pages * PAGE_BYTES / size;
+    slabs[slab * FIELDS + BLOCKS] = blocks;
+    slabs[slab * FIELDS + FIRST_FREE] = ~0;
+    capacityBytes += (long) blocks * size;
+    if (size > MAX_SMALL_BYTES && !sizesInUse.get(placeOf(size))) {
+      sizesInUse.set(placeOf(size));
+      usualRoomBytes += (long) blocks * size;
+    }
+    link(slab, size);
+    return slab;
+  }
+
+  private void link(int slab, int size) {
+    int next = slabsWithRoom[placeOf(size)];
+    slabs[slab * FIELDS + NEXT] = next;
+    slabs[slab * FIELDS + PREVIOUS] = 0;
+    slabs[next * FIELDS + PREVIOUS] = slab;
+    slabsWithRoom[placeOf(size)] = slab;
+  }
+
+  private void unlink(int slab, int size) {
+    int next = slabs[slab * FIELDS + NEXT];
+    int previous = slabs[slab * FIELDS + PREVIOUS];
+    slabs[next * FIELDS + PREVIOUS] = previous;
     if (previous == 0) {
-      pagesWithRoom[size / STEP_BYTES] = next;
+      slabsWithRoom[placeOf(size)] = next;
     } else {
-      pages[previous * FIELDS + NEXT] = next;
+      slabs[previous * FIELDS + NEXT] = next;
     }
   }
 }
