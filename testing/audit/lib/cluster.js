@@ -7,10 +7,14 @@ import { cp, open, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { note, now } from "./record.js";
-import { below, pick, times } from "./values.js";
+import { below, json, pick, times } from "./values.js";
 import { http } from "./wire.js";
 
 const ENV = { ABREAST_JAVA_OPTS: "-Xmx1g -XX:ActiveProcessorCount=3", ...process.env };
+const PADDING = json({
+  if: [{ exists: ["Padding", 1] }],
+  do: [{ put: ["Padding", 1], set: { text: "x".repeat(1 << 20) } }],
+});
 const children = new Set();
 process.on("exit", () => {
   for (const child of children) child.kill("SIGKILL");
@@ -37,6 +41,7 @@ export class Node {
   constructor(target, name, port, voterPorts = [port]) {
     const voters = voterPorts.map((voter) => `127.0.0.1:${voter}`).join();
     this.program = target.program;
+    this.token = target.token;
     this.url = `${target.tlsKey ? "https" : "http"}://127.0.0.1:${port}`;
     this.data = `${target.dir}/${name}`;
     this.args = ["node", "--name", name, "--data", this.data, "--listen", `127.0.0.1:${port}`];
@@ -52,14 +57,30 @@ export class Node {
   /** Resolves as soon as the node touches a checkpoint's file, or after a minute. */
   async untilCheckpoint() {
     const watcher = watch(`${this.data}/checkpoints`);
-    await Promise.race([once(watcher, "change"), sleep(60_000, null, { ref: false })]);
+    const touched = Promise.race([once(watcher, "change"), sleep(60_000, null, { ref: false })]);
+    await this.#padLog(touched);
     watcher.close();
   }
 
   /** Resolves once it has written another increment, or after a minute. */
   async untilIncrement() {
     const [before, deadline] = [this.increments, now() + 60_000];
-    while (this.increments === before && now() < deadline) await sleep(100);
+    const written = (async () => {
+      while (this.increments === before && now() < deadline) await sleep(100);
+    })();
+    await this.#padLog(written);
+  }
+
+  /** Brings on checkpoints until a promise settles, with commits that are logged and refused. */
+  async #padLog(until) {
+    let isOver = false;
+    (async () => {
+      while (!isOver) {
+        await Promise.all([http(`${this.url}/v1/commit`, this.token, PADDING), sleep(80)]);
+      }
+    })();
+    await until;
+    isOver = true;
   }
 
   start() {

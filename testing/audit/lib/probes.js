@@ -173,7 +173,12 @@ async function follows({ urls, token }) {
   ];
   for (const [i, [name, seq, earlier, want]] of steps.entries()) {
     const body = { writer: "orderly", seq, follows: earlier, ...put({ set: { seq } }) };
-    expect("follows", name, await post(urls[i % urls.length], "probe", token, "commit", body), want);
+    expect(
+      "follows",
+      name,
+      await post(urls[i % urls.length], "probe", token, "commit", body),
+      want,
+    );
   }
 }
 

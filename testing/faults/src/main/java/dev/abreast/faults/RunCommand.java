@@ -54,7 +54,8 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--workload",
-      description = "Has abreast bench run this folder for --minutes, and judge, in place of the suite.")
+      description =
+          "Has abreast bench run this folder for --minutes, and judge, in place of the suite.")
   private @Nullable Path workload;
 
   @Override
@@ -97,8 +98,10 @@ final class RunCommand implements Callable<Integer> {
               + Stream.of(Fault.values()).filter(Fault::needsOwnLoad).toList());
     }
     var bench = new BenchTrial(folder);
-    try (var cluster = start(voterCount, folder, bench::onNodeFailed); bench) {
-      bench.start(launcher, cluster, workload, load.rate, Duration.ofSeconds((long) (minutes * 60)));
+    try (var cluster = start(voterCount, folder, bench::onNodeFailed);
+        bench) {
+      bench.start(
+          launcher, cluster, workload, load.rate, Duration.ofSeconds((long) (minutes * 60)));
       makeFaults(cluster, null, _ -> {}, bench::log);
       return bench.finish();
     }

@@ -48,7 +48,8 @@ final class MemoryChecker {
     if (least.size() > RISES) {
       verdict.check(
           Promise.MEMORY_LEVELS_OFF,
-          IntStream.range(0, RISES).anyMatch(i -> least.get(i + 1) - least.get(i) < LEAST_RISE_BYTES),
+          IntStream.range(0, RISES)
+              .anyMatch(i -> least.get(i + 1) - least.get(i) < LEAST_RISE_BYTES),
           seen,
           () -> "its least bytes in successive minutes were " + least);
       least.removeFirst();

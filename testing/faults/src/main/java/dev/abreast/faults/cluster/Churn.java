@@ -43,7 +43,8 @@ final class Churn {
 
   private void change(Node node, boolean joins) throws IOException, InterruptedException {
     List<Node> staying = Cluster.except(cluster.voters(), List.of(node));
-    log.accept((joins ? "adding %s to %s" : "removing %s, which leaves %s").formatted(node, staying));
+    log.accept(
+        (joins ? "adding %s to %s" : "removing %s, which leaves %s").formatted(node, staying));
     if (joins) {
       Cluster.kill(List.of(node));
       node.disk.wipe();

@@ -125,7 +125,9 @@ public final class Cluster implements AutoCloseable {
           throw failed;
         }
         if (staying.stream()
-            .allMatch(it -> it.status().get("voters") instanceof List<?> named && named.contains(voter.address) == joins)) {
+            .allMatch(it ->
+                it.status().get("voters") instanceof List<?> named
+                    && named.contains(voter.address) == joins)) {
           return;
         }
       }

@@ -18,7 +18,8 @@ public final class MemoryGauge implements AutoCloseable {
   static final String JAVA_OPTION = "-XX:NativeMemoryTracking=summary";
 
   private static final long GAP_MILLIS = 20_000;
-  private static final String JCMD = Path.of(System.getProperty("java.home"), "bin/jcmd").toString();
+  private static final String JCMD =
+      Path.of(System.getProperty("java.home"), "bin/jcmd").toString();
 
   private final Thread thread;
 

@@ -64,7 +64,10 @@ final class Node {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(folder.resolve(name + ".log").toFile()));
     Map<String, String> environment = command.environment();
-    environment.put("ABREAST_JAVA_OPTS", String.join(" ", options.javaOptions(), MemoryGauge.JAVA_OPTION, "-Djdk.net.hosts.file=" + hosts));
+    environment.put(
+        "ABREAST_JAVA_OPTS",
+        String.join(
+            " ", options.javaOptions(), MemoryGauge.JAVA_OPTION, "-Djdk.net.hosts.file=" + hosts));
     if (options.fakeTimeLibrary() != null) {
       setClock(0);
       environment.put("LD_PRELOAD", options.fakeTimeLibrary().toString());
@@ -80,7 +83,9 @@ final class Node {
   /** Sets {@code --voters} for the node's next start. */
   void listVoters(List<Node> voters) {
     command.command().removeIf(argument -> argument.startsWith("--voters="));
-    command.command().add(voters.stream().map(it -> it.address).collect(joining(",", "--voters=", "")));
+    command
+        .command()
+        .add(voters.stream().map(it -> it.address).collect(joining(",", "--voters=", "")));
   }
 
   /** Starts the node, unless it runs. */
