@@ -14,6 +14,8 @@ acknowledged commits.
 | **Silent until a barrier commits without it, or it has heard everyone twice** | no fault in any exhaustive search; `testing/spec/README.md` has the bounds |
 
 The price is that one of three voters rejoins only while both others are up. We took it: the cheaper rules lose data.
+A voter that [stopped cleanly](clean-stop.md) is now spared that, and the model has since gained
+[checkpoints and changes of voters](changing-voters.md).
 
 ## What building and checking it changed
 

@@ -111,7 +111,6 @@ final class Consensus {
     if (!node.init(options)) {
       throw new IOException("Raft could not start on " + disk.folder().path());
     }
-    steering.onStarted();
     slowLink.start();
   }
 
@@ -200,7 +199,7 @@ final class Consensus {
       case Wire.Deposit deposit ->
           answer(isWhole() && tokens.take(from, deposit, steering.membership()), reply);
       case Wire.Redeem claim -> answer(tokens.redeem(from, claim, steering.membership()), reply);
-      case Wire.Probe probe -> slowLink.onProbe(probe, reply);
+      case Wire.Probe probe -> slowLink.onProbe(from, probe, reply);
       case Wire.Padding _ -> reply.accept(Wire.Done.DONE);
       case Wire.LeaderLost loss -> failover.onReport(from, loss);
       case GetFileRequest chunk -> workers.execute(() -> reply.accept(snapshots.serve(chunk)));

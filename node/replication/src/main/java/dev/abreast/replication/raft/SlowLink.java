@@ -27,6 +27,9 @@ final class SlowLink {
   private static final long ANSWER_MILLIS = 30_000;
   private static final long PROBE_MILLIS = 2_000;
 
+  /** Less could pass in the burst that a throttled link allows. */
+  private static final int LEAST_PROBE_BYTES = 128 << 10;
+
   /** A larger load is estimated from one of this size. */
   private static final int MOST_PROBE_BYTES = 1 << 20;
 
@@ -58,15 +61,18 @@ final class SlowLink {
     transport.after(0, this::tick);
   }
 
-  /** Answers with how long this voter takes to send so much, in all, and hear from a majority. */
-  void onProbe(Wire.Probe probe, Consumer<Object> reply) {
+  /**
+   * Answers with how long this voter takes to send so much, in all, and hear from a majority. The
+   * leader doesn't count, because the others may have to elect this voter without it.
+   */
+  void onProbe(Address leader, Wire.Probe probe, Consumer<Object> reply) {
     policy.onProbed();
     List<Address> others = others();
     int needed = Peers.majorityOf(consensus.voters()) - 1;
-    long share = Math.max(1, probe.bytes() / Math.max(1, others.size()));
+    long share = Math.max(LEAST_PROBE_BYTES, probe.bytes() / Math.max(1, others.size()));
     Wire.Padding padding = new Wire.Padding((int) Math.min(share, MOST_PROBE_BYTES));
     List<Address> reached = new ArrayList<>();
-    for (Address voter : others) {
+    for (Address voter : others.stream().filter(other -> !other.equals(leader)).toList()) {
       // The first, which is empty, opens the link.
       pad(
           voter,

@@ -26,16 +26,10 @@ final class Steering {
   private final Address self;
   private final NodeImpl node;
   private volatile @Nullable LogManagerImpl log;
-  private volatile long assumedCommitted;
 
   Steering(Address self, NodeImpl node) {
     this.self = self;
     this.node = node;
-  }
-
-  /** To be called once the node has started, and before it is given any message. */
-  void onStarted() {
-    assumedCommitted = node.getLastCommittedIndex();
   }
 
   /**
@@ -87,16 +81,12 @@ final class Steering {
    * place in its queue. With that full, JRaft waits for room while it holds the node's lock, so the
    * voter could neither vote nor follow a new leader until its replay was over.
    *
-   * <p>A JRaft that starts on a log with one voter counts all of it as committed, but applies
-   * nothing until it hears of a later commit. So that much is no sign of a busy apply thread.
-   *
-   * <p>Tests: {@code SteeringTest.aFollowerThatIsBusyApplyingGoesOnAnswering} and {@code
-   * aLongLogFromWhenTheVoterWasAloneIsApplied}.
+   * <p>Test: {@code SteeringTest.aFollowerThatIsBusyApplyingGoesOnAnswering}.
    */
   AppendEntriesRequest sparingTheApplyQueue(AppendEntriesRequest append) {
     long applied = node.getLastAppliedLogIndex();
     return append.getCommittedIndex() - applied > MOST_UNAPPLIED_NOTICES
-            && node.getLastCommittedIndex() > Math.max(applied, assumedCommitted)
+            && node.getLastCommittedIndex() > applied
         ? append.toBuilder().setCommittedIndex(0).build()
         : append;
   }

@@ -94,7 +94,11 @@ final class YieldPolicy {
         heldUntilTick = 0;
       }
     } else if (slowTicksToYield > 0) {
-      return sample > SLOW_NANOS && --slowTicksToYield == 0 ? Step.YIELD : Step.STAY;
+      if (sample > SLOW_NANOS && --slowTicksToYield == 0) {
+        // Should it be elected again, it holds on as its successor would.
+        probedTick = tick;
+        return Step.YIELD;
+      }
     } else if (tick >= Math.max(nextProbeTick, heldUntilTick)) {
       nextProbeTick = tick + probeGapTicks;
       probeGapTicks = Math.min(2 * probeGapTicks, LONGEST_PROBE_GAP_TICKS);

@@ -33,13 +33,13 @@ class SlowLinkTest extends PlayedVotersTestBase {
   }
 
   @Test
-  void aFollowerTimesItsShareOfTheLoadToAMajority() throws Exception {
+  void aFollowerTimesItsShareOfTheLoadToAMajorityWithoutTheLeader() throws Exception {
     Played leader = play(2);
     Played other = others.getLast();
     startInANewCluster();
 
-    CompletableFuture<Object> answer = leader.send(leader.transport, new Wire.Probe(2_000));
-    for (int bytes : new int[] {0, 1_000}) {
+    CompletableFuture<Object> answer = leader.send(leader.transport, new Wire.Probe(600_000));
+    for (int bytes : new int[] {0, 300_000}) {
       Asked asked = other.await(Wire.Padding.class::isInstance);
       assertThat(asked.request()).isEqualTo(new Wire.Padding(bytes));
       assertThat(answer).isNotDone();
@@ -47,6 +47,7 @@ class SlowLinkTest extends PlayedVotersTestBase {
     }
 
     assertThat(answer.join()).isInstanceOf(Wire.Probed.class);
+    assertThat(leader.requests).noneMatch(asked -> asked.request() instanceof Wire.Padding);
   }
 
   /** Serves what has come: pings late, and probes as a voter on a fast link. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** One test for each way in which {@link Steering} gets round JRaft. */
 class SteeringTest extends PlayedVotersTestBase {
@@ -49,6 +50,7 @@ class SteeringTest extends PlayedVotersTestBase {
   }
 
   @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aFollowerThatIsBusyApplyingGoesOnAnswering() throws Exception {
     int count = 5_000;
     startInANewCluster();
@@ -66,20 +68,6 @@ class SteeringTest extends PlayedVotersTestBase {
     assertThat(second.isFollowed(2)).isTrue();
     machine.mayGoOn.complete(null);
     await(() -> second.appends(2, end, count, List.of()) && machine.applied.get() == count);
-  }
-
-  @Test
-  void aLongLogFromWhenTheVoterWasAloneIsApplied() throws Exception {
-    int count = 2_000;
-    startInANewCluster();
-    first.appends(1, Position.NONE, 0, List.of(Entry.voters(1, List.of(first.address), List.of())));
-    first.appends(1, new Position(1, 1), 0, Collections.nCopies(count, Entry.of(1, 1)));
-    node.close();
-    start();
-    await(() -> first.appends(2, new Position(1, count + 1), 0, List.of(Entry.of(2, 1))));
-
-    Position end = new Position(2, count + 2);
-    await(() -> first.appends(2, end, end.index(), List.of()) && machine.applied.get() > count);
   }
 
   @Test

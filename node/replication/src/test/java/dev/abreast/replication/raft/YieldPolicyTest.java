@@ -55,6 +55,14 @@ class YieldPolicyTest {
     assertThat(tickOfYield(tick -> tick <= 20 ? 1 : 400, 0, 5)).isEqualTo(30);
   }
 
+  @Test
+  void aLeaderThatYieldedAndIsElectedAgainHoldsOnToo() {
+    assertThat(tickOfYield(_ -> 400, 0, 5)).isEqualTo(10);
+    policy.reset();
+
+    assertThat(tickOfYield(_ -> 400, 0, 5)).isEqualTo(NEVER);
+  }
+
   private int tickOfYield(IntUnaryOperator delay, int late, int rival) {
     for (int tick = 1; tick <= TICKS; tick++) {
       switch (policy.onSample(
