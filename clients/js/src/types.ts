@@ -46,8 +46,14 @@ export interface Update {
   if_exists?: boolean;
 }
 
+/** Labels besides the one that names the vertex. `replace` leaves them alone. */
+export interface Relabel {
+  add_labels?: readonly string[];
+  remove_labels?: readonly string[];
+}
+
 export type Change =
-  | ({ put: VertexId } & Update)
+  | ({ put: VertexId } & Update & Relabel)
   | { delete: VertexId }
   | ({ link: EdgeId } & Update)
   | { unlink: EdgePattern }

@@ -110,7 +110,8 @@ public final class HeldMember {
               map.entrySet().stream()
                   .mapToLong(entry -> mix(hash(entry.getKey()), hash(entry.getValue())))
                   .sum());
-      case Vertex(var id, var properties) -> mix(6, hash(List.of(id, properties)));
+      case Vertex(var id, var properties, var labels) ->
+          mix(6, hash(List.of(id, properties, labels)));
       case Edge(var id, var properties) -> mix(7, hash(List.of(id, properties)));
       case Path(var vertices, var edges) -> mix(8, hash(List.of(vertices, edges)));
       default -> mix(9, value.hashCode());

@@ -201,6 +201,7 @@ public final class CommitBuilder {
   public static final class UpdateBuilder {
     private final Map<String, @Nullable Object> set = new LinkedHashMap<>();
     private final Map<String, Number> add = new LinkedHashMap<>();
+    private final Map<String, Boolean> labels = new LinkedHashMap<>();
     private boolean replace;
     private boolean ifExists;
 
@@ -227,6 +228,17 @@ public final class CommitBuilder {
       return this;
     }
 
+    /** Gives a vertex a label besides the one that names it. */
+    public UpdateBuilder addLabel(String label) {
+      labels.put(label, true);
+      return this;
+    }
+
+    public UpdateBuilder removeLabel(String label) {
+      labels.put(label, false);
+      return this;
+    }
+
     /** Drops all other properties. */
     public UpdateBuilder replace() {
       replace = true;
@@ -240,7 +252,7 @@ public final class CommitBuilder {
     }
 
     private Update build() {
-      return new Update(set, add, replace, ifExists);
+      return new Update(set, add, replace, ifExists, labels);
     }
   }
 }

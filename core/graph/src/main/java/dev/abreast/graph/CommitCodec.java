@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -273,12 +274,19 @@ public final class CommitCodec {
               BAD_REQUEST, "the property \"id\" of " + vertex + " is its id, and cannot be set");
         }
         steps.writeByte(PUT | flags(update)).writeVarint(place(vertex));
-        writeProperties(update.set(), update.add());
+        Map<String, @Nullable Object> set =
+            update.labels().isEmpty() ? update.set() : withLabels(vertex, update);
+        refuseReserved(update);
+        writeProperties(set, update.add());
       }
       case Change.Delete(VertexId vertex) -> steps.writeByte(DELETE).writeVarint(place(vertex));
       case Change.Link(EdgeId edge, Update update) -> {
+        if (!update.labels().isEmpty()) {
+          throw new AbreastException(BAD_REQUEST, "an edge has a type, and no labels");
+        }
         steps.writeByte(LINK | flags(update));
         writeEdges(edge.from(), edge.type(), edge.to(), edge.key());
+        refuseReserved(update);
         writeProperties(update.set(), update.add());
       }
       case Change.Unlink(EdgePattern edges) -> {
@@ -299,6 +307,42 @@ public final class CommitCodec {
     out.writeSized(StoredJson.encodeParameters(member.params()));
     hasQueries = true;
     level = FeatureLevel.TWO;
+  }
+
+  /** What a put sets, with the properties that stand for {@link OtherLabels}. */
+  private Map<String, @Nullable Object> withLabels(VertexId vertex, Update update) {
+    level = FeatureLevel.TWO;
+    Map<String, @Nullable Object> set = new HashMap<>(update.set());
+
+    new TreeMap<>(update.labels())
+        .forEach((label, isAdded) -> {
+          if (!label.equals(vertex.label())) {
+            utf8(label, "a label", Limits.NAME_BYTES);
+            String property = OtherLabels.property(vertex.label(), label);
+            if (!namePlaces.containsKey(property)) {
+              addName(property, property.getBytes(UTF_8));
+            }
+            set.put(property, isAdded ? true : null);
+          } else if (!isAdded) {
+            throw new AbreastException(
+                BAD_REQUEST, "the first label of " + vertex + " names it, and cannot be removed");
+          }
+        });
+    return set;
+  }
+
+  /** The name of a label's property may have a place already, which spares it the usual check. */
+  private void refuseReserved(Update update) {
+    if (level != FeatureLevel.ONE) {
+      update.set().keySet().forEach(CommitCodec::refuseReserved);
+      update.add().keySet().forEach(CommitCodec::refuseReserved);
+    }
+  }
+
+  private static void refuseReserved(String name) {
+    if (name.startsWith(OtherLabels.PREFIX)) {
+      throw new AbreastException(BAD_REQUEST, "a name cannot start with U+0000 and U+FFFF");
+    }
   }
 
   private static int flags(Update update) {
@@ -404,12 +448,17 @@ public final class CommitCodec {
 
   private int place(String name, String what) {
     Integer place = namePlaces.get(name);
-    if (place == null) {
-      place = namePlaces.size();
-      namePlaces.put(name, place);
-      names.writeSized(utf8(name, what, Limits.NAME_BYTES));
+    if (place != null) {
+      return place;
     }
-    return place;
+    refuseReserved(name);
+    return addName(name, utf8(name, what, Limits.NAME_BYTES));
+  }
+
+  private int addName(String name, byte[] utf8) {
+    namePlaces.put(name, namePlaces.size());
+    names.writeSized(utf8);
+    return namePlaces.size() - 1;
   }
 
   private int place(VertexId vertex) {

@@ -50,8 +50,10 @@ public final class Name {
     return (int) hash;
   }
 
+  /** As messages show it. A property that stands for a label reads as {@code :Label}. */
   @Override
   public String toString() {
-    return text;
+    String label = OtherLabels.labelIn(text);
+    return label == null ? text : ":" + label;
   }
 }

@@ -72,6 +72,12 @@ public interface Snapshot {
 
   Name label(int vertex);
 
+  /** A vertex's labels besides the first, sorted. Every other method knows only the first. */
+  List<String> otherLabels(int vertex);
+
+  /** Where those may be found, at this revision or any other. */
+  OtherLabels otherLabelsInUse();
+
   /** A {@code Long} or a {@code String}. */
   Object id(int vertex);
 

@@ -272,6 +272,7 @@ final class QueriesTest {
   private NaiveStore populate(int seed, @Nullable Graph graph) {
     NaiveStore model = new NaiveStore();
     RandomCommits commits = new RandomCommits(seed, true);
+    commits = seed % 2 == 0 ? commits.withSeveralLabels() : commits;
     for (int i = 0; i < 10; i++) {
       Commit commit = i == 0 ? commits.population(now) : commits.next(model.newest());
       model.apply(now, commit);

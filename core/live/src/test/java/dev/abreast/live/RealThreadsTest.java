@@ -64,6 +64,8 @@ final class RealThreadsTest {
             });
     var commits = new RandomCommits(seed);
     apply(engine, commits.population(wallMillis));
+    // Each pair of labels then first appears while views are running.
+    commits = seed % 2 == 0 ? commits.withSeveralLabels() : commits;
 
     for (int step = 0; step < 2000; step++) {
       wallMillis = TestNode.START_MILLIS + step;

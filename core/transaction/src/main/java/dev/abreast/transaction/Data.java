@@ -25,7 +25,13 @@ public interface Data {
 
   @Nullable Vertex find(VertexId id);
 
-  /** Those with a label, or all if that is null. */
+  /** The first labels of the vertices that may have this one too. All voters give the same. */
+  List<String> carriersOf(String label);
+
+  /** Those besides the first, sorted. */
+  List<String> otherLabels(Vertex vertex);
+
+  /** Those with a first label, or all if that is null. */
   @Nullable List<Vertex> vertices(@Nullable String label, long most);
 
   /** Whether {@link #verticesWith} may be used. All voters give the same answer. */

@@ -48,7 +48,8 @@ final class Expressions {
           apply(operator, weighed(left, row), eval(right, row));
       case Expr.Literal literal -> literal.value();
       case Expr.Timestamp _ -> clockMillis;
-      case Expr.HasLabel(var subject, var label) -> Entities.hasLabel(eval(subject, row), label);
+      case Expr.HasLabel(var subject, var label) ->
+          Entities.hasLabel(eval(subject, row), label, run.reader);
       case Expr.Unary(var operator, var operand) -> operator.apply(eval(operand, row));
       case Expr.Call call -> call(call, row);
       case Expr.And(var operands) -> junction(false, operands, row);

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ final class Matcher {
     for (Node node : match.nodes()) {
       if (node.bound()
           && !(row.get(node.variable()) instanceof Vertex vertex
-              && fits(node, vertex)
+              && fits(node, vertex, run.reader)
               && !run.reader.isDeleted(vertex))) {
         return;
       }
@@ -59,8 +58,8 @@ final class Matcher {
     new Matcher(run, match, row, found).from(0);
   }
 
-  private static boolean fits(Node node, Vertex vertex) {
-    return node.label() == null || node.label().equals(vertex.id().label());
+  private static boolean fits(Node node, Vertex vertex, Reader reader) {
+    return node.label() == null || reader.hasLabel(vertex, node.label());
   }
 
   private void from(int index) {
@@ -121,10 +120,13 @@ final class Matcher {
     Set<Vertex> vertices = new TreeSet<>(Reader::compare);
     for (Object key : keys) {
       if (seek.isById()) {
-        Optional.ofNullable(reader.find(label, key)).ifPresent(vertices::add);
+        reader.lookUp(label, key, vertices);
       } else if (key != null) {
         reader.lookUp(seek.index(), key, vertices);
       }
+    }
+    if (!seek.isById()) {
+      vertices.addAll(reader.carrying(label));
     }
     return vertices;
   }
@@ -186,7 +188,9 @@ final class Matcher {
 
   private void arrive(int index, Move.Expand expand, Vertex at, int edges) {
     Hop hop = expand.hop();
-    if (expand.closes() ? !at.equals(row.get(expand.far().variable())) : !fits(expand.far(), at)) {
+    if (expand.closes()
+        ? !at.equals(row.get(expand.far().variable()))
+        : !fits(expand.far(), at, reader)) {
       return;
     }
     Object value;

@@ -8,6 +8,7 @@ import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Data} in an order and at a price that are the same on every voter. */
@@ -57,7 +59,52 @@ final class Reader implements GraphReader {
   }
 
   List<Vertex> vertices(@Nullable String label) {
-    return sorted(data.vertices(label, most()), Reader::compare);
+    List<Vertex> vertices = sorted(data.vertices(label, most()), Reader::compare);
+    if (label != null) {
+      vertices.addAll(carrying(label));
+    }
+    return vertices;
+  }
+
+  /** The vertices that have a label besides their first. */
+  List<Vertex> carrying(String label) {
+    List<Vertex> found = new ArrayList<>();
+    for (String first : carriersOf(label)) {
+      for (Vertex vertex : sorted(data.vertices(first, most()), Reader::compare)) {
+        if (hasLabel(vertex, label)) {
+          found.add(vertex);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Adds the vertices that have this id, and this label in any place. */
+  void lookUp(String label, @Nullable Object id, Set<Vertex> found) {
+    for (String first : Stream.concat(Stream.of(label), carriersOf(label).stream()).toList()) {
+      Vertex vertex = find(first, id);
+      if (vertex != null && hasLabel(vertex, label)) {
+        found.add(vertex);
+      }
+    }
+  }
+
+  boolean hasLabel(Vertex vertex, String label) {
+    return label.equals(vertex.id().label()) || otherLabels(vertex).contains(label);
+  }
+
+  /** A deleted vertex has none. */
+  @Override
+  public List<String> otherLabels(VertexHandle vertex) {
+    List<String> labels = isDeleted(vertex) ? List.of() : data.otherLabels((Vertex) vertex);
+    budget.charge(labels.size());
+    return labels;
+  }
+
+  private List<String> carriersOf(String label) {
+    List<String> carriers = data.carriersOf(label);
+    budget.charge(carriers.size());
+    return carriers;
   }
 
   /** Starts to follow the commit's writes for an index. No write may have come before. */

@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
@@ -144,6 +145,11 @@ public final class Transaction {
     public Map<String, Object> properties(Entity entity) {
       budget.charge(8);
       return reader.isDeleted(entity) ? Map.of() : reader.properties(entity);
+    }
+
+    @Override
+    public List<String> otherLabels(VertexHandle vertex) {
+      return reader.otherLabels(vertex);
     }
   }
 }

@@ -75,7 +75,8 @@ final class Writes {
       row.set(
           element.variable(),
           switch (element) {
-            case Write.NewVertex vertex -> createVertex(vertex.label(), properties);
+            case Write.NewVertex vertex ->
+                createVertex(vertex.label(), vertex.otherLabels(), properties);
             case Write.NewEdge edge ->
                 createEdge(
                     end(row.get(edge.from())), edge.type(), end(row.get(edge.to())), properties);
@@ -83,7 +84,8 @@ final class Writes {
     }
   }
 
-  private Vertex createVertex(String label, Map<String, @Nullable Object> properties) {
+  private Vertex createVertex(
+      String label, List<String> otherLabels, Map<String, @Nullable Object> properties) {
     Object given = properties.remove(Entities.ID);
     VertexId id = new VertexId(label, given == null ? transaction.newName() : asId(given));
     while (given == null && isTaken(id)) {
@@ -95,7 +97,7 @@ final class Writes {
               ? id + " was deleted by this statement; create it again in a later change"
               : id + " exists; MERGE on its id alone, and SET the rest");
     }
-    transaction.write(new Change.Put(id, Update.setting(properties)));
+    transaction.write(new Change.Put(id, Update.setting(properties).addingLabels(otherLabels)));
     return requireNonNull(transaction.data.find(id));
   }
 
@@ -135,7 +137,9 @@ final class Writes {
   private void assign(Write.Assign assign, Row row) {
     for (Write.Assignment assignment : assign.assignments()) {
       Object subject = run.expressions.eval(assignment.subject(), row);
-      if (subject instanceof Entity entity) {
+      if (subject != null && !assignment.labels().isEmpty()) {
+        relabel(subject, assignment.labels());
+      } else if (subject instanceof Entity entity) {
         reader.requireAlive(entity);
         update(entity, asProperties(assigned(assignment, row)), assignment.replaces());
       } else if (subject != null) {
@@ -143,6 +147,19 @@ final class Writes {
             "only a vertex or an edge has properties to write, not " + ValueType.of(subject));
       }
     }
+  }
+
+  private void relabel(Object subject, Map<String, Boolean> labels) {
+    if (!(subject instanceof Vertex vertex)) {
+      throw new QueryError("only a vertex has labels, not " + ValueType.of(subject));
+    }
+    reader.requireAlive(vertex);
+    if (!labels.getOrDefault(vertex.id().label(), true)) {
+      throw new QueryError(
+          "the first label of " + vertex.id() + " names it, and cannot be removed");
+    }
+    transaction.write(
+        new Change.Put(vertex.id(), new Update(Map.of(), Map.of(), false, false, labels)));
   }
 
   private @Nullable Object assigned(Write.Assignment assignment, Row row) {

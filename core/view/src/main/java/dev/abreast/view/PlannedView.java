@@ -49,6 +49,11 @@ final class PlannedView implements View {
   }
 
   @Override
+  public boolean isRightFor(Snapshot graph) {
+    return planning.isRightFor(graph);
+  }
+
+  @Override
   public ViewKey key() {
     return key;
   }
@@ -79,7 +84,7 @@ final class PlannedView implements View {
 
   @Override
   public void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts) {
-    if (from == null && isOutdated()) {
+    if ((from == null && isOutdated()) || !isRightFor(to)) {
       Planning fresh = planner.plans(key, to);
       close();
       earlierWork = work();

@@ -193,7 +193,10 @@ public final class Planner {
 
   private Planning plans(Shape shape, Snapshot graph) {
     Planning known = shape.known();
-    if (known == null || known.isOutdated || !known.basis.holds(graph, interest)) {
+    if (known == null
+        || known.isOutdated
+        || !known.isRightFor(graph)
+        || !known.basis.holds(graph, interest)) {
       known = shape.plan(new Statistics(graph, samples, interest, setting.tuning()), limits.rows());
       planned.add(known);
     }

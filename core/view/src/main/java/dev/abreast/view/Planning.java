@@ -1,7 +1,11 @@
 package dev.abreast.view;
 
+import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.plan.LabelBasis;
 import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.Statistics;
+import org.jspecify.annotations.Nullable;
 
 /** The plans of one shape, for the graph as it was when they were made. Any thread may use it. */
 final class Planning {
@@ -15,14 +19,36 @@ final class Planning {
 
   volatile Statistics.Basis basis;
 
+  private final LabelBasis labels;
+
+  /** The last state of a graph's labels that {@link #labels} was found to hold for. */
+  private volatile @Nullable Checked checked;
+
+  private record Checked(OtherLabels inUse, long version) {}
+
   /** Set once the views that run it should start over with a newer plan. */
   volatile boolean isOutdated;
 
-  Planning(Shape shape, Planned alone, Planned sharing, Statistics.Basis basis) {
+  Planning(Shape shape, Planned alone, Planned sharing, Statistics statistics) {
     this.shape = shape;
     this.alone = alone;
     this.sharing = sharing;
-    this.basis = basis;
+    this.basis = statistics.basis();
+    this.labels = statistics.labels();
+  }
+
+  /** Whether it looks for labels everywhere that this graph has them. */
+  @SuppressWarnings("ReferenceEquality") // Each graph has one instance.
+  boolean isRightFor(Snapshot graph) {
+    OtherLabels inUse = graph.otherLabelsInUse();
+    long version = inUse.version();
+    Checked last = checked;
+    if (version == 0 || (last != null && last.inUse == inUse && last.version == version)) {
+      return true;
+    }
+    boolean holds = labels.holds(inUse);
+    checked = holds ? new Checked(inUse, version) : null;
+    return holds;
   }
 
   long bytes() {

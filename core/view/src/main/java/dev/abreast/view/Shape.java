@@ -51,7 +51,7 @@ final class Shape {
     Planned alone =
         isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
     Planned sharing = split == null ? alone : Plans.ofRest(split, rowLimit, statistics);
-    var made = new Planning(this, alone, sharing, statistics.basis());
+    var made = new Planning(this, alone, sharing, statistics);
     planning = made;
     return made;
   }

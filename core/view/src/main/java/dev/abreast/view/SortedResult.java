@@ -1,8 +1,7 @@
 package dev.abreast.view;
 
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.Entity;
-import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.NoGraph;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Failure;
 import dev.abreast.view.eval.PlainList;
@@ -15,28 +14,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
 final class SortedResult extends Output implements Result {
   private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
-
-  /** For values whose vertices and edges have been given their properties already. */
-  private static final GraphReader NO_GRAPH =
-      new GraphReader() {
-        @Override
-        public @Nullable Object property(Entity entity, String name) {
-          return properties(entity).get(name);
-        }
-
-        @Override
-        public Map<String, Object> properties(Entity entity) {
-          throw new IllegalStateException(
-              "a result holds a vertex or an edge without its properties");
-        }
-      };
 
   private final List<String> columns;
   private final @Nullable Failure failure;
@@ -155,7 +138,7 @@ final class SortedResult extends Output implements Result {
       values[i] =
           value instanceof Number || value instanceof String || value instanceof PlainList
               ? value
-              : Entities.export(value, NO_GRAPH);
+              : Entities.export(value, NoGraph.INSTANCE);
     }
     return Arrays.asList(values);
   }

@@ -30,6 +30,12 @@ public interface View {
    */
   boolean isOutdated();
 
+  /**
+   * Whether its plan looks for labels everywhere that the graph has them. If not, it must be
+   * advanced, though nothing has touched it, and then starts over. Any thread may ask.
+   */
+  boolean isRightFor(Snapshot graph);
+
   /** Notes a change for the next advance. Repeated and needless touches do no harm. */
   void touch(long key, long mask, long detail);
 

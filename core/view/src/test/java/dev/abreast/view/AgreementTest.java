@@ -102,6 +102,9 @@ class AgreementTest {
 
     void run() {
       RandomCommits commits = new RandomCommits(seed, true);
+      if (seed % 3 == 1) {
+        commits = commits.withSeveralLabels();
+      }
       RandomQueries queries = new RandomQueries(seed);
       if (seed % 7 != 0) {
         apply(commits.population(timeMillis));

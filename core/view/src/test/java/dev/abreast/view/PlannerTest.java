@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.view.operator.Plan;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,6 +89,19 @@ final class PlannerTest {
     try (Graph graph = new Graph()) {
       assertThat(planner.explain(planner.key(new Member(query)), graph.pinNewest()))
           .doesNotContain("keeping the order");
+    }
+  }
+
+  @Test
+  void aSecondLabelIsSoughtUnderItsCarriers() {
+    try (Graph graph = new Graph()) {
+      Change post =
+          new Change.Put(new VertexId("Post", 1), Update.NONE.addingLabels(List.of("Message")));
+      graph.apply(0, new Commit(List.of(), List.of(post)));
+      ViewKey key = planner.key(new Member("MATCH (m:Message {id: 1}) RETURN m.text"));
+      assertThat(planner.explain(key, graph.pinNewest()))
+          .contains("by id = $0 under Post")
+          .doesNotContain("scan");
     }
   }
 

@@ -66,7 +66,9 @@ final class Watched implements Watches {
 
   Result advanceTo(Snapshot to) {
     List<Result> results = parts.stream().map(part -> part.advanceTo(to)).toList();
-    boolean[] due = {at == null || view.nextThresholdMillis() <= to.timeMillis()};
+    boolean[] due = {
+      at == null || !view.isRightFor(to) || view.nextThresholdMillis() <= to.timeMillis()
+    };
     if (at != null && !results.equals(partResults)) {
       dependents.forEachConcerned(partResults.getFirst(), results.getFirst(), _ -> due[0] = true);
     }

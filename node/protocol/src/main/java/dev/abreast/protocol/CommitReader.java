@@ -10,8 +10,10 @@ import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -104,6 +106,8 @@ final class CommitReader {
     Boolean replace = null;
     Boolean ifExists = null;
     QueryFields query = null;
+    List<String> addLabels = null;
+    List<String> removeLabels = null;
     for (String name; (name = in.nextField()) != null; ) {
       switch (name) {
         case "set" -> {
@@ -122,6 +126,14 @@ final class CommitReader {
             query.readParams(in);
           }
         }
+        case "add_labels" -> {
+          in.once(addLabels == null);
+          addLabels = in.list(JsonInput::name);
+        }
+        case "remove_labels" -> {
+          in.once(removeLabels == null);
+          removeLabels = in.list(JsonInput::name);
+        }
         case "replace" -> {
           in.once(replace == null);
           replace = in.bool();
@@ -139,12 +151,29 @@ final class CommitReader {
         }
       }
     }
-    boolean hasUpdate = set != null || add != null || replace != null || ifExists != null;
+    boolean hasUpdate =
+        set != null
+            || add != null
+            || replace != null
+            || ifExists != null
+            || addLabels != null
+            || removeLabels != null;
     if (query != null) {
       return query.change(in, change != null || hasUpdate);
     }
     if (change == null) {
       throw in.bad("needs one of \"put\", \"delete\", \"link\", \"unlink\" and \"cypher\"");
+    }
+    Map<String, Boolean> labels = Map.of();
+    if (addLabels != null || removeLabels != null) {
+      if (!(change instanceof Change.Put)) {
+        throw in.bad("has add_labels or remove_labels, which go only with put");
+      }
+      labels =
+          labels(
+              in,
+              Objects.requireNonNullElse(addLabels, List.of()),
+              Objects.requireNonNullElse(removeLabels, List.of()));
     }
     if (!hasUpdate) {
       return change;
@@ -154,7 +183,8 @@ final class CommitReader {
             set == null ? Map.of() : set,
             add == null ? Map.of() : add,
             replace != null && replace,
-            ifExists != null && ifExists);
+            ifExists != null && ifExists,
+            labels);
     if (change instanceof Change.Put put) {
       if (update.set().containsKey("id") || update.add().containsKey("id")) {
         throw in.bad("changes the property \"id\", which is the vertex's id and cannot be set");
@@ -165,6 +195,18 @@ final class CommitReader {
       return new Change.Link(link.edge(), update);
     }
     throw in.bad("has set, add, replace or if_exists, which go only with put and link");
+  }
+
+  private static Map<String, Boolean> labels(
+      JsonInput in, List<String> added, List<String> removed) {
+    Map<String, Boolean> labels = new LinkedHashMap<>();
+    added.forEach(label -> labels.put(label, true));
+    for (String label : removed) {
+      if (Objects.equals(labels.put(label, false), true)) {
+        throw in.bad("both adds and removes one label");
+      }
+    }
+    return labels;
   }
 
   private static Change action(JsonInput in, String name) {
@@ -182,7 +224,7 @@ final class CommitReader {
       }
       default ->
           throw in.unknownField(
-              "put, delete, link, unlink, cypher, params, set, add, replace and if_exists");
+              "put, delete, link, unlink, cypher, params, set, add, replace, if_exists, add_labels and remove_labels");
     };
   }
 

@@ -101,6 +101,20 @@ final class CommitWriter {
     }
     properties(out, "set", update.set());
     properties(out, "add", update.add());
+    labels(out, "add_labels", update, true);
+    labels(out, "remove_labels", update, false);
+  }
+
+  private static void labels(JsonGenerator out, String name, Update update, boolean areAdded) {
+    if (update.labels().containsValue(areAdded)) {
+      JsonOutput.field(
+          out,
+          name,
+          update.labels().entrySet().stream()
+              .filter(each -> each.getValue() == areAdded)
+              .map(Map.Entry::getKey)
+              .toList());
+    }
   }
 
   private static void properties(

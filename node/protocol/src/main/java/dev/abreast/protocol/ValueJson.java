@@ -78,6 +78,9 @@ public final class ValueJson {
     } else if (value instanceof Vertex vertex) {
       out.writeStartObject().writeStringProperty("label", vertex.id().label());
       JsonOutput.field(out, "id", vertex.id().id());
+      if (!vertex.otherLabels().isEmpty()) {
+        JsonOutput.field(out, "labels", vertex.labels());
+      }
       write(out.writeName("properties"), vertex.properties(), isResult);
       out.writeEndObject();
     } else if (value instanceof Edge edge) {
@@ -154,6 +157,15 @@ public final class ValueJson {
       VertexId vertex = vertexId(object.get("label"), object.get("id"));
       if (vertex != null && object.size() == 3) {
         return new Vertex(vertex, properties);
+      }
+      if (vertex != null
+          && object.size() == 4
+          && object.get("labels") instanceof List<?> labels
+          && labels.size() > 1
+          && vertex.label().equals(labels.get(0))
+          && labels.stream().allMatch(String.class::isInstance)) {
+        return new Vertex(
+            vertex, properties, labels.stream().skip(1).map(String.class::cast).toList());
       }
       VertexId from = vertexId(object.get("from"));
       VertexId to = vertexId(object.get("to"));

@@ -24,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Dates, times, durations and points, from a client through a real cluster and back. */
+/**
+ * Dates, times, durations, points and second labels, from a client through a real cluster and back.
+ */
 class TimesAndPlacesTest extends InShell {
   private static final VertexId LOAD = new VertexId("Load", 1);
   private static final Instant PACKED = Instant.parse("2027-01-05T14:30:00.123456789Z");
@@ -38,6 +40,8 @@ class TimesAndPlacesTest extends InShell {
           "closes", LocalTime.parse("17:00"),
           "takes", IsoDuration.parse("P1M2DT-0.5S"),
           "at", Point.geographic(52.5, 13.4));
+
+  private static final List<String> LABELS = List.of("Cooled", "Urgent");
 
   record Packed(Instant packed) {}
 
@@ -53,7 +57,10 @@ class TimesAndPlacesTest extends InShell {
               fed.complete(revision.changes());
             }
           });
-      Commit put = new Commit(List.of(), List.of(new Change.Put(LOAD, Update.setting(VALUES))));
+      Commit put =
+          new Commit(
+              List.of(),
+              List.of(new Change.Put(LOAD, Update.setting(VALUES).addingLabels(LABELS))));
       client.commit(put).join();
       assertThat(fed.get(60, TimeUnit.SECONDS)).isEqualTo(put.changes());
       client.commit(new CommitBuilder().ifExists(LOAD, Map.of("packed", PACKED)).build()).join();
@@ -94,6 +101,26 @@ class TimesAndPlacesTest extends InShell {
     }
   }
 
+  @Test
+  void aWatchFollowsALabelFromItsFirstUse() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Client client = Client.connect("127.0.0.1:" + port)) {
+      client.commit(new CommitBuilder().put(LOAD).build()).join();
+      var urgent =
+          client.watch(Map.of("m", new Member("MATCH (l:Urgent) RETURN labels(l)")), _ -> {});
+      assertThat(urgent.sync().join().rows("m")).isEmpty();
+
+      client.commit(new CommitBuilder().put(LOAD, load -> load.addLabel("Urgent")).build()).join();
+      assertThat(urgent.sync().join().rows("m"))
+          .containsExactly(List.of(List.of("Load", "Urgent")));
+
+      client
+          .commit(new CommitBuilder().put(LOAD, load -> load.removeLabel("Urgent")).build())
+          .join();
+      assertThat(urgent.sync().join().rows("m")).isEmpty();
+    }
+  }
+
   private void assertStored() {
     try (Client client = Client.connect("127.0.0.1:" + port)) {
       Map<String, Object> given = Map.of("packed", PACKED);
@@ -102,9 +129,9 @@ class TimesAndPlacesTest extends InShell {
               .query(
                   Map.of(
                       "whole", new Member("MATCH (l:Load {packed: $packed}) RETURN l", given),
-                      "one", new Member("MATCH (l:Load) RETURN l.packed")))
+                      "one", new Member("MATCH (l:Urgent) RETURN l.packed")))
               .join();
-      assertThat(state.rows("whole")).containsExactly(List.of(new Vertex(LOAD, VALUES)));
+      assertThat(state.rows("whole")).containsExactly(List.of(new Vertex(LOAD, VALUES, LABELS)));
       assertThat(state.records("one", Packed.class)).containsExactly(new Packed(PACKED));
     }
   }

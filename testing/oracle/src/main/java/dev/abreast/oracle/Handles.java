@@ -48,4 +48,9 @@ record Handles(NaiveGraph graph) implements GraphReader {
           case EdgeHandle edge -> graph.edges().get(edge.id());
         });
   }
+
+  @Override
+  public List<String> otherLabels(VertexHandle vertex) {
+    return graph.otherLabels().getOrDefault(vertex.id(), List.of());
+  }
 }

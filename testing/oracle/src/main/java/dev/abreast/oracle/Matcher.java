@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Finds every match of a pattern for one row, by trying every vertex and every edge. */
 final class Matcher {
   private final Clause.Match match;
+  private final Handles graph;
   private final List<Handles.OfVertex> vertices;
   private final List<Handles.OfEdge> edges;
   private final List<Row> found = new ArrayList<>();
 
   Matcher(Clause.Match match, Handles graph) {
     this.match = match;
+    this.graph = graph;
     this.vertices = graph.vertices();
     this.edges = graph.edges();
   }
@@ -86,7 +88,9 @@ final class Matcher {
     }
     Node node = match.nodes().get(index);
     for (VertexHandle vertex : candidates(node.variable(), row)) {
-      if (node.label() == null || node.label().equals(vertex.id().label())) {
+      if (node.label() == null
+          || node.label().equals(vertex.id().label())
+          || graph.otherLabels(vertex).contains(node.label())) {
         matchNodes(index + 1, row.with(node.variable(), vertex));
       }
     }

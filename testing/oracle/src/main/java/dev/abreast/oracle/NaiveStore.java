@@ -26,7 +26,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +87,8 @@ public final class NaiveStore {
             old.revision() + 1,
             time,
             new LinkedHashMap<>(old.vertices()),
-            new LinkedHashMap<>(old.edges()));
+            new LinkedHashMap<>(old.edges()),
+            new LinkedHashMap<>(old.otherLabels()));
     for (int i = 0; i < commit.changes().size(); i++) {
       try {
         change(commit.changes().get(i), next);
@@ -152,9 +155,13 @@ public final class NaiveStore {
 
   private static void change(Change change, NaiveGraph graph) {
     switch (change) {
-      case Change.Put(var vertex, var update) -> update(graph.vertices(), vertex, update);
+      case Change.Put(var vertex, var update) -> {
+        update(graph.vertices(), vertex, update);
+        relabel(graph, vertex, update.labels());
+      }
       case Change.Delete(var vertex) -> {
         graph.vertices().remove(vertex);
+        graph.otherLabels().remove(vertex);
         graph
             .edges()
             .keySet()
@@ -171,6 +178,17 @@ public final class NaiveStore {
           graph.edges().keySet().removeIf(edge -> matches(pattern, edge));
       case Change.Cypher _ ->
           throw new IllegalArgumentException("give the plain changes that it comes to");
+    }
+  }
+
+  private static void relabel(NaiveGraph graph, VertexId vertex, Map<String, Boolean> changes) {
+    Set<String> labels = new TreeSet<>(graph.otherLabels().getOrDefault(vertex, List.of()));
+    labels.addAll(changes.keySet());
+    labels.removeIf(label -> label.equals(vertex.label()) || !changes.getOrDefault(label, true));
+    if (labels.isEmpty() || !graph.vertices().containsKey(vertex)) {
+      graph.otherLabels().remove(vertex);
+    } else {
+      graph.otherLabels().put(vertex, List.copyOf(labels));
     }
   }
 

@@ -65,7 +65,12 @@ final class QueryWriter {
   private String withClockVariable(int depth) {
     String clock = freshName();
     String start = "WITH " + expressions.of(Kind.CLOCK, Names.NONE, 0) + " AS " + clock + " ";
-    Part match = match("MATCH ", Names.NONE.with(clock, Kind.CLOCK), 0);
+    String vertex = freshName();
+    Part match =
+        new Part(
+            "MATCH (" + vertex + ":" + dice.pick(World.LABELS) + ")",
+            Names.NONE.with(clock, Kind.CLOCK).with(vertex, Kind.VERTEX));
+    spend(1);
     importedClock = clock;
     Part inner = match("MATCH ", match.names(), 0);
     Part with = projection(inner.names(), depth, true);
@@ -75,7 +80,7 @@ final class QueryWriter {
         .formatted(
             start,
             match.text(),
-            dice.pick("CALL", "OPTIONAL CALL"),
+            dice.chance(15) ? "CALL" : "OPTIONAL CALL",
             inner.text(),
             with.text(),
             result.text(),

@@ -26,6 +26,7 @@ public final class RandomCommits {
 
   private final Dice dice;
   private final List<String> properties;
+  private int labelPercent;
 
   public RandomCommits(long seed) {
     this(seed, false);
@@ -35,6 +36,12 @@ public final class RandomCommits {
   public RandomCommits(long seed, boolean hasCompounds) {
     dice = new Dice(seed);
     properties = hasCompounds ? World.WITH_COMPOUNDS : World.PROPERTIES;
+  }
+
+  /** From now on, some puts add or remove a label. That needs the second feature level. */
+  public RandomCommits withSeveralLabels() {
+    labelPercent = 30;
+    return this;
   }
 
   /** A commit that fills an empty graph, and is never refused. */
@@ -53,7 +60,7 @@ public final class RandomCommits {
       changes.add(
           new Change.Link(edge(dice.pick(vertices), dice.pick(vertices)), everything(timeMillis)));
     }
-    return new Commit(List.of(), changes);
+    return new Commit(List.of(), relabelled(changes));
   }
 
   /** A commit that mostly concerns what this graph holds. */
@@ -64,7 +71,22 @@ public final class RandomCommits {
     for (int i = 0; i < steps; i++) {
       addStep(graph, changes);
     }
-    return new Commit(guards, changes);
+    return new Commit(guards, relabelled(changes));
+  }
+
+  private List<Change> relabelled(List<Change> changes) {
+    return labelPercent == 0 ? changes : changes.stream().map(this::relabelled).toList();
+  }
+
+  private Change relabelled(Change change) {
+    if (!(change instanceof Change.Put(var vertex, var update)) || !dice.chance(labelPercent)) {
+      return change;
+    }
+    String label = dice.pick(World.LABELS);
+    Map<String, Boolean> labels = Map.of(label, label.equals(vertex.label()) || dice.chance(60));
+    return new Change.Put(
+        vertex,
+        new Update(update.set(), update.add(), update.replace(), update.ifExists(), labels));
   }
 
   private void addStep(NaiveGraph graph, List<Change> changes) {

@@ -156,7 +156,7 @@ final class RandomExpressions {
               + " WHEN 1 THEN 'one' WHEN 2 THEN "
               + string(names, less)
               + " ELSE 'many' END";
-      default -> "labels(" + of(Kind.VERTEX, names, 0) + ")[0]";
+      default -> "labels(" + of(Kind.VERTEX, names, 0) + ")[-1]";
     };
   }
 

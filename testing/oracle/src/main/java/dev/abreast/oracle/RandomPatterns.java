@@ -71,7 +71,7 @@ final class RandomPatterns {
   }
 
   private String label() {
-    return dice.chance(8) ? ":A|B" : ":" + dice.pick(World.LABELS);
+    return dice.chance(8) ? dice.pick(":A|B", ":A|B", ":A:!C") : ":" + dice.pick(World.LABELS);
   }
 
   private String edge(boolean mayName) {

@@ -43,7 +43,7 @@ final class RandomTimes {
       case 6 -> seconds() + dice.pick(".seconds", ".minutes", ".hours") + operator + dice.below(3);
       case 7 -> ticking() + ".epochSeconds" + operator + fixed() + ".epochSeconds";
       case 8 -> ticking() + ".hour" + operator + dice.below(24);
-      case 9 -> property.apply("d") + " = " + property.apply("d");
+      case 9 -> fixed() + operator + fixed();
       case 10 -> "point.distance(" + point() + ", " + point() + ") < 200000";
       default ->
           "point.withinBBox("
@@ -81,14 +81,18 @@ final class RandomTimes {
   }
 
   private String fixed() {
-    return shifted(
-        dice.chance(60)
-            ? property.apply("d")
-            : "datetime({epochMillis: "
-                + property.apply("t")
-                + ", timezone: '"
-                + dice.pick(World.ZONES)
-                + "'})");
+    String made =
+        "datetime({epochMillis: "
+            + property.apply("t")
+            + ", timezone: '"
+            + dice.pick(World.ZONES)
+            + "'})";
+    return shifted(storedOr("d", made));
+  }
+
+  /** Only some graphs store compound values. */
+  private String storedOr(String name, String made) {
+    return dice.chance(60) ? "coalesce(" + property.apply(name) + ", " + made + ")" : made;
   }
 
   private String seconds() {
@@ -106,9 +110,9 @@ final class RandomTimes {
   }
 
   private String point() {
-    return dice.chance(50)
-        ? property.apply("p")
-        : "point({longitude: 178 + " + property.apply("n") + ", latitude: " + dice.below(3) + "})";
+    return storedOr(
+        "p",
+        "point({longitude: 178 + " + property.apply("n") + ", latitude: " + dice.below(3) + "})");
   }
 
   private String shifted(String time) {

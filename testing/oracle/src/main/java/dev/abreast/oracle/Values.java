@@ -40,7 +40,7 @@ final class Values {
       case Variable e -> row.get(e);
       case Expr.Timestamp _ -> graph.graph().timeMillis();
       case Expr.Property e -> Entities.property(of(e.subject(), row), e.name(), graph);
-      case Expr.HasLabel e -> Entities.hasLabel(of(e.subject(), row), e.label());
+      case Expr.HasLabel e -> Entities.hasLabel(of(e.subject(), row), e.label(), graph);
       case Expr.Unary e -> e.operator().apply(of(e.operand(), row));
       case Expr.Binary e -> e.operator().apply(of(e.left(), row), of(e.right(), row));
       case Expr.Call e -> e.function().apply(all(e.arguments(), row).toArray(), graph);

@@ -3,6 +3,7 @@ package dev.abreast.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.client.GroupState;
+import dev.abreast.model.CompoundType;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.Protocol;
@@ -53,7 +54,9 @@ final class GroupText {
   }
 
   static String cell(@Nullable Object value) {
-    return value instanceof String || value instanceof Number
+    return value instanceof String
+            || value instanceof Number
+            || (value != null && CompoundType.of(value) != null)
         ? value.toString()
         : new String(ValueJson.encode(value), UTF_8);
   }

@@ -8,6 +8,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Update;
+import dev.abreast.model.Vertex;
 import dev.abreast.protocol.RequestJson;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -155,8 +156,9 @@ public final class Export {
   }
 
   private Change put(long vertex) {
+    Vertex whole = snapshot.vertex((int) vertex);
     return new Change.Put(
-        snapshot.vertexId((int) vertex), setting(snapshot.vertexProperties((int) vertex)));
+        whole.id(), setting(whole.properties()).addingLabels(whole.otherLabels()));
   }
 
   private Change link(long edge) {
@@ -179,14 +181,16 @@ public final class Export {
   }
 
   private static Stream<Update> apart(Update update) {
-    return update.set().entrySet().stream()
-        .map(property ->
-            Update.setting(Collections.singletonMap(property.getKey(), property.getValue())));
+    return Stream.concat(
+        update.set().entrySet().stream()
+            .map(property ->
+                Update.setting(Collections.singletonMap(property.getKey(), property.getValue()))),
+        update.labels().keySet().stream().map(label -> Update.NONE.addingLabels(List.of(label))));
   }
 
   private static int chars(@Nullable Object value) {
     return switch (value) {
-      case Change.Put put -> chars(put.update().set());
+      case Change.Put put -> chars(put.update().set()) + chars(put.update().labels());
       case Change.Link link -> chars(link.update().set());
       case Map<?, ?> map -> map.isEmpty() ? 0 : chars(map.keySet()) + chars(map.values());
       case Iterable<?> values -> {

@@ -61,12 +61,8 @@ final class Labels {
 
   /** The update that gives a vertex these properties, and all its labels after the first. */
   static Update update(List<String> labels, Map<String, @Nullable Object> properties) {
-    if (labels.size() > 1) {
-      throw new IllegalArgumentException(
-          "this vertex would have the labels %s and %s, and a vertex has only one; name one label, or call a :LABEL column :IGNORE"
-              .formatted(shown(labels.getFirst()), shown(labels.get(1))));
-    }
-    return Update.setting(properties);
+    Update update = Update.setting(properties);
+    return labels.size() == 1 ? update : update.addingLabels(labels.subList(1, labels.size()));
   }
 
   private List<String> with(List<String> fields) {

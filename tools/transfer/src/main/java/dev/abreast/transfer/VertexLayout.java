@@ -90,7 +90,7 @@ final class VertexLayout implements CsvSource.Layout {
 
   private void declare(List<String> names) {
     if (declared.add(names)) {
-      Labels.update(names, Map.of());
+
       census.declare(names, ids);
     }
   }

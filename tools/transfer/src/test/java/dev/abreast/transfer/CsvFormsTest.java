@@ -95,9 +95,9 @@ class CsvFormsTest extends WithFiles {
   }
 
   @Test
-  void severalLabelsAreNeverTakenForOne() throws IOException {
-    addVertices("Ferry:Boat", "id\n1\n");
-    assertRefused("\"Ferry\" and \"Boat\"");
+  void theFirstOfSeveralLabelsNamesTheVertex() throws IOException {
+    addVertices("Ferry:Boat", "id,:LABEL\n1,Old;Ferry\n");
+    assertThat(loaded()).contains("['Ferry',1],'add_labels':['Boat','Old']");
   }
 
   @Test

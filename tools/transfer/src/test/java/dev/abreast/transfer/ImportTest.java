@@ -67,7 +67,6 @@ class ImportTest extends WithFiles {
           id,kg/1,10/2,20/Alle,30         | 4 | totals
           id,kg/a,1.5/b,2/Grand Total,3.5 | 4 | totals
           id,due:date/1,2026-11-31        | 2 | is not a date
-          id,:LABEL/1,Truck/2,Van         | 3 | has only one
           id,:LABEL/1,"A,B"               | 2 | --array-delimiter
           plate:ID,id/1,2                 | 1 | only the id column
           id,kg/1,2/2,3,4                 | 3 | 3 fields

@@ -1,6 +1,7 @@
 package dev.abreast.cypher.ast;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A clause that changes the graph, once for each row. */
@@ -26,7 +27,8 @@ public sealed interface Write {
     Expr properties();
   }
 
-  record NewVertex(Expr.Variable variable, String label, Expr properties) implements Element {}
+  record NewVertex(Expr.Variable variable, String label, List<String> otherLabels, Expr properties)
+      implements Element {}
 
   record NewEdge(
       Expr.Variable variable, Expr.Variable from, String type, Expr.Variable to, Expr properties)
@@ -37,6 +39,16 @@ public sealed interface Write {
    *
    * @param name the property; or null if the value is a map of them
    * @param replaces whether all other properties go
+   * @param labels to add (true) or remove (false). If there are any, it writes no property
    */
-  record Assignment(Expr subject, @Nullable Expr name, Expr value, boolean replaces) {}
+  record Assignment(
+      Expr subject,
+      @Nullable Expr name,
+      Expr value,
+      boolean replaces,
+      Map<String, Boolean> labels) {
+    public Assignment(Expr subject, @Nullable Expr name, Expr value, boolean replaces) {
+      this(subject, name, value, replaces, Map.of());
+    }
+  }
 }

@@ -2,6 +2,7 @@ package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.NoGraph;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
@@ -91,7 +92,7 @@ final class CompoundCalls {
   private static @Nullable Object fold(
       ScalarFunction function, List<@Nullable Object> values, ParserRuleContext syntax) {
     try {
-      return function.apply(values.toArray(), RowCounts.NO_GRAPH);
+      return function.apply(values.toArray(), NoGraph.INSTANCE);
     } catch (QueryError e) {
       throw Position.of(syntax).bad(e.failure().message());
     }

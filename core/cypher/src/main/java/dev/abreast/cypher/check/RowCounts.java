@@ -7,14 +7,12 @@ import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.Equality;
-import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.NoGraph;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.ValueType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +20,6 @@ import org.jspecify.annotations.Nullable;
  * values that it touches share one allowance.
  */
 final class RowCounts {
-  /** Plain values hold no vertex or edge. */
-  static final GraphReader NO_GRAPH =
-      new GraphReader() {
-        @Override
-        public @Nullable Object property(Entity entity, String name) {
-          return null;
-        }
-
-        @Override
-        public Map<String, Object> properties(Entity entity) {
-          return Map.of();
-        }
-      };
 
   private final List<@Nullable Object> parameters;
   private long allowance = 2L * Bounds.CHARS;
@@ -88,10 +73,10 @@ final class RowCounts {
     return switch (expr) {
       case Literal e -> e.value();
       case Parameter e -> parameters.get(e.index());
-      case Expr.Property e -> Entities.property(operands.getFirst(), e.name(), NO_GRAPH);
+      case Expr.Property e -> Entities.property(operands.getFirst(), e.name(), NoGraph.INSTANCE);
       case Expr.Unary e -> e.operator().apply(operands.getFirst());
       case Expr.Binary e -> e.operator().apply(operands.getFirst(), operands.getLast());
-      case Expr.Call e -> e.function().apply(operands.toArray(), NO_GRAPH);
+      case Expr.Call e -> e.function().apply(operands.toArray(), NoGraph.INSTANCE);
       default -> null;
     };
   }

@@ -22,6 +22,7 @@ import dev.abreast.cypher.grammar.CypherParser.PathContext;
 import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
 import dev.abreast.cypher.grammar.CypherParser.SetContext;
 import dev.abreast.cypher.grammar.CypherParser.SignedContext;
+import dev.abreast.cypher.grammar.CypherParser.VariableAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.grammar.CypherParser.WhereContext;
 import dev.abreast.cypher.syntax.Literals;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,11 @@ final class Writes {
     addPath(syntax.path());
     List<Expr> conditions = new ArrayList<>();
     for (Write.Element element : elements) {
+      if (element instanceof Write.NewVertex vertex) {
+        vertex
+            .otherLabels()
+            .forEach(label -> conditions.add(new Expr.HasLabel(vertex.variable(), label)));
+      }
       Expr.MapOf map = (Expr.MapOf) element.properties();
       for (int i = 0; i < map.keys().size(); i++) {
         Expr property = new Expr.Property(element.variable(), map.keys().get(i));
@@ -158,19 +165,15 @@ final class Writes {
       nodes.putIfAbsent(known, new Node(known, true, null));
       return known;
     }
-    String label = "";
     if (syntax.labels() == null) {
       unlabelled = unlabelled == null ? syntax : unlabelled;
-    } else if (syntax.labels().anyLabel().size() > 1) {
-      throw Position.of(syntax)
-          .unsupported("a vertex has one label; keep the others in a property");
-    } else {
-      label = onlyName(syntax.labels(), "a new vertex needs exactly one label");
     }
+    List<String> labels = syntax.labels() == null ? List.of("") : names(syntax.labels());
+    String label = labels.getFirst();
     Expr properties = properties(syntax.map(), syntax.PARAMETER(), syntax.where());
     Variable vertex = declare(syntax.variable(), Types.VERTEX, syntax);
     nodes.put(vertex, new Node(vertex, false, label));
-    elements.add(new Write.NewVertex(vertex, label, properties));
+    elements.add(new Write.NewVertex(vertex, label, labels.subList(1, labels.size()), properties));
     return vertex;
   }
 
@@ -205,6 +208,18 @@ final class Writes {
             null));
     elements.add(new Write.NewEdge(edge, from, type, to, properties));
     return edge;
+  }
+
+  /** The labels that are written, as in {@code :Ferry:Boat} or {@code :Ferry&Boat}. */
+  private static List<String> names(LabelsContext syntax) {
+    List<String> names = new ArrayList<>();
+    for (Expr test : Expressions.conjuncts(Labels.test(new Expr.Literal(null), syntax))) {
+      if (!(test instanceof Expr.HasLabel has)) {
+        throw Position.of(syntax).bad("labels that are written cannot have | or !");
+      }
+      names.add(has.label());
+    }
+    return List.copyOf(names);
   }
 
   private static String onlyName(LabelsContext syntax, String otherwise) {
@@ -248,7 +263,10 @@ final class Writes {
   }
 
   private Write.Assignment assignment(AssignmentContext syntax) {
-    Expr target = target(syntax.signed());
+    if (syntax.signed().labels() != null && syntax.expression() == null) {
+      return ofLabels(syntax.signed(), true);
+    }
+    Expr target = checker.expressions.signed(syntax.signed(), scope);
     if (syntax.expression() == null) {
       throw Position.of(syntax).bad("SET needs a value, as in SET t.status = 'busy'");
     }
@@ -265,15 +283,20 @@ final class Writes {
   }
 
   private Write.Assignment removal(SignedContext syntax) {
-    return ofProperty(target(syntax), new Expr.Literal(null), syntax);
+    return syntax.labels() != null
+        ? ofLabels(syntax, false)
+        : ofProperty(checker.expressions.signed(syntax, scope), new Expr.Literal(null), syntax);
   }
 
-  private Expr target(SignedContext syntax) {
-    if (syntax.labels() != null) {
-      throw Position.of(syntax)
-          .unsupported("a vertex's label never changes; keep its state in a property");
+  private Write.Assignment ofLabels(SignedContext syntax, boolean areAdded) {
+    if (!(syntax.atom() instanceof VariableAtomContext atom) || syntax.getChildCount() != 2) {
+      throw Position.of(syntax).bad("expected a variable and its labels, such as t:Cooled");
     }
-    return checker.expressions.signed(syntax, scope);
+    Expr vertex = checker.expressions.variable(atom.variable(), scope);
+    checker.typing.expect(vertex, Types.VERTEX, "changing a label", syntax);
+    Map<String, Boolean> labels = new TreeMap<>();
+    names(syntax.labels()).forEach(label -> labels.put(label, areAdded));
+    return new Write.Assignment(vertex, null, new Expr.Literal(null), false, labels);
   }
 
   private Write.Assignment ofProperty(Expr target, Expr value, SignedContext syntax) {

@@ -86,6 +86,9 @@ final class Compounds {
       };
     }
     if (a instanceof IsoDuration length && b instanceof Number number) {
+      if (operator == BinaryOperator.DIVIDE && number.doubleValue() == 0) {
+        throw new QueryError("division by zero");
+      }
       return switch (operator) {
         case MULTIPLY -> Durations.scaled(length, number, 1L);
         case DIVIDE -> Durations.scaled(length, 1L, number);

@@ -35,6 +35,14 @@ public final class Entities {
   }
 
   /** {@code subject:label}, of a vertex, an edge or null. */
+  public static @Nullable Boolean hasLabel(
+      @Nullable Object subject, String label, GraphReader graph) {
+    return (subject instanceof VertexHandle vertex && graph.otherLabels(vertex).contains(label))
+        ? Boolean.valueOf(true)
+        : hasLabel(subject, label);
+  }
+
+  /** The same, where no vertex has this label besides its first. */
   public static @Nullable Boolean hasLabel(@Nullable Object subject, String label) {
     return switch (subject) {
       case null -> null;
@@ -67,11 +75,15 @@ public final class Entities {
   }
 
   private static Vertex export(VertexHandle vertex, GraphReader graph) {
-    return new Vertex(vertex.id(), graph.properties(vertex));
+    return new Vertex(vertex.id(), graph.properties(vertex), graph.otherLabels(vertex));
   }
 
   private static Edge export(EdgeHandle edge, GraphReader graph) {
     return new Edge(edge.id(), graph.properties(edge));
+  }
+
+  static List<String> labels(VertexHandle vertex, GraphReader graph) {
+    return new Vertex(vertex.id(), Map.of(), graph.otherLabels(vertex)).labels();
   }
 
   /** The path from a vertex along hops, each an edge or a list of edges, either way round. */

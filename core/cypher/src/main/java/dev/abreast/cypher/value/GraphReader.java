@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -8,4 +9,7 @@ public interface GraphReader {
   @Nullable Object property(Entity entity, String name);
 
   Map<String, Object> properties(Entity entity);
+
+  /** A vertex's labels besides the one in its id, sorted. */
+  List<String> otherLabels(VertexHandle vertex);
 }

@@ -259,7 +259,7 @@ public enum ScalarFunction {
 
       case KEYS -> Maps.sortedKeys(in.entries(0));
       case PROPERTIES -> in.entries(0);
-      case LABELS -> List.of(((VertexHandle) in.get(0)).id().label());
+      case LABELS -> Entities.labels((VertexHandle) in.get(0), in.graph());
       case TYPE -> ((EdgeHandle) in.get(0)).id().type();
       case ELEMENT_ID -> ElementIds.text((Entity) in.get(0));
       case ID -> ElementIds.number((Entity) in.get(0));

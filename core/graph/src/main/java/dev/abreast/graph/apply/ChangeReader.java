@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
@@ -50,16 +51,22 @@ final class ChangeReader {
   private static Update update(EncodedCommit commit, int flags) {
     Map<String, @Nullable Object> set = new HashMap<>();
     Map<String, Number> add = new HashMap<>();
+    Map<String, Boolean> labels = new HashMap<>();
     for (int count = commit.in.readVarint(); count > 0; count--) {
       int place = commit.in.readVarint();
       int tag = commit.in.readByte();
-      if ((place & 1) != 0) {
-        add.put(commit.name(place >>> 1), (Number) Values.read(tag, commit.in));
+      String name = commit.name(place >>> 1);
+      Object value = tag == Values.NULL ? null : Values.read(tag, commit.in);
+      String label = OtherLabels.labelIn(name);
+      if (label != null) {
+        labels.put(label, value != null);
+      } else if ((place & 1) != 0) {
+        add.put(name, (Number) requireNonNull(value));
       } else {
-        set.put(commit.name(place >>> 1), tag == Values.NULL ? null : Values.read(tag, commit.in));
+        set.put(name, value);
       }
     }
     return new Update(
-        set, add, (flags & CommitCodec.REPLACE) != 0, (flags & CommitCodec.IF_EXISTS) != 0);
+        set, add, (flags & CommitCodec.REPLACE) != 0, (flags & CommitCodec.IF_EXISTS) != 0, labels);
   }
 }

@@ -65,6 +65,9 @@ final class PropertyEditor {
   /** Each edit's property number, over where the edit starts in the commit: sets sort first. */
   private long[] edits = new long[8];
 
+  /** Whether a replace leaves the properties that stand for labels. */
+  private boolean keepsLabels;
+
   private int editCount;
   private int nextEdit;
   private Bytes source = new Bytes(0);
@@ -89,6 +92,7 @@ final class PropertyEditor {
    */
   long apply(EncodedCommit commit, boolean replace, Properties old) {
     readEdits(commit);
+    keepsLabels = store.level.atLeast(FeatureLevel.TWO);
     int resumeAt = source.at;
     long mask = merge(replace, old);
     source.seek(resumeAt);
@@ -102,6 +106,7 @@ final class PropertyEditor {
 
   /** Drops all properties, and returns their mask. */
   long clear(Properties old) {
+    keepsLabels = false;
     editCount = 0;
     return merge(true, old);
   }
@@ -227,10 +232,11 @@ final class PropertyEditor {
         in.seek(oldFrom);
       }
       int from = result.length;
-      if (!replace) {
+      boolean edited =
+          replace && !(keepsLabels && store.propertyNames.get(number).otherLabel != null);
+      if (!edited) {
         result.write(in.data, oldFrom, in.at);
       }
-      boolean edited = replace;
       for (; nextEditNumber() == number; nextEdit++) {
         edit(number, from);
         edited = true;

@@ -88,6 +88,16 @@ final class QueryData implements Data {
   }
 
   @Override
+  public List<String> carriersOf(String label) {
+    return store.otherLabels.carriersOf(label);
+  }
+
+  @Override
+  public List<String> otherLabels(Vertex vertex) {
+    return store.otherLabels.isEmpty() ? List.of() : data.otherLabels(visit(vertex));
+  }
+
+  @Override
   public boolean has(Index index) {
     return indexes.isReady(index);
   }

@@ -1,6 +1,7 @@
 package dev.abreast.graph.layout;
 
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.layout.Names.Entry;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.KeyedHash;
@@ -22,6 +23,12 @@ final class NameTable {
 
   /** For the writer: entries that it found lately, by their plain hash, which is cheaper. */
   private final @Nullable Entry[] recent = new Entry[Scale.of(256, 2)];
+
+  private final OtherLabels otherLabels;
+
+  NameTable(OtherLabels otherLabels) {
+    this.otherLabels = otherLabels;
+  }
 
   @Nullable Entry find(Name name) {
     @Nullable Entry[] table = slots;
@@ -69,11 +76,13 @@ final class NameTable {
     }
     place(entry, slots);
     entry.isCurrent = true;
+    otherLabels.note(entry.name.text(), true);
   }
 
   void remove(Entry entry) {
     entry.isCurrent = false;
     removals++;
+    otherLabels.note(entry.name.text(), false);
   }
 
   private void rebuild() {

@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingLong;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.apply.Refusal;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.LogicalSize;
@@ -47,6 +48,9 @@ public final class Names {
     /** For a property, its bit in masks. A name that is freed and comes back has the same one. */
     public final long bit;
 
+    /** For a property that stands for one of {@link OtherLabels}, that label. */
+    public final @Nullable String otherLabel;
+
     /** For a label, the root of the tree of its vertices; else 0. */
     public final int members;
 
@@ -75,6 +79,7 @@ public final class Names {
       this.utf8 = text.getBytes(UTF_8);
       this.number = number;
       this.members = members;
+      this.otherLabel = OtherLabels.labelIn(text);
       this.hash = name.hash();
       this.bit = Keys.bit(canBeFreed() ? (int) name.hash() & Integer.MAX_VALUE : number);
     }
@@ -94,7 +99,7 @@ public final class Names {
   private final Store store;
   private final String plural;
   private final int maxSize;
-  private final NameTable table = new NameTable();
+  private final NameTable table;
   private volatile Entry[] byNumber = new Entry[4];
   private volatile int acceptedSize;
   private int size;
@@ -115,6 +120,7 @@ public final class Names {
     this.kind = kind;
     this.plural = plural;
     this.maxSize = maxSize;
+    this.table = new NameTable(store.otherLabels);
   }
 
   /** How many numbers accepted commits have given out. */

@@ -2,7 +2,10 @@ package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No property has the tag {@link Values#NULL}, so a varint with that tag starts something else,
  * which its number names. Number 0 says that the properties are in a {@link PropertyTree}, and is
- * followed by its root and their length, as ints. Other numbers are free, such as for more labels.
+ * followed by its root and their length, as ints. Other numbers are free.
  */
 public final class Properties {
   /** The field of something that has no properties. */
@@ -163,6 +166,28 @@ public final class Properties {
     }
   }
 
+  /** The labels that some of them stand for, sorted. {@link #toMap} leaves those out. */
+  public List<String> otherLabels(Names names) {
+    IntArrayList numbers = new IntArrayList();
+    if (root != 0) {
+      for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
+        numbers.add(all.number());
+      }
+    }
+    for (Bytes in = first(); in.at < end; ) {
+      numbers.add(skipOne(in));
+    }
+    List<String> labels = new ArrayList<>();
+    for (int i = 0; i < numbers.size(); i++) {
+      String label = names.get(numbers.getInt(i)).otherLabel;
+      if (label != null) {
+        labels.add(label);
+      }
+    }
+    labels.sort(null);
+    return labels;
+  }
+
   private void addTo(Map<String, Object> map, Names names, long mask) {
     if (root != 0) {
       for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
@@ -174,7 +199,7 @@ public final class Properties {
     for (Bytes in = first(); in.at < end; ) {
       int header = in.readVarint();
       Names.Entry name = names.get(header >>> Values.TAG_BITS);
-      if ((name.bit & mask) != 0) {
+      if ((name.bit & mask) != 0 && name.otherLabel == null) {
         map.put(name.name.text(), Values.read(header & Values.TAG_MASK, in));
       } else {
         Values.skip(header & Values.TAG_MASK, in);

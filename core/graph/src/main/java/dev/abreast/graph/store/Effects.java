@@ -68,12 +68,22 @@ public final class Effects implements Touches.SubjectVisitor {
     if (after.hasVertex(vertex)) {
       Update update =
           difference(before.vertexProperties(vertex, mask), after.vertexProperties(vertex, mask));
-      if (!existed || !update.set().isEmpty()) {
-        changes.accept(new Change.Put(after.vertexId(vertex), update));
+      Map<String, Boolean> labels = changedLabels(vertex);
+      if (!existed || !update.set().isEmpty() || !labels.isEmpty()) {
+        changes.accept(
+            new Change.Put(
+                after.vertexId(vertex), new Update(update.set(), Map.of(), false, false, labels)));
       }
     } else if (existed) {
       changes.accept(new Change.Delete(before.vertexId(vertex)));
     }
+  }
+
+  private Map<String, Boolean> changedLabels(int vertex) {
+    Map<String, Boolean> changed = new TreeMap<>();
+    after.otherLabels(vertex).forEach(label -> changed.put(label, true));
+    before.otherLabels(vertex).forEach(label -> changed.merge(label, false, (_, _) -> null));
+    return changed;
   }
 
   private void compareEdge(long edge, long mask) {

@@ -4,6 +4,7 @@ import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.index.EdgesByKey;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.layout.Edges;
@@ -42,6 +43,7 @@ public final class Store {
   /** Nodes of edge lists and of labels' trees, and large {@link Properties}. */
   public final Cells parts = newCells(Cells.PARTS);
 
+  public final OtherLabels otherLabels = new OtherLabels();
   public final Names labels = new Names(this, 1, "labels", MAX_LABELS_OR_TYPES);
   public final Names types = new Names(this, 2, "edge types", MAX_LABELS_OR_TYPES);
   public final Names propertyNames = new Names(this, 3, "property names", MAX_PROPERTY_NAMES);

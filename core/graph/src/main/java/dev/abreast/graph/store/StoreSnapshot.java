@@ -7,6 +7,7 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.layout.EdgeEnds;
@@ -204,13 +205,28 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
+  public List<String> otherLabels(int vertex) {
+    List<String> labels =
+        store.otherLabels.isEmpty()
+            ? List.of()
+            : propertiesOfVertex(vertex).otherLabels(store.propertyNames);
+    store.horizon.checkRevision(revision);
+    return labels;
+  }
+
+  @Override
+  public OtherLabels otherLabelsInUse() {
+    return store.otherLabels;
+  }
+
+  @Override
   public VertexId vertexId(int vertex) {
     return new VertexId(label(vertex).text(), id(vertex));
   }
 
   @Override
   public Vertex vertex(int vertex) {
-    return new Vertex(vertexId(vertex), vertexProperties(vertex));
+    return new Vertex(vertexId(vertex), vertexProperties(vertex), otherLabels(vertex));
   }
 
   @Override

@@ -169,6 +169,7 @@ public final class Coordinator {
       context.counters.resyncs.add(context.counters.groups.get());
       scheduler.startOver();
     }
+    scheduler.followLabels();
     return true;
   }
 

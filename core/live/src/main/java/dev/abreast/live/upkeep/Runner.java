@@ -105,6 +105,12 @@ final class Runner implements Watches {
     return known != null && known.isOutdated();
   }
 
+  /** Any thread may ask. A view that is not planned yet will be right. */
+  boolean isRightFor(Snapshot graph) {
+    View known = view;
+    return known == null || known.isRightFor(graph);
+  }
+
   /** Must end each slice of work. New watches enter the index together, so their misses overlap. */
   void indexNewWatches() {
     if (newWatches != null && indexed < newWatches.size()) {

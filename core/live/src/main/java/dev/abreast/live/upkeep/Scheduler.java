@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ final class Scheduler {
   private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
   private final ArrayDeque<SharedView> line = new ArrayDeque<>();
   private long workInTurn;
+  private long labelsVersion;
 
   /**
    * Makes a scheduler.
@@ -101,12 +103,24 @@ final class Scheduler {
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
   void startOver() {
     reconciler.recent.skipTo(frontier.revision());
-    views
-        .all()
-        .forEach(view -> {
-          putBehind(view, frontier.previous.revision());
-          loseFooting(view);
-        });
+    labelsVersion = frontier.newest.otherLabelsInUse().version();
+    startOver(views.all());
+  }
+
+  /** The same for the views that would miss a label which this batch may have given a vertex. */
+  void followLabels() {
+    long version = frontier.newest.otherLabelsInUse().version();
+    if (version != labelsVersion) {
+      labelsVersion = version;
+      startOver(views.all().filter(view -> !view.runner.isRightFor(frontier.newest)));
+    }
+  }
+
+  private void startOver(Stream<SharedView> some) {
+    some.forEach(view -> {
+      putBehind(view, frontier.previous.revision());
+      loseFooting(view);
+    });
   }
 
   /** Has the views that have a better plan evaluated from nothing, with that. */

@@ -2,12 +2,14 @@ package dev.abreast.view.eval;
 
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.GraphReader;
+import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.ViewLimits;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +203,14 @@ public class Frame implements GraphReader {
             : graph.edgeProperties(((EdgeRef) entity).edge());
     chargeFor(properties);
     return properties;
+  }
+
+  @Override
+  public final List<String> otherLabels(VertexHandle vertex) {
+    read(vertex, null);
+    List<String> labels = graph.otherLabels(((VertexRef) vertex).vertex());
+    charge(labels.size());
+    return labels;
   }
 
   private void read(Entity entity, @Nullable Name property) {

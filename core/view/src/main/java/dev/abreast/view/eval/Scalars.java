@@ -87,6 +87,18 @@ public final class Scalars {
     };
   }
 
+  /** True if any of these slots is, and else the value of the first. */
+  public static Scalar anyIsTrue(int[] slots) {
+    return frame -> {
+      for (int slot : slots) {
+        if (frame.get(slot) instanceof Boolean truth && truth) {
+          return true;
+        }
+      }
+      return frame.get(slots[0]);
+    };
+  }
+
   public static Scalar call(ScalarFunction function, Scalar[] arguments) {
     if (!PEEKING.contains(function)) {
       return frame -> frame.chargeFor(function.apply(all(arguments, frame), frame));

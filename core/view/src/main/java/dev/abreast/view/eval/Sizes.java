@@ -46,7 +46,10 @@ public final class Sizes {
       case List<?> list -> ofAll(list, REFERENCE);
       case Map<?, ?> map -> ofMap(map);
       case PathValue path -> of(path.vertices()) + of(path.edges());
-      case Vertex vertex -> ID + of(vertex.properties());
+      case Vertex vertex ->
+          ID
+              + of(vertex.properties())
+              + (vertex.otherLabels().isEmpty() ? 0 : of(vertex.otherLabels()));
       case Edge edge -> 3 * ID + of(edge.properties());
       case Path path -> of(path.vertices()) + of(path.edges());
       default -> CompoundType.of(value) == null ? 0 : COMPOUND;

@@ -8,6 +8,7 @@ import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.EdgeRef;
 import dev.abreast.view.eval.Frame;
@@ -20,6 +21,7 @@ import dev.abreast.view.operator.SeekStep;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,11 +197,30 @@ final class Expressions {
   }
 
   private Typed hasLabel(Expr.HasLabel test) {
+    String label = test.label();
+    List<String> carriers = flow.draft.statistics.labels().carriersOf(label);
+    flow.draft.charge((long) Draft.COMPILING_WORK * carriers.size());
     if (bindingOf(test.subject()) instanceof Binding.Found found) {
-      return Typed.inSlot(found.hasLabel(test.label()), Kind.PLAIN);
+      int first = found.hasLabel(label);
+      if (carriers.isEmpty() || found.kind() == Kind.EDGE) {
+        return Typed.inSlot(first, Kind.PLAIN);
+      }
+      int[] slots =
+          IntStream.concat(
+                  IntStream.of(first),
+                  carriers.stream()
+                      .mapToInt(each -> found.property(OtherLabels.property(each, label))))
+              .toArray();
+      return new Typed(Code.pure(Scalars.anyIsTrue(slots), slots), Kind.PLAIN);
     }
-    return plain(
-        over(test, parts -> frame -> Entities.hasLabel(parts[0].eval(frame), test.label())));
+    Typed typed =
+        over(
+            test,
+            parts ->
+                carriers.isEmpty()
+                    ? frame -> Entities.hasLabel(parts[0].eval(frame), label)
+                    : frame -> Entities.hasLabel(parts[0].eval(frame), label, frame));
+    return new Typed(typed.code().trackedIf(!carriers.isEmpty()), Kind.PLAIN);
   }
 
   private Typed unary(Expr.Unary unary) {
@@ -285,7 +306,11 @@ final class Expressions {
   private Typed call(Expr.Call call) {
     ScalarFunction function = call.function();
     Typed result = over(call, arguments -> Scalars.call(function, arguments));
-    Code code = result.code().trackedIf(function.readsProperties() && result.kind() != Kind.PLAIN);
+    boolean readsGraph =
+        function == ScalarFunction.LABELS
+            ? flow.draft.statistics.labels().allowsAny()
+            : function.readsProperties();
+    Code code = result.code().trackedIf(readsGraph && result.kind() != Kind.PLAIN);
     if (function.result().equals(Types.VERTEX)) {
       return new Typed(code, Kind.VERTEX);
     }
@@ -345,9 +370,5 @@ final class Expressions {
 
   private static Kind kindOf(List<Typed> parts) {
     return parts.stream().allMatch(part -> part.kind() == Kind.PLAIN) ? Kind.PLAIN : Kind.ANY;
-  }
-
-  private static Typed plain(Typed typed) {
-    return new Typed(typed.code(), Kind.PLAIN);
   }
 }

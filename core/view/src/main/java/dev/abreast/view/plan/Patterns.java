@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Edges;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one MATCH: a lookup for each of its moves. */
@@ -38,8 +40,12 @@ final class Patterns {
     this.match = match;
     this.flow = flow;
     this.expressions = new Expressions(flow);
-    this.filters =
-        new Filters(match.stage(), match.conditions(), MoveOrder.newVariables(match), flow);
+    List<Expr> conditions = new ArrayList<>(match.conditions());
+    match.nodes().stream()
+        .filter(this::isSpread)
+        .forEach(node ->
+            conditions.add(new Expr.HasLabel(node.variable(), requireNonNull(node.label()))));
+    this.filters = new Filters(match.stage(), conditions, MoveOrder.newVariables(match), flow);
   }
 
   static void plan(Clause.Match match, Flow flow) {
@@ -50,6 +56,8 @@ final class Patterns {
     filters.append(null, "", testsOfBoundNodes());
     for (Move move : MoveOrder.of(match, flow.draft)) {
       switch (move) {
+        case Move.Scan(Node node) when isSpread(node) -> scanSpread(node);
+        case Move.Range range when isSpread(range.node()) -> scanSpread(range.node());
         case Move.Scan(Node node) ->
             find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
         case Move.Seek seek -> seek(seek);
@@ -71,9 +79,11 @@ final class Patterns {
       if (node.label() != null || !isInHop) {
         tests.add(Handles.isPresent(handle(node)));
       }
-      if (node.label() != null) {
-        // It comes after the test that this is a vertex, so it can't fail.
-        Code test = expressions.compile(new Expr.HasLabel(node.variable(), node.label())).code();
+      if (label(node) != null) { // It comes after the test that this is a vertex, so it can't fail.
+        Code test =
+            expressions
+                .compile(new Expr.HasLabel(node.variable(), requireNonNull(node.label())))
+                .code();
         tests.add(new Code(test.scalar(), test.reads(), false, false));
       }
     }
@@ -95,8 +105,62 @@ final class Patterns {
     }
     String text =
         "seek " + Text.of(seek.node()) + " by " + seek.property() + (seek.anyOf() ? " IN " : " = ");
-    SeekStep step = SeekStep.equalTo(label(seek.node()), seek.property(), value);
-    find(seek.node(), step, text + Text.of(seek.value()));
+    Code sought = value;
+    if (isSpread(seek.node())) {
+      findSpread(
+          seek.node(),
+          first -> SeekStep.equalTo(Name.of(first), seek.property(), sought),
+          text + Text.of(seek.value()));
+    } else {
+      find(
+          seek.node(),
+          SeekStep.equalTo(label(seek.node()), seek.property(), sought),
+          text + Text.of(seek.value()));
+    }
+  }
+
+  private void scanSpread(Node node) {
+    String label = requireNonNull(node.label());
+    findSpread(
+        node,
+        first ->
+            first.equals(label)
+                ? SeekStep.scan(Name.of(label))
+                : SeekStep.equalTo(
+                    Name.of(first), OtherLabels.property(first, label), Code.pure(_ -> true)),
+        "scan " + Text.of(node));
+  }
+
+  /**
+   * One search under each first label that the node may have, and a visit to all that they find.
+   */
+  private void findSpread(Node node, Function<String, SeekStep> search, String text) {
+    List<String> firsts = new ArrayList<>(carriers(node));
+    firsts.addFirst(requireNonNull(node.label()));
+    int vertex = flow.newSlot();
+    List<Step> before = flow.tails;
+    List<Step> after = new ArrayList<>();
+    for (String first : firsts) {
+      SeekStep step = search.apply(first);
+      Code found = Code.ofSlot(new Binding.Found(step, Kind.VERTEX, flow).handle());
+      flow.tails = before;
+      flow.append(step, text + " under " + first);
+      flow.assign(match.stage(), List.of(new Assignment(vertex, found)), "");
+      after.addAll(flow.tails);
+    }
+    flow.tails = after;
+    find(node, SeekStep.visit(Code.ofSlot(vertex), null), "visit " + Text.of(node));
+  }
+
+  /** Whether some vertices have the node's label besides their first. It is then a condition. */
+  private boolean isSpread(Node node) {
+    return !carriers(node).isEmpty();
+  }
+
+  private List<String> carriers(Node node) {
+    return node.label() == null
+        ? List.of()
+        : flow.draft.statistics.labels().carriersOf(node.label());
   }
 
   private void seek(Move.Range range) {
@@ -244,8 +308,9 @@ final class Patterns {
     return new Edges(move.hop().types().stream().map(Name::of).toList(), move.directions());
   }
 
-  private static @Nullable Name label(Node node) {
-    return node.label() == null ? null : Name.of(node.label());
+  /** The first label that the node's vertex must have, if there is just one. */
+  private @Nullable Name label(Node node) {
+    return node.label() == null || isSpread(node) ? null : Name.of(node.label());
   }
 
   private static String describe(Move.Follow move) {

@@ -4,7 +4,6 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -118,8 +117,9 @@ public final class Samples {
 
   /** Distinct vertices of a label, in no order. */
   private int[] vertices(Snapshot graph, Name label) {
-    int[] drawn =
-        (int[])
+    // Ids are kept, since a deleted vertex's handle comes to stand for something else.
+    List<?> ids =
+        (List<?>)
             get(
                 graph,
                 List.of("vertices", label),
@@ -127,9 +127,14 @@ public final class Samples {
                 () ->
                     IntStream.range(0, SIZE)
                         .map(draw -> graph.sampleVertex(label, draw))
+                        .filter(vertex -> vertex != Snapshot.NONE)
                         .distinct()
-                        .toArray());
-    return Arrays.stream(drawn).filter(v -> v != Snapshot.NONE && graph.hasVertex(v)).toArray();
+                        .mapToObj(graph::id)
+                        .toList());
+    return ids.stream()
+        .mapToInt(id -> graph.findVertex(label, id))
+        .filter(vertex -> vertex != Snapshot.NONE)
+        .toArray();
   }
 
   private Object get(Snapshot graph, List<Object> key, long count, Supplier<Object> measure) {

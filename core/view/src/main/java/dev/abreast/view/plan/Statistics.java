@@ -38,6 +38,7 @@ public final class Statistics {
   final Tuning tuning;
   private final Map<Counted, Long> counts = new HashMap<>();
   private final Set<Relay> relays = new HashSet<>();
+  private final LabelBasis labels;
 
   private record Counted(@Nullable Name name, boolean isLabel) {
     long in(Snapshot graph) {
@@ -71,6 +72,11 @@ public final class Statistics {
     this.samples = samples;
     this.interest = interest;
     this.tuning = tuning;
+    this.labels = new LabelBasis(graph.otherLabelsInUse());
+  }
+
+  public LabelBasis labels() {
+    return labels;
   }
 
   /** What has been asked so far. */
@@ -79,7 +85,11 @@ public final class Statistics {
   }
 
   double vertices(@Nullable String label) {
-    return FEW + count(label, true) + (label == null ? FEW : 0);
+    long carried =
+        label == null
+            ? 0
+            : labels.carriersOf(label).stream().mapToLong(each -> count(each, true)).sum();
+    return FEW + count(label, true) + carried + (label == null ? FEW : 0);
   }
 
   /** How many vertices share one value of a property. */

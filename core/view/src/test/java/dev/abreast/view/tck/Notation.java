@@ -8,14 +8,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Reads the TCK's notation for values, without the help of the parser under test. */
 final class Notation {
-  record Node(List<String> labels, Object properties) {}
+  record Node(Set<String> labels, Object properties) {}
 
   record Relationship(String type, Object properties) {}
 
@@ -45,8 +47,9 @@ final class Notation {
         if (!Setup.isMadeUp(vertex.id().id())) {
           properties.put("id", vertex.id().id());
         }
-        String label = vertex.id().label();
-        yield new Node(label.equals(Setup.NO_LABEL) ? List.of() : List.of(label), of(properties));
+        Set<String> labels = new HashSet<>(vertex.labels());
+        labels.remove(Setup.NO_LABEL);
+        yield new Node(labels, of(properties));
       }
       case Edge edge -> new Relationship(edge.id().type(), of(edge.properties()));
       case Path path -> {
@@ -59,8 +62,8 @@ final class Notation {
         }
         yield new Walk(steps);
       }
-      case List<?> list when list.equals(List.of(Setup.NO_LABEL)) -> List.of();
-      case List<?> list -> list.stream().map(Notation::of).toList();
+      case List<?> list ->
+          list.stream().filter(each -> !Setup.NO_LABEL.equals(each)).map(Notation::of).toList();
       case Map<?, ?> map -> {
         Map<Object, Object> converted = new TreeMap<>();
         map.forEach((key, element) -> converted.put(key, of(element)));
@@ -110,7 +113,7 @@ final class Notation {
   }
 
   private Object node() {
-    List<String> labels = new ArrayList<>();
+    Set<String> labels = new HashSet<>();
     while (take(":")) {
       labels.add(tokens.pop());
     }

@@ -149,19 +149,20 @@ final class Setup {
     if (row.get(name) instanceof Vertex known) {
       return known.id();
     }
-    if (node.labels() != null && node.labels().anyLabel().size() > 1) {
-      throw new Misfit("a vertex with several labels");
-    }
+
     Map<String, Object> visible = properties(node.map(), row);
     Map<String, Object> stored = new HashMap<>(visible);
     Object given = stored.remove("id");
-    String label =
-        node.labels() == null ? NO_LABEL : Literals.name(node.labels().anyLabel(0).getText());
-    VertexId id = new VertexId(label, given == null ? MADE_UP + changes.size() : given);
+    List<String> labels =
+        node.labels() == null
+            ? List.of(NO_LABEL)
+            : node.labels().anyLabel().stream().map(each -> Literals.name(each.getText())).toList();
+    VertexId id = new VertexId(labels.getFirst(), given == null ? MADE_UP + changes.size() : given);
     if (!vertices.add(id)) {
       throw new Misfit("two vertices with the same label and id");
     }
-    changes.add(new Change.Put(id, Update.setting(stored)));
+    changes.add(
+        new Change.Put(id, Update.setting(stored).addingLabels(labels.subList(1, labels.size()))));
     if (name != null) {
       row.put(name, new Vertex(id, visible));
     }

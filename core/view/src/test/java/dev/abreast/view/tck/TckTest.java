@@ -51,16 +51,14 @@ final class TckTest {
     assertThat(counts)
         .isEqualTo(
             Map.ofEntries(
-                entry(PASSED, 3346),
+                entry(PASSED, 3359),
                 entry("writes", 318),
                 entry("a comparison that never holds", 5),
                 entry("local mean time", 1),
                 entry("rand()", 65),
                 entry("procedures", 52),
-                entry("unbounded paths; with a bound: passed", 89),
-                entry("unbounded paths; with a bound: a vertex with several labels", 1),
+                entry("unbounded paths; with a bound: passed", 90),
                 entry("unbounded paths; with a bound: its setup aggregates", 1),
-                entry("a vertex with several labels", 13),
                 entry("a vertex with no id", 5)));
   }
 

@@ -44,8 +44,7 @@ final class WritingTckTest {
   /** The refusals that a scenario may meet, by words of their messages. */
   private static final List<String> LEFT_OUT =
       List.of(
-          "a vertex has one label",
-          "label never changes",
+          "cannot be removed",
           "unbounded paths",
           "subqueries only read",
           "1000 variables",
@@ -79,14 +78,12 @@ final class WritingTckTest {
     assertThat(counts)
         .isEqualTo(
             Map.ofEntries(
-                entry(PASSED, 275),
-                entry("label never changes", 29),
-                entry("a vertex has one label", 4),
+                entry(PASSED, 301),
+                entry("cannot be removed", 10),
                 entry("MERGE with no label", 1),
                 entry("unbounded paths", 1),
                 entry("1000 variables", 1),
                 entry("subqueries only read", 1),
-                entry("its setup: a vertex has one label", 3),
                 entry("its setup: exists; MERGE", 1),
                 entry("a vertex with no id", 2)));
   }
