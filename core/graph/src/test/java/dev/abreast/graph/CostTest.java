@@ -15,6 +15,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
@@ -127,6 +128,27 @@ class CostTest {
         (Failure) graph.apply(0, new Commit(Collections.nCopies(50_000, search), List.of()));
     assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(failure.index()).isEqualTo(allowed);
+  }
+
+  @Test
+  void deletesCannotPutTheWholeGraphInHistoryAtOnce() {
+    int fit = Limits.REWRITTEN_BYTES_IN_COMMIT / BODY.length() - 1;
+    List<Change> deletes = new ArrayList<>();
+    for (int i = 0; i < fit + 50; i++) {
+      apply(put(truck(i), "body", BODY));
+      deletes.add(new Change.Delete(truck(i)));
+    }
+    Failure atOnce = (Failure) graph.apply(0, new Commit(List.of(), deletes));
+    assertThat(List.of(atOnce.code(), atOnce.index())).containsExactly(ErrorCode.TOO_LARGE, fit);
+
+    List<byte[]> entry = deletes.stream().map(it -> CommitCodec.encode(Commit.of(it))).toList();
+    List<Outcome> outcomes = graph.apply(0, entry).outcomes();
+    assertThat(outcomes.subList(0, 32)).allMatch(Committed.class::isInstance);
+    assertThat(outcomes.subList(32, outcomes.size()))
+        .allMatch(it -> it instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED);
+
+    apply(deletes.subList(32, 32 + fit).toArray(Change[]::new));
+    assertThat(graph.stats().vertices()).isEqualTo(18);
   }
 
   @Test

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Editor {
   private static final int MAX_BYTES_IN_VERTEX = Scale.of(256, 12);
 
+  final RewriteMeter rewrites;
+
   private final Store store;
   private final Finder finder;
   private final Prefetcher prefetcher;
@@ -48,7 +50,8 @@ final class Editor {
     this.prefetcher = prefetcher;
     this.store = store;
     this.finder = finder;
-    properties = new PropertyEditor(store);
+    rewrites = new RewriteMeter(store);
+    properties = new PropertyEditor(store, rewrites);
     list = new EdgeListEditor(store);
     remover = new EdgeRemover(store, finder, properties);
     members = new TreeEditor(store.parts);
@@ -87,6 +90,7 @@ final class Editor {
   void begin(int changeCount) {
     remover.beginCommit(changeCount);
     finder.meter.reset();
+    rewrites.beginCommit();
     effect = 0;
     store.beginStep();
   }
@@ -105,6 +109,7 @@ final class Editor {
       case CommitCodec.LINK -> link(commit, flags);
       default -> unlink(commit);
     }
+    rewrites.endChange();
   }
 
   private void put(EncodedCommit commit, int flags) {

@@ -38,6 +38,7 @@ final class PropertyEditor {
 
   private final Store store;
   private final PropertyStorage storage;
+  private final RewriteMeter rewrites;
 
   /** The old properties, or of those in a tree the ones that are edited. */
   private Properties before = new Properties();
@@ -72,7 +73,8 @@ final class PropertyEditor {
   private int nextEdit;
   private Bytes source = new Bytes(0);
 
-  PropertyEditor(Store store) {
+  PropertyEditor(Store store, RewriteMeter rewrites) {
+    this.rewrites = rewrites;
     this.store = store;
     storage = new PropertyStorage(store.parts);
   }
@@ -136,6 +138,7 @@ final class PropertyEditor {
 
   /** Stores the result in place of {@code old}, and returns the field that its owner must hold. */
   Bytes store(Properties old, int maxBytesInField) {
+    rewrites.charge(Math.max(old.length() - length, Math.min(old.length(), MAX_BYTES_TOGETHER)));
     store.size.add(length - old.length());
     if (old.root() != 0) {
       return storeInTree(old, maxBytesInField);

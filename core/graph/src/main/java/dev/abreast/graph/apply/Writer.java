@@ -96,6 +96,7 @@ public final class Writer {
     Head before = store.history.head();
     clockMillis = Math.max(clockMillis, stamp.timeMillis());
     retries.age(stamp, commits.size());
+    editor.rewrites.beginEntry();
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
@@ -169,6 +170,9 @@ public final class Writer {
   private Outcome answer(EncodedCommit commit) {
     if (commit.awaitsLevel) {
       return CommitCodec.LEVEL_TOO_LOW;
+    }
+    if (editor.rewrites.isEntryFull() && !commit.isClustersOwn()) {
+      return RewriteMeter.ENTRY_IS_FULL;
     }
     if (commit.numberAtOrigin != 0 && !origins.admit(commit.origin, commit.numberAtOrigin)) {
       return OVERTAKEN;
