@@ -1,5 +1,6 @@
 /** @import { Hello, Timer } from "./messages.js" */
 /** @import { Socket } from "./types.js" */
+import { ProtocolViolation } from "./error.js";
 
 /** A timer that is this late shows that the program was busy, so messages may be waiting unread. */
 const BUSY_MS = 100;
@@ -51,7 +52,12 @@ export class Connection {
       if (text[0] === "+") return;
       const whole = this.#parts?.text ?? text;
       this.#parts = undefined;
-      onText(whole);
+      try {
+        onText(whole);
+      } catch (error) {
+        if (!(error instanceof ProtocolViolation || error instanceof SyntaxError)) throw error;
+        this.end(`broke the protocol: ${error.message}`);
+      }
     });
     const lost = () => {
       this.heardAt = performance.now();

@@ -2,8 +2,9 @@
 /** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
 import { Connection } from "./connection.js";
-import { isTransient, ProtocolViolation } from "./error.js";
+import { isTransient } from "./error.js";
 import { decode, encode } from "./json.js";
+import { Lookout } from "./lookout.js";
 import { Nodes } from "./nodes.js";
 import { Tokens } from "./tokens.js";
 
@@ -58,6 +59,10 @@ export class Link {
   #failures = 0;
   #silences = 0;
   #rejections = 0;
+  #lookout = new Lookout(
+    (besides) => this.#scout(besides),
+    (to, reason, wasQuiet) => this.#move(reason, { to, loss: wasQuiet ? this.#loss : undefined }),
+  );
 
   /**
    * @param {readonly string[]} urls
@@ -131,6 +136,7 @@ export class Link {
 
   close() {
     clearTimeout(this.#redial);
+    this.#lookout.stop();
     this.#tokens?.close();
     this.#spare?.close();
     this.#current?.close();
@@ -154,17 +160,11 @@ export class Link {
         if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
       },
       onText: (text) => {
-        try {
-          if (connection === this.#current) this.#receive(connection, decode(text));
-        } catch (error) {
-          if (!(error instanceof ProtocolViolation || error instanceof SyntaxError)) throw error;
-          connection.end(`broke the protocol: ${error.message}`);
-        }
+        if (connection === this.#current) this.#receive(connection, decode(text));
       },
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;
-        const loss = { name: this.nodeName, heardAt: connection.heardAt };
-        if (connection === this.#current) this.#move(reason, { loss });
+        if (connection === this.#current) this.#move(reason, { loss: this.#loss });
         else if (connection === this.#spare) this.#spare = undefined;
       },
     });
@@ -172,10 +172,42 @@ export class Link {
     connection.watchSilence(helloMs);
   }
 
-  #present() {
+  /** @param {string} besides */
+  #scout(besides) {
+    const node = this.#nodes.besides(besides);
+    if (node === undefined) return undefined;
+    /** @type {Connection} */
+    const scout = new Connection(node, this.#openSocket, {
+      onOpen: () => this.#present(scout),
+      onPart: () => {},
+      onText: (text) => {
+        const message = decode(text);
+        if (message.op === "hello" && !this.#objection(message)) {
+          this.#nodes.reached(node);
+          this.#lookout.onScoutLag(0);
+        } else if (message.op === "node_lag") {
+          this.#lookout.onScoutLag(message.ms);
+        } else if (message.op === "hello" || message.op === "error") {
+          scout.end("refused");
+        }
+      },
+      onEnd: () => {
+        this.#nodes.failed(node);
+        this.#lookout.recall();
+      },
+    });
+    return scout;
+  }
+
+  /** What is lost if the connection in use ends now. */
+  get #loss() {
+    return this.#current && { name: this.nodeName, heardAt: this.#current.heardAt };
+  }
+
+  #present(connection = this.#current) {
     const token = this.#tokens?.current;
-    if (token !== undefined && this.#current?.send(encode({ op: "auth", token }))) {
-      this.#current.hasSentToken = true;
+    if (token !== undefined && connection?.send(encode({ op: "auth", token }))) {
+      connection.hasSentToken = true;
     }
   }
 
@@ -192,12 +224,13 @@ export class Link {
 
   /**
    * @param {string} reason
-   * @param {{ leastWaitMs?: number, to?: string, loss?: Loss, isRejection?: boolean }} how
+   * @param {{ leastWaitMs?: number, to?: string, loss?: Loss | undefined, isRejection?: boolean }} how
    */
   #move(reason, { leastWaitMs = 0, to, loss, isRejection }) {
     const left = this.#current;
     if (!left) return;
     this.#current = undefined;
+    this.#lookout.stop();
     left.close();
     this.#nodes.failed(left.node);
     if (this.#spare?.hello) {
@@ -222,6 +255,7 @@ export class Link {
       this.#refuse(message);
     } else if (connection.hello) {
       if (message.op === "alive") this.#epoch = Math.max(this.#epoch, message.epoch ?? 0);
+      if (message.op === "node_lag") this.#lookout.onLag(message.ms);
       this.#listener.onMessage(message);
     } else if (message.op === "hello") {
       this.#greet(connection, message);
@@ -251,27 +285,38 @@ export class Link {
   }
 
   /**
+   * Why a node that greets like this is of no use.
+   * @param {Hello} hello
+   * @returns {Failure | undefined}
+   */
+  #objection({ protocol, cluster, epoch }) {
+    if (protocol !== PROTOCOL) {
+      const message = `the node speaks protocol ${protocol}, and this client ${PROTOCOL}`;
+      return { code: "unsupported", message };
+    }
+    if ((this.cluster ?? cluster) !== cluster) {
+      const message = `the node is in cluster ${cluster}, not ${this.cluster}`;
+      return { code: "wrong_cluster", message };
+    }
+    if (epoch && epoch < this.#epoch) {
+      const message = `the node is in epoch ${epoch} of a cluster that has reached ${this.#epoch}; it may have an old disk`;
+      // It may only be behind, so nothing is given up.
+      return { code: "behind", message };
+    }
+    return undefined;
+  }
+
+  /**
    * @param {Connection} connection
    * @param {Hello} hello
    */
   #greet(connection, hello) {
-    if (hello.protocol !== PROTOCOL) {
-      const message = `the node speaks protocol ${hello.protocol}, and this client ${PROTOCOL}`;
-      this.#refuse({ code: "unsupported", message });
+    const objection = this.#objection(hello);
+    if (objection) {
+      this.#refuse(objection);
       return;
     }
-    this.cluster ??= hello.cluster;
-    if (this.cluster !== hello.cluster) {
-      const message = `the node is in cluster ${hello.cluster}, not ${this.cluster}`;
-      this.#refuse({ code: "wrong_cluster", message });
-      return;
-    }
-    if (hello.epoch && hello.epoch < this.#epoch) {
-      const message = `the node is in epoch ${hello.epoch} of a cluster that has reached ${this.#epoch}; it may have an old disk`;
-      // It may only be behind, so nothing is given up.
-      this.leave({ code: "behind", message });
-      return;
-    }
+    this.cluster = hello.cluster;
     this.#epoch = hello.epoch || this.#epoch;
     this.#rejections = 0;
     connection.hello = hello;
@@ -297,6 +342,7 @@ export class Link {
   #settle(connection, hello) {
     this.#spare = undefined;
     this.#current = connection;
+    this.#lookout.watch(connection);
     this.#listener.onConnected(hello);
     this.#enter("connected");
   }

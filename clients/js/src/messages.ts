@@ -47,6 +47,7 @@ export type Message =
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "lagging"; id: number; ms: number }
   | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
+  | { op: "node_lag"; id?: never; ms: number }
   | { op: "alive"; id?: never; epoch?: number }
   | { op: "subscribed" | "unsubscribed"; id: number };
 

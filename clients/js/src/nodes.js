@@ -67,15 +67,28 @@ export class Nodes {
   }
 
   next() {
-    const doubtsHints = this.#hintFailed && !this.#hintWorked;
-    for (const nodes of doubtsHints ? [this.#seeds] : [this.#hints, this.#seeds]) {
-      const untried = nodes.filter((node) => !this.#isShunned(node));
-      if (untried.length > 0) return draw(untried);
-    }
-    const others = doubtsHints && !this.#seedFailedLast ? [] : this.#hints;
+    const untried = this.besides(undefined);
+    if (untried) return untried;
+    const others = this.#doubtsHints && !this.#seedFailedLast ? [] : this.#hints;
     /** @param {string} node */
     const failedAt = (node) => this.#failedAt.get(node) ?? -1;
     return [...this.#seeds, ...others].reduce((a, b) => (failedAt(b) < failedAt(a) ? b : a));
+  }
+
+  /**
+   * Another node that has not failed lately.
+   * @param {string | undefined} other
+   */
+  besides(other) {
+    for (const nodes of this.#doubtsHints ? [this.#seeds] : [this.#hints, this.#seeds]) {
+      const untried = nodes.filter((node) => node !== other && !this.#isShunned(node));
+      if (untried.length > 0) return draw(untried);
+    }
+    return undefined;
+  }
+
+  get #doubtsHints() {
+    return this.#hintFailed && !this.#hintWorked;
   }
 
   /**

@@ -33,7 +33,7 @@ import javax.net.ssl.SSLException;
 /** Opens sockets to a target's nodes, and owns the threads that read them. */
 public final class Dialer implements AutoCloseable {
   /** A node breaks a silence within a second. */
-  private static final int SILENCE_MILLIS = 2500;
+  private static final int SILENCE_MILLIS = 2000;
 
   private static final int SLOW_SILENCE_MILLIS = 10_000;
   private static final int SLOW_BUFFER_BYTES = 4096;

@@ -1,7 +1,10 @@
 package dev.abreast.bench.net;
 
 import dev.abreast.bench.measure.Clock;
+import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.ProtocolViolation;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,6 +34,7 @@ public final class Link {
   private final Nodes nodes;
   private final boolean narrow;
   private final Owner owner;
+  private final Scouting scouting = new Scouting();
   private int node;
   private @Nullable Attempt attempt;
   private boolean up;
@@ -113,10 +117,14 @@ public final class Link {
   }
 
   private void move(String reason, long stoppedNanos) {
+    move(reason, stoppedNanos, nodes.after(node));
+  }
+
+  private void move(String reason, long stoppedNanos, int to) {
     boolean wasUp = up;
     lastProblem = reason;
     hangUp();
-    node = nodes.after(node);
+    node = to;
     long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
     long delay = ThreadLocalRandom.current().nextLong(ceiling);
     if (!lane.thread().isShuttingDown()) {
@@ -131,6 +139,7 @@ public final class Link {
     Attempt last = attempt;
     attempt = null;
     up = false;
+    scouting.stop();
     if (last != null && last.socket != null) {
       last.socket.close();
     }
@@ -139,8 +148,14 @@ public final class Link {
   private void receive(byte[] json, long readNanos) {
     try {
       Response response = ResponseJson.decode(json, 0, json.length);
+      scouting.heardNanos = readNanos;
+      if (response instanceof Response.NodeLag(long millis)) {
+        scouting.lookout.onLag(millis);
+        return;
+      }
       if (response instanceof Response.Hello) {
         up = true;
+        scouting.lookout.start();
         owner.onUp();
         return;
       }
@@ -151,6 +166,50 @@ public final class Link {
       owner.onResponse(response, json.length, readNanos);
     } catch (ProtocolViolation e) {
       owner.onViolation(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Looks for a better node, as the client libraries do. */
+  private final class Scouting implements Lookout.Client {
+    private final Lookout lookout = new Lookout(this, new SplittableRandom());
+    private long heardNanos;
+    private @Nullable Future<?> review;
+
+    void stop() {
+      lookout.stop();
+      cancelReview();
+    }
+
+    private void cancelReview() {
+      if (review != null) {
+        review.cancel(false);
+      }
+    }
+
+    @Override
+    public long monotonicMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(Clock.nanos());
+    }
+
+    @Override
+    public long heardAtMillis() {
+      return narrow ? monotonicMillis() : TimeUnit.NANOSECONDS.toMillis(heardNanos);
+    }
+
+    @Override
+    public void reviewIn(long millis) {
+      cancelReview();
+      if (!lane.thread().isShuttingDown()) {
+        review = lane.thread().schedule(lookout::review, millis, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    @Override
+    public Lookout.@Nullable Scout scout() {
+      int other = nodes.besides(node);
+      return other == node
+          ? null
+          : new Scout(lane, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));
     }
   }
 

@@ -24,10 +24,15 @@ final class Nodes {
 
   /** Where to go after {@code failed}: any node that has not failed lately, if there is one. */
   int after(int failed) {
+    shunnedUntil.set(failed, Clock.nanos() + SHUN_NANOS);
+    return besides(failed);
+  }
+
+  /** Any other node that has not failed lately, if there is one. */
+  int besides(int other) {
     long now = Clock.nanos();
-    shunnedUntil.set(failed, now + SHUN_NANOS);
-    int node = failed;
-    for (int draw = 0; draw < DRAWS && shunnedUntil.get(node) > now; draw++) {
+    int node = other;
+    for (int draw = 0; draw < DRAWS && (node == other || shunnedUntil.get(node) > now); draw++) {
       node = ThreadLocalRandom.current().nextInt(count());
     }
     return node;

@@ -51,6 +51,7 @@ final class Link {
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Listener listener;
+  private final Scouting scouting;
   private final @Nullable Tokens tokens;
   private final boolean renewsTokens;
   private Environment.Timer redial = Environment.Timer.NONE;
@@ -74,6 +75,7 @@ final class Link {
     this.environment = environment;
     this.listener = listener;
     nodes = new NodeDirectory(environment, options.nodes(), options.followHints());
+    scouting = new Scouting(environment, nodes, this);
     cluster = options.cluster();
     renewsTokens = options.renewsTokens();
     tokens =
@@ -146,6 +148,11 @@ final class Link {
     return to != null;
   }
 
+  /** Leaves an ailing node for one that a scout has found well. */
+  void moveTo(URI node, String reason, boolean wasQuiet) {
+    move(reason, 0, node, wasQuiet && current != null ? current.loss() : null, false);
+  }
+
   private static String describe(Failure refusal) {
     return "answered " + refusal.code().wireName() + ": " + refusal.message();
   }
@@ -162,6 +169,7 @@ final class Link {
       return;
     }
     current = null;
+    scouting.stop();
     left.close();
     nodes.failed(left.node);
     String cause = left.node + " " + reason;
@@ -191,6 +199,7 @@ final class Link {
 
   void close() {
     redial.cancel();
+    scouting.stop();
     dropSpare();
     if (current != null) {
       current.close();
@@ -209,11 +218,19 @@ final class Link {
     current = new Connection(environment, this, node, SILENCE_MILLIS * patience);
   }
 
-  private void present(String token) {
-    if (current != null && current.isOpen) {
-      current.socket.send(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)));
+  private void present() {
+    if (current != null && current.isOpen && presentOn(current.socket)) {
       current.hasSentToken = true;
     }
+  }
+
+  /** Sends the token, and says whether there is one. */
+  boolean presentOn(Environment.Socket socket) {
+    String token = tokens == null ? null : tokens.current();
+    if (token != null) {
+      socket.send(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)));
+    }
+    return token != null;
   }
 
   private void receive(Connection connection, Response response) {
@@ -227,6 +244,8 @@ final class Link {
     if (connection.hello != null) {
       if (response instanceof Response.Alive alive) {
         epoch = Math.max(epoch, alive.epoch());
+      } else if (response instanceof Response.NodeLag lag) {
+        scouting.onLag(lag.millis());
       }
       listener.onResponse(response);
     } else if (response instanceof Response.Hello hello) {
@@ -255,32 +274,34 @@ final class Link {
     }
   }
 
-  private void greet(Connection connection, Response.Hello hello) {
+  /** Why a node that greets like this is of no use, or null. */
+  @Nullable Failure objection(Response.Hello hello) {
     if (hello.protocol() != Protocol.VERSION) {
-      refuse(
-          connection,
-          new Failure(
-              ErrorCode.UNSUPPORTED,
-              "the node speaks protocol %d, and this client speaks %d"
-                  .formatted(hello.protocol(), Protocol.VERSION)));
-      return;
+      return new Failure(
+          ErrorCode.UNSUPPORTED,
+          "the node speaks protocol %d, and this client speaks %d"
+              .formatted(hello.protocol(), Protocol.VERSION));
     }
     if (cluster != null && !cluster.equals(hello.cluster())) {
-      refuse(
-          connection,
-          new Failure(
-              ErrorCode.WRONG_CLUSTER,
-              "the node is in cluster %s, and this client's revisions are those of %s"
-                  .formatted(hello.cluster(), cluster)));
-      return;
+      return new Failure(
+          ErrorCode.WRONG_CLUSTER,
+          "the node is in cluster %s, and this client's revisions are those of %s"
+              .formatted(hello.cluster(), cluster));
     }
     if (hello.epoch() != 0 && hello.epoch() < epoch) {
       // It may only be behind, so nothing is given up.
-      move(
-          new Failure(
-              ErrorCode.BEHIND,
-              "the node is in epoch %d of a cluster that has reached %d; it may have an old disk"
-                  .formatted(hello.epoch(), epoch)));
+      return new Failure(
+          ErrorCode.BEHIND,
+          "the node is in epoch %d of a cluster that has reached %d; it may have an old disk"
+              .formatted(hello.epoch(), epoch));
+    }
+    return null;
+  }
+
+  private void greet(Connection connection, Response.Hello hello) {
+    Failure objection = objection(hello);
+    if (objection != null) {
+      refuse(connection, objection);
       return;
     }
     epoch = Math.max(epoch, hello.epoch());
@@ -307,6 +328,7 @@ final class Link {
   private void settle(Connection connection, Response.Hello hello) {
     spare = null;
     current = connection;
+    scouting.watch(connection);
     enter(new ConnectionState(Status.CONNECTED, connection.node, state.cause()));
     listener.onConnected(hello);
   }
@@ -319,9 +341,8 @@ final class Link {
   }
 
   void onOpen(Connection connection) {
-    String token = tokens == null ? null : tokens.current();
-    if (connection == current && token != null) {
-      present(token);
+    if (connection == current) {
+      present();
     }
   }
 
@@ -357,9 +378,7 @@ final class Link {
 
   void onEnd(Connection connection, String reason) {
     if (connection == current) {
-      Response.Hello hello = connection.hello;
-      Loss loss = hello == null ? null : new Loss(hello.node(), connection.heardAtMillis);
-      move(reason, 0, null, loss, false);
+      move(reason, 0, null, connection.loss(), false);
     } else if (connection == spare) {
       dropSpare();
     }

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next node to try: at random, so that the clients of a failed node spread out.
@@ -91,16 +92,29 @@ final class NodeDirectory {
   }
 
   URI next() {
-    boolean doubtsHints = hintFailed && !hintWorked;
-    for (List<URI> nodes : doubtsHints ? List.of(seeds) : List.of(hints, seeds)) {
-      List<URI> untried = nodes.stream().filter(node -> !isShunned(node)).toList();
+    return besides(null).orElseGet(this::longestShunned);
+  }
+
+  /** Another node that has not failed lately. */
+  Optional<URI> besides(@Nullable URI other) {
+    for (List<URI> nodes : doubtsHints() ? List.of(seeds) : List.of(hints, seeds)) {
+      List<URI> untried =
+          nodes.stream().filter(node -> !node.equals(other) && !isShunned(node)).toList();
       if (!untried.isEmpty()) {
-        return draw(untried);
+        return Optional.of(draw(untried));
       }
     }
-    return (doubtsHints && !seedFailedLast ? seeds.stream() : all())
+    return Optional.empty();
+  }
+
+  private URI longestShunned() {
+    return (doubtsHints() && !seedFailedLast ? seeds.stream() : all())
         .min(Comparator.comparing(node -> failedAtMillis.getOrDefault(node, Long.MIN_VALUE)))
         .orElseThrow();
+  }
+
+  private boolean doubtsHints() {
+    return hintFailed && !hintWorked;
   }
 
   /** Where a new client should settle: at the node that it reached, or at a hinted one. */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ final class Tokens {
 
   private final Environment environment;
   private final Supplier<? extends CompletionStage<String>> source;
-  private final Consumer<String> onNewToken;
+  private final Runnable onNewToken;
   private Environment.Timer refresh = Environment.Timer.NONE;
   private @Nullable String token;
   private boolean closed;
@@ -30,7 +29,7 @@ final class Tokens {
   Tokens(
       Environment environment,
       Supplier<? extends CompletionStage<String>> source,
-      Consumer<String> onNewToken) {
+      Runnable onNewToken) {
     this.environment = environment;
     this.source = source;
     this.onNewToken = onNewToken;
@@ -79,7 +78,7 @@ final class Tokens {
     fetchBeforeExpiry(fetched);
     if (!fetched.equals(token)) {
       token = fetched;
-      onNewToken.accept(fetched);
+      onNewToken.run();
     }
   }
 

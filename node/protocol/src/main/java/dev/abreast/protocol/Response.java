@@ -115,6 +115,9 @@ public sealed interface Response {
   /** A group is this far behind the cluster. */
   record Lagging(long id, long millis) implements Response {}
 
+  /** The whole node is this far behind the cluster, or has recovered if that is 0. */
+  record NodeLag(long millis) implements Response {}
+
   /** A group or a change feed has ended, as the client asked. */
   record Unsubscribed(long id) implements Response {}
 

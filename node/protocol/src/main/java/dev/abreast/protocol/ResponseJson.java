@@ -22,6 +22,7 @@ public final class ResponseJson {
           Map.entry(Response.Snapshot.class, "snapshot"),
           Map.entry(Response.Delta.class, "delta"),
           Map.entry(Response.Lagging.class, "lagging"),
+          Map.entry(Response.NodeLag.class, "node_lag"),
           Map.entry(Response.Unsubscribed.class, "unsubscribed"),
           Map.entry(Response.Changed.class, "changed"),
           Map.entry(Response.Explained.class, "explained"),
@@ -134,6 +135,8 @@ public final class ResponseJson {
       out.writeEndObject();
     } else if (response instanceof Response.Lagging lagging) {
       out.writeNumberProperty("ms", lagging.millis());
+    } else if (response instanceof Response.NodeLag lag) {
+      out.writeNumberProperty("ms", lag.millis());
     } else if (response instanceof Response.Changed changed) {
       new FeedWriter(out)
           .revisions(feed -> {

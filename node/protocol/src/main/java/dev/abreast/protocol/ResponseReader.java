@@ -29,6 +29,7 @@ final class ResponseReader {
           "snapshot",
           "delta",
           "lagging",
+          "node_lag",
           "unsubscribed",
           "changed",
           "explained",
@@ -152,6 +153,7 @@ final class ResponseReader {
               fingerprint,
               members == null ? Map.of() : members);
       case "lagging" -> new Response.Lagging(id, millis);
+      case "node_lag" -> new Response.NodeLag(millis);
       case "unsubscribed" -> new Response.Unsubscribed(id);
       case "changed" -> new Response.Changed(id, revisions);
       case "explained" -> new Response.Explained(id, plans);

@@ -17,6 +17,7 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class Session {
   private final SocketThread thread;
   private final Console console;
   private final ChangeFeeds feeds;
+  private final Consumer<byte[]> news = this::send;
   private final long openedNanos = System.nanoTime();
   private @Nullable Grant grant;
   private long toldEpoch;
@@ -190,6 +192,8 @@ final class Session {
               .retryAfter(FULL_RETRY_MILLIS);
       send(ResponseJson.encode(new Response.Refused(Protocol.NO_ID, failure, null, others)));
       socket.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
+    } else {
+      thread.lagNews().add(news);
     }
   }
 
@@ -254,6 +258,7 @@ final class Session {
   void end() {
     if (!ended) {
       ended = true;
+      thread.lagNews().remove(news);
       console.close();
       feeds.close();
     }

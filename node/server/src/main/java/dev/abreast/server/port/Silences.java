@@ -85,6 +85,7 @@ final class Silences {
       seenEpoch = epoch.getAsLong();
       Arrays.fill(calmUntilNanos, now);
     }
+    thread.lagNews().check();
     boolean visitAll = thread.lane().isSweepLate();
     for (int slot = 0; slot < slots; slot++) {
       boolean due = slot % SWEEPS_A_CALL == phase && (visitAll || now - calmUntilNanos[slot] >= 0);

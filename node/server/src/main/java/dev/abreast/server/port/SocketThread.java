@@ -29,6 +29,7 @@ final class SocketThread implements Executor {
   private final Lane lane;
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
   private final Silences silences;
+  private final LagNews lagNews;
   private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
   private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
@@ -36,6 +37,7 @@ final class SocketThread implements Executor {
   SocketThread(EventLoop loop, Backend backend) {
     this.loop = loop;
     this.lane = backend.engine().lane(new LaneTasks(this));
+    this.lagNews = new LagNews(backend.engine()::lagMillis);
     this.silences = new Silences(this, backend.replication()::epoch);
   }
 
@@ -45,6 +47,10 @@ final class SocketThread implements Executor {
 
   Buffers buffers() {
     return buffers;
+  }
+
+  LagNews lagNews() {
+    return lagNews;
   }
 
   Silences silences() {

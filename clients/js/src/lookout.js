@@ -1,0 +1,114 @@
+/** @import { Connection } from "./connection.js" */
+/** @import { Timer } from "./messages.js" */
+
+/** A node that lags by this much says so. */
+const LATE_MS = 1500;
+
+/** A node breaks a silence within a second. */
+const QUIET_MS = 1100;
+
+const TICK_MS = 50;
+
+/** After an election, all nodes recover at about the same time, so none is better. */
+const PROOF_MS = 200;
+
+const SCOUT_MS = 1500;
+const FIRST_REST_MS = 1000;
+const LONGEST_REST_MS = 32_000;
+
+/**
+ * Decides when a client should leave a node that has not failed outright: one that has gone quiet,
+ * or says that it lags. A move costs a first evaluation of every group, and is no use if the whole
+ * cluster is slow. So a scout, which is a connection with no requests, first finds a node that is
+ * well.
+ */
+export class Lookout {
+  #dial;
+  #follow;
+  /** @type {Connection | undefined} */
+  #watched;
+  #lagMs = 0;
+  #wasAiling = false;
+  /** @type {Connection | undefined} */
+  #scout;
+  #scoutedAt = 0;
+  #wellSince = Infinity;
+  #restMs = 0;
+  #restUntil = -Infinity;
+  /** @type {Timer} */
+  #timer;
+
+  /**
+   * @param {(besides: string) => Connection | undefined} dial opens a scout, if there is a node for it
+   * @param {(node: string, reason: string, wasQuiet: boolean) => void} follow moves the client
+   */
+  constructor(dial, follow) {
+    this.#dial = dial;
+    this.#follow = follow;
+  }
+
+  /** @param {Connection} connection where the client has settled */
+  watch(connection) {
+    this.#watched = connection;
+    this.#wasAiling = false;
+    this.onLag(0);
+  }
+
+  stop() {
+    this.#watched = undefined;
+    clearTimeout(this.#timer);
+    this.recall();
+  }
+
+  /** @param {number} ms how far the node in use says that it lags */
+  onLag(ms) {
+    this.#lagMs = ms;
+    this.#review();
+  }
+
+  /** @param {number} ms how far the scout's node says that it lags; a greeting counts as 0 */
+  onScoutLag(ms) {
+    this.#wellSince = ms === 0 ? performance.now() : Infinity;
+  }
+
+  /** Ends the scout, if one is out. */
+  recall() {
+    this.#scout?.close();
+    this.#scout = undefined;
+    this.#wellSince = Infinity;
+  }
+
+  #review() {
+    clearTimeout(this.#timer);
+    if (!this.#watched) return;
+    const now = performance.now();
+    const quietMs = Math.floor(now - this.#watched.heardAt);
+    const isQuiet = quietMs >= QUIET_MS;
+    const isAiling = isQuiet || this.#lagMs >= LATE_MS;
+    // A busy program may have messages waiting unread, so quiet must be seen twice.
+    const isSure = isAiling && (this.#wasAiling || !isQuiet);
+    this.#wasAiling = isAiling;
+    if (this.#scout && isAiling && now - this.#wellSince >= PROOF_MS) {
+      // If the load that made the node lag moves with its clients, they must not go round.
+      this.#rest(isQuiet ? this.#restMs : LONGEST_REST_MS);
+      const trouble = isQuiet ? `was quiet for ${quietMs} ms` : `lagged by ${this.#lagMs} ms`;
+      this.#follow(this.#scout.node, `${trouble}, while another node was well`, isQuiet);
+      return;
+    }
+    if (!isAiling || now - this.#scoutedAt >= SCOUT_MS) this.recall();
+    if (isSure && !this.#scout && now >= this.#restUntil) {
+      const isNewTrouble = now - this.#restUntil >= LONGEST_REST_MS;
+      this.#rest(isNewTrouble ? FIRST_REST_MS : this.#restMs * 2);
+      this.#scoutedAt = now;
+      this.#scout = this.#dial(this.#watched.node);
+    }
+    const ailingMs = isSure && !this.#scout ? this.#restUntil - now : TICK_MS;
+    this.#timer = setTimeout(() => this.#review(), isAiling ? ailingMs : QUIET_MS - quietMs);
+  }
+
+  /** @param {number} ms */
+  #rest(ms) {
+    this.#restMs = Math.min(ms, LONGEST_REST_MS);
+    this.#restUntil = performance.now() + (this.#restMs * (1 + Math.random())) / 2;
+  }
+}
