@@ -51,6 +51,9 @@ public record LiveOptions(
       Tuning tuning) {
     public static final Pacing DEFAULT = new Pacing(500, 4_000, 5_000, 16, 1 << 18);
 
+    /** A worker has no other core to run on, so only a very large batch is worth handing over. */
+    public static final Pacing ONE_CORE = new Pacing(2_000, 30_000, 5_000, 16, 1 << 18);
+
     /** With the usual routing. */
     public Pacing(long viewWork, long batchWork, long sliceWork, int chunkViews, int inboxChanges) {
       this(viewWork, batchWork, sliceWork, chunkViews, inboxChanges, 128, 2_000, Tuning.DEFAULT);

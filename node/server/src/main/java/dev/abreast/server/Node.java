@@ -63,6 +63,10 @@ public final class Node implements AutoCloseable {
     Heap heap = new Heap();
     LiveOptions limits =
         LiveOptions.forHeap(heap.estimatedLimitBytes()).withMaxGroups(config.maxGroups());
+    if (threads.isOneCore()) {
+      limits = limits.withPacing(LiveOptions.Pacing.ONE_CORE);
+      threads.every(Priorities.SWEEP_MILLIS, Priorities::lowerBackground);
+    }
     Coupling coupling = new Coupling(limits, traffic);
     replication =
         Replication.start(

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
-/** A node's own threads, sized from its cores. They start on first use. */
+/** A node's own threads, sized from its cores. Most start on first use. */
 final class Threads {
   private static final int FEW_SOCKET_THREADS = 4;
 
@@ -24,6 +24,10 @@ final class Threads {
 
   Threads(int cores) {
     this.cores = cores;
+  }
+
+  boolean isOneCore() {
+    return cores == 1;
   }
 
   /** More threads shorten a hot commit, but each ordinary batch then has more of them to wake. */
@@ -70,7 +74,7 @@ final class Threads {
   }
 
   private Executor pool(String name, int size) {
-    pools.add(
+    var pool =
         new ThreadPoolExecutor(
             size,
             size,
@@ -78,8 +82,13 @@ final class Threads {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             named(name),
-            new ThreadPoolExecutor.DiscardPolicy()));
-    return pools.getLast();
+            new ThreadPoolExecutor.DiscardPolicy());
+    if (isOneCore()) {
+      // A thread inherits the priority of the one that starts it.
+      pool.prestartAllCoreThreads();
+    }
+    pools.add(pool);
+    return pool;
   }
 
   private static ThreadFactory named(String name) {

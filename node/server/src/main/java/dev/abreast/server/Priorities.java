@@ -1,0 +1,60 @@
+package dev.abreast.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Has the threads on which no ordinary push waits give way to the rest. Linux shares a core evenly,
+ * so on a one-core node a read, a checkpoint and the collector would leave pushes a quarter of it.
+ * Threads are found by name, since the JVM starts some by itself, and Java's own priorities do
+ * nothing on Linux.
+ */
+@SuppressWarnings("restricted")
+final class Priorities {
+  /** How often {@link #lowerBackground} should be called, to reach threads that have started. */
+  static final long SWEEP_MILLIS = 500;
+
+  /** Such a thread still gets a tenth of a core that another wants whole, so none starves. */
+  static final int NICE = 10;
+
+  /** Linux keeps 15 bytes of a name. The compiler is not here: warming up would take minutes. */
+  private static final List<String> BACKGROUND =
+      List.of("slow-lane", "background", "replica-check", "graph-memory", "G1 Conc");
+
+  private static final int PRIO_PROCESS = 0;
+  private static final MethodHandle SET_PRIORITY =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private Priorities() {}
+
+  static void lowerBackground() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (BACKGROUND.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith)) {
+          lower(Integer.parseInt(thread.getFileName().toString()));
+        }
+      }
+    } catch (IOException threadEnded) {
+      // The next sweep reaches the rest.
+    }
+  }
+
+  private static void lower(int thread) {
+    try {
+      SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, NICE);
+    } catch (Throwable impossible) {
+      throw new AssertionError("setpriority threw", impossible);
+    }
+  }
+}
