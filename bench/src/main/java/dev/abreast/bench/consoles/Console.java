@@ -19,13 +19,10 @@ import java.util.function.Consumer;
 /** One connection that watches one group, and resumes it elsewhere. Its crew's thread owns it. */
 final class Console implements Link.Owner {
   private static final long GROUP_ID = 1;
-  private static final long STANDBY_ID = 2;
-  private static final boolean STANDS_BY = Boolean.getBoolean("abreast.standby");
 
   private final int number;
   private final Group group;
-  private Link link;
-  private final Standby standby;
+  private final Link link;
   private final Auditor auditor;
   private final Consumer<Sample> samples;
   private final GroupState state;
@@ -46,7 +43,6 @@ final class Console implements Link.Owner {
     this.samples = samples;
     state = new GroupState(group.members().keySet());
     link = new Link(lane, place, group.tag() == Tag.SLOW, this);
-    standby = new Standby(lane, place + 1 + number / 8 % 3);
   }
 
   /**
@@ -97,7 +93,6 @@ final class Console implements Link.Owner {
   }
 
   void close() {
-    standby.spare.close();
     link.close();
   }
 
@@ -123,12 +118,6 @@ final class Console implements Link.Owner {
     throttled = false;
     if (!state.isEmpty()) {
       samples.accept(new Sample.Dropped(number, nanos, link.lastProblem()));
-    }
-    if (!standby.inUse && standby.spare.isUp()) {
-      link.close();
-      link = standby.spare;
-      standby.inUse = true;
-      onUp();
     }
   }
 
@@ -166,9 +155,6 @@ final class Console implements Link.Owner {
     long previous = state.revision();
     Map<String, HeldMember> before = auditNext && !isFirst ? state.copy() : null;
     state.apply(push);
-    if (isFirst && STANDS_BY && group.tag() != Tag.SLOW) {
-      standby.spare.open();
-    }
     samples.accept(
         isFirst
             ? new Sample.Joined(number, readNanos, readNanos - subscribedNanos)
@@ -192,53 +178,6 @@ final class Console implements Link.Owner {
     }
   }
 
-  /** The same group on a second node, which keeps its views and pushes once a minute. */
-  private final class Standby implements Link.Owner {
-    private final Link spare;
-    private boolean inUse;
-
-    Standby(Lane lane, int place) {
-      spare = new Link(lane, place, false, this);
-    }
-
-    @Override
-    public void onUp() {
-      if (inUse) {
-        Console.this.onUp();
-      } else {
-        spare.send(
-            RequestJson.encode(
-                new Request.Subscribe(
-                    STANDBY_ID,
-                    group.members(),
-                    Protocol.NONE,
-                    Protocol.NONE,
-                    null,
-                    Freshness.DEFAULT_WAIT_MILLIS,
-                    60_000)));
-      }
-    }
-
-    @Override
-    public void onResponse(Response response, int bytes, long readNanos) {
-      if (inUse && response.id() != STANDBY_ID) {
-        Console.this.onResponse(response, bytes, readNanos);
-      }
-    }
-
-    @Override
-    public void onDown(long nanos) {
-      if (inUse) {
-        Console.this.onDown(nanos);
-      }
-    }
-
-    @Override
-    public void onViolation(String problem) {
-      Console.this.onViolation(problem);
-    }
-  }
-
   private void askForFinalRevision() {
     if (subscribed && isBehind()) {
       link.send(RequestJson.encode(new Request.Sync(GROUP_ID, finalRevision)));
@@ -247,7 +186,6 @@ final class Console implements Link.Owner {
 
   private void lose(String reason) {
     lost = true;
-    standby.spare.close();
     link.close();
     samples.accept(new Sample.Lost(number, Clock.nanos(), reason));
   }
