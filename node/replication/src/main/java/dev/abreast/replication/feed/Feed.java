@@ -151,8 +151,9 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     if (distrust != null) {
       return distrust;
     }
+    boolean keepsUp = freshness.hasKeptUp() && freshness.lagNanos() < Timing.LOST;
     // While the leader itself is behind its log, no other node would serve a client better.
-    if (freshness.lagNanos() < Timing.LOST || (wasLeaderBusy() && verified())) {
+    if (keepsUp || (wasLeaderBusy() && verified())) {
       return null;
     }
     return freshness.silenceNanos() < Timing.LOST

@@ -56,6 +56,7 @@ final class Freshness {
   private volatile long confirmedNanos;
   private volatile long heardNanos;
   private volatile long appliedNanos;
+  private volatile boolean keptUp;
 
   Freshness(Environment environment, Host host, BlockRing ring) {
     this.environment = environment;
@@ -120,6 +121,9 @@ final class Freshness {
     while (!unapplied.isEmpty()
         && unapplied.getFirst().leader().revision() <= host.appliedRevision()) {
       appliedNanos = unapplied.remove().sentNanos();
+      if (lagNanos() + Timing.PULSE + Timing.TICK < Timing.BEHIND) {
+        keptUp = true;
+      }
     }
   }
 
@@ -192,6 +196,14 @@ final class Freshness {
     return lagNanos() < NEVER;
   }
 
+  /**
+   * Whether the graph has, since it was loaded, come so near the leader's that it would not be a
+   * second late by the next answer. Any thread may ask.
+   */
+  boolean hasKeptUp() {
+    return keptUp;
+  }
+
   long pendingReads() {
     return askers;
   }
@@ -255,6 +267,7 @@ final class Freshness {
 
   private void forgetChecks() {
     appliedNanos = environment.nanoTime() - NEVER;
+    keptUp = false;
     unapplied.clear();
     checkedRevision = -1;
     corroborated = false;
