@@ -64,16 +64,23 @@ final class FakeEnvironment implements Environment {
     }
   }
 
-  /** The newest socket that the client has not closed, or null. */
+  /** The newest socket that has opened, and that the client has not closed, or null. */
   FakeSocket socket() {
-    return sockets.reversed().stream().filter(socket -> !socket.closed).findFirst().orElse(null);
+    return newest(true);
+  }
+
+  private FakeSocket newest(boolean accepted) {
+    return sockets.reversed().stream()
+        .filter(socket -> !socket.closed && socket.accepted == accepted)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Waits for the client to dial, and opens that socket. */
   FakeSocket accept() {
-    advanceUntil(() -> socket() != null && !socket().accepted, 3000);
-    FakeSocket socket = socket();
-    if (socket == null || socket.accepted) {
+    advanceUntil(() -> newest(false) != null, 3000);
+    FakeSocket socket = newest(false);
+    if (socket == null) {
       throw new AssertionError("the client did not dial");
     }
     socket.accepted = true;

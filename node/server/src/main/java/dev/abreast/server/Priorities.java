@@ -41,12 +41,20 @@ final class Priorities {
   static void lowerBackground() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
-        if (BACKGROUND.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith)) {
+        if (isBackground(thread)) {
           lower(Integer.parseInt(thread.getFileName().toString()));
         }
       }
-    } catch (IOException threadEnded) {
-      // The next sweep reaches the rest.
+    } catch (IOException noFreeFile) {
+      // The next sweep tries again.
+    }
+  }
+
+  private static boolean isBackground(Path thread) {
+    try {
+      return BACKGROUND.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith);
+    } catch (IOException ended) {
+      return false;
     }
   }
 
