@@ -22,6 +22,7 @@ final class Cohort {
   }
 
   final Latencies fresh = new Latencies();
+  final Latencies unmovedFresh = new Latencies();
   final Latencies firstSnapshot = new Latencies();
   final Latencies firstSnapshotUnderLoad = new Latencies();
   int consoles;

@@ -25,6 +25,7 @@ public record Report(
     double staleShare,
     Summary ackMs,
     Summary freshMs,
+    Summary unmovedFreshMs,
     Summary hotMs,
     Summary firstSnapshotMs,
     Summary firstSnapshotUnderLoadMs,

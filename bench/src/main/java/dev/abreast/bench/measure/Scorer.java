@@ -22,6 +22,7 @@ public final class Scorer {
     long joinedNanos = NEVER;
     long downSinceNanos = NEVER;
     long staleCountedToNanos;
+    boolean moved;
     boolean lost;
 
     Seat(Cohort cohort, boolean plain) {
@@ -97,6 +98,7 @@ public final class Scorer {
         Seat seat = seats.get(console);
         if (seat.downSinceNanos == NEVER) {
           seat.downSinceNanos = nanos;
+          seat.moved = true;
           seat.cohort.reconnects++;
           String when = nanos < window.from() ? "before" : nanos > window.to() ? "after" : "in";
           moves.add("console %d, %s the window: %s".formatted(console, when, reason));
@@ -140,6 +142,9 @@ public final class Scorer {
   }
 
   private void countLatency(Seat seat, long due, Sample.Pushed push) {
+    if (!seat.moved && due >= window.from()) {
+      seat.cohort.unmovedFresh.record(push.nanos() - due);
+    }
     Long hot = ledger.hotRevisions().floor(push.revision());
     if (hot != null && hot >= push.first()) {
       for (long revision : ledger.hotRevisions().subSet(push.first(), true, hot, true)) {
@@ -200,6 +205,7 @@ public final class Scorer {
         plain.staleShare(),
         commits.latencies(),
         plain.fresh.summary(),
+        plain.unmovedFresh.summary(),
         plain.hotLatencies(),
         plain.firstSnapshot.summary(),
         plain.firstSnapshotUnderLoad.summary(),

@@ -92,6 +92,7 @@ class ScorerTest {
     Report report = report();
     assertThat(report.staleShare()).isCloseTo((500 + 1500) / 20_000.0, within(1e-9));
     assertThat(report.outages()).containsExactly(new Report.Outage(4.0, 1, 1500, "closed"));
+    assertThat(report.unmovedFreshMs().count()).isEqualTo(2);
   }
 
   @Test
