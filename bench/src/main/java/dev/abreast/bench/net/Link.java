@@ -3,10 +3,10 @@ package dev.abreast.bench.net;
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.ProtocolViolation;
-import java.util.SplittableRandom;
-import java.util.concurrent.Future;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -209,7 +209,8 @@ public final class Link {
       int other = nodes.besides(node);
       return other == node
           ? null
-          : new Scout(lane, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));
+          : new Scout(
+              lane, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));
     }
   }
 

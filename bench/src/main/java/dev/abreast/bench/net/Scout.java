@@ -22,15 +22,14 @@ final class Scout implements Lookout.Scout, Socket.Listener {
 
   @Override
   public void onMessage(byte[] json, long readNanos) {
-    ifOpen(
-        () -> {
-          switch (ResponseJson.decode(json, 0, json.length)) {
-            case Response.Hello _ -> lookout.onScoutLag(0);
-            case Response.NodeLag(long millis) -> lookout.onScoutLag(millis);
-            case Response.Refused _ -> lookout.onScoutLost();
-            default -> {}
-          }
-        });
+    ifOpen(() -> {
+      switch (ResponseJson.decode(json, 0, json.length)) {
+        case Response.Hello _ -> lookout.onScoutLag(0);
+        case Response.NodeLag(long millis) -> lookout.onScoutLag(millis);
+        case Response.Refused _ -> lookout.onScoutLost();
+        default -> {}
+      }
+    });
   }
 
   @Override
@@ -51,11 +50,10 @@ final class Scout implements Lookout.Scout, Socket.Listener {
 
   private void ifOpen(Runnable event) {
     lane.inbox()
-        .execute(
-            () -> {
-              if (!closed) {
-                event.run();
-              }
-            });
+        .execute(() -> {
+          if (!closed) {
+            event.run();
+          }
+        });
   }
 }

@@ -21,11 +21,10 @@ class PrioritiesTest {
     try (ExecutorService thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
       return thread
-          .submit(
-              () -> {
-                Priorities.lowerBackground();
-                return nice();
-              })
+          .submit(() -> {
+            Priorities.lowerBackground();
+            return nice();
+          })
           .get();
     }
   }

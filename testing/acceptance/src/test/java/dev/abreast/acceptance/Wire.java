@@ -67,7 +67,10 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
     return this;
   }
 
-  /** The next message with this op. Only {@code alive} and empty deltas may come before it. */
+  /**
+   * The next message with this op. Only {@code alive}, news of lag and empty deltas may come before
+   * it.
+   */
   JsonNode expect(String op) throws InterruptedException {
     JsonNode message = next(m -> m.path("op").asString().equals(op) || !isFiller(m));
     assertThat(message.path("op").asString()).as(message.toString()).isEqualTo(op);
@@ -90,6 +93,7 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
     String op = message.path("op").asString();
     return op.equals("alive")
         || op.equals("lagging")
+        || op.equals("node_lag")
         || (op.equals("delta") && message.path("members").isEmpty());
   }
 

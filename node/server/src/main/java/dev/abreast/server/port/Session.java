@@ -17,8 +17,8 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
