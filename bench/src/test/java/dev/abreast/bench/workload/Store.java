@@ -11,7 +11,7 @@ import dev.abreast.model.Rows;
 import dev.abreast.view.Planner;
 import dev.abreast.view.View;
 import dev.abreast.view.ViewLimits;
-import java.util.List;
+import java.util.Map;
 
 /** A workload's graph in the real store, where no commit may be refused and no query may fail. */
 public final class Store implements AutoCloseable {
@@ -29,7 +29,7 @@ public final class Store implements AutoCloseable {
   public Rows read(Member member) {
     Snapshot snapshot = graph.pinNewest();
     View view = planner.read(planner.key(member), snapshot);
-    view.begin(null, snapshot, 0, List.of());
+    view.begin(null, snapshot, 0, Map.of());
     assertThat(view.proceed(Long.MAX_VALUE / 2)).isTrue();
     assertThat(view.result().failure()).isNull();
     return (Rows) view.result().toMemberResult();

@@ -1,5 +1,6 @@
 package dev.abreast.live;
 
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.console.Subscription;
 import dev.abreast.live.read.ReadGate;
 import dev.abreast.live.read.Reads;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Console {
   private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
+
+  /** What its groups are charged to. Connections of one client may be given the same. */
+  public volatile Account account = new Account();
 
   private final Lane lane;
   private final Outlet outlet;

@@ -3,8 +3,10 @@ package dev.abreast.live;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +14,10 @@ import org.slf4j.LoggerFactory;
 public final class Refusals {
   private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
   private static final long RETRY_AFTER_MILLIS = 500;
+
+  private static final int LOGGED_IN_FULL = 100;
+  private static final int LOGGED_CHARS = 300;
+  private static final AtomicLong TOO_EXPENSIVE = new AtomicLong();
 
   private Refusals() {}
 
@@ -53,6 +59,18 @@ public final class Refusals {
     LOG.error("A query was stopped by a fault in the engine", thrown);
     return new Failure(
         ErrorCode.INTERNAL, "the engine failed on this query; the node's log has the cause");
+  }
+
+  /** Logs a runaway query, but no more than one in a hundred once there have been many. */
+  public static void logTooExpensive(Member member, Failure failure) {
+    long count = TOO_EXPENSIVE.incrementAndGet();
+    if (count <= LOGGED_IN_FULL || count % LOGGED_IN_FULL == 0) {
+      String text = member.query().replaceAll("\\s+", " ");
+      LOG.warn(
+          "Refused a query, since {}: {}",
+          failure.message(),
+          text.substring(0, Math.min(text.length(), LOGGED_CHARS)));
+    }
   }
 
   public static Failure inMember(String name, Failure failure) {

@@ -80,6 +80,8 @@ final class Groups {
       case COLLECT -> Bounds.checked(rows.stream().map(row -> row.get(argument)).toList());
       case SUM -> total(rows, argument).sum();
       case AVG -> total(rows, argument).average();
+      case PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS ->
+          throw new IllegalStateException("no query has " + aggregation.kind());
     };
   }
 

@@ -47,7 +47,7 @@ public final class Dependents<T> {
     }
   }
 
-  /** Adds a view whose {@link ViewKey#parts} has this part. */
+  /** Adds a view whose {@link View#parts} has this part. */
   public void add(ViewKey key, T view) {
     Gate gate = ((ShapeKey) key).shape.gate;
     Object threshold = threshold(key, gate);

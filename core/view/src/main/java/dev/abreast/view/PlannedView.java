@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
-import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Plan;
 import dev.abreast.view.operator.Touches;
 import dev.abreast.view.watch.Watches;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
@@ -25,6 +25,12 @@ final class PlannedView implements View {
   /** The work of the pipelines before this one. */
   private long earlierWork;
 
+  private boolean isAlone;
+  private boolean hasStoppedSharing;
+
+  /** Whether advances that were not whole may have changed the rows. */
+  private boolean mayHaveChanged;
+
   private @Nullable Touches touches;
   private @Nullable SortedResult result;
 
@@ -37,6 +43,7 @@ final class PlannedView implements View {
   }
 
   private Pipeline start() {
+    isAlone = watches == null || hasStoppedSharing;
     if (watches != null) {
       planner.count(planning, 1);
     }
@@ -65,7 +72,7 @@ final class PlannedView implements View {
 
   @Override
   public Plan plan() {
-    return (watches == null ? planning.alone : planning.sharing).plan();
+    return (isAlone ? planning.alone : planning.sharing).plan();
   }
 
   @Override
@@ -75,38 +82,46 @@ final class PlannedView implements View {
   }
 
   @Override
-  public void touchParts(List<Result> before) {
+  public void touchParts(Map<ViewKey, Result> before) {
     if (!before.isEmpty()) {
       touches = touches == null ? new Touches() : touches;
-      touches.addPart((SortedResult) before.getFirst());
+      touches.setParts(outputs(before));
     }
   }
 
   @Override
-  public void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts) {
+  public void begin(
+      @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
     if ((from == null && isOutdated()) || !isRightFor(to)) {
-      Planning fresh = planner.plans(key, to);
-      close();
-      earlierWork = work();
-      planning = fresh;
-      pipeline = start();
+      restart(planner.plans(key, to));
+    } else if (from == null && hasStoppedSharing && !isAlone) {
+      restart(planning);
     }
-    Output part = parts.isEmpty() ? null : (SortedResult) parts.getFirst();
-    pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, part);
+
+    pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
   }
 
   @Override
   public boolean proceed(long budget) {
     try {
+      Pipeline.Target target = isAlone ? null : pipeline.target();
       if (!pipeline.proceed(budget)) {
+        return false;
+      }
+      if (target != null && !pipeline.canShare()) {
+        stopSharing();
+        restart(planning);
+        pipeline.begin(null, target.graph(), target.clockMillis(), NO_TOUCHES, Map.of());
         return false;
       }
     } catch (AbreastException failure) {
       pipeline.clear();
       throw failure;
     }
-    if (pipeline.mayHaveChanged()) {
+    mayHaveChanged |= pipeline.mayHaveChanged();
+    if (mayHaveChanged && isWhole()) {
+      mayHaveChanged = false;
       int rowLimit = key.isPart() ? Integer.MAX_VALUE : planner.setting().limits().rows();
       SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
       if (result == null || !next.isSameAs(result)) {
@@ -114,6 +129,21 @@ final class PlannedView implements View {
       }
     }
     return true;
+  }
+
+  @Override
+  public List<ViewKey> parts() {
+    return pipeline.parts();
+  }
+
+  @Override
+  public boolean isWhole() {
+    return pipeline.isWhole();
+  }
+
+  @Override
+  public void stopSharing() {
+    hasStoppedSharing = true;
   }
 
   @Override
@@ -142,5 +172,17 @@ final class PlannedView implements View {
     if (watches != null) {
       planner.count(planning, -1);
     }
+  }
+
+  private void restart(Planning next) {
+    close();
+    earlierWork = work();
+    planning = next;
+    pipeline = start();
+  }
+
+  @SuppressWarnings("unchecked") // There is only one kind of result.
+  private static Map<ViewKey, SortedResult> outputs(Map<ViewKey, ? extends Result> results) {
+    return (Map<ViewKey, SortedResult>) results;
   }
 }

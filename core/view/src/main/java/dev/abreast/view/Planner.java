@@ -100,10 +100,7 @@ public final class Planner {
   /** The plan for people to read: its steps, what each watches, and what is shared. */
   public String explain(ViewKey key, Snapshot statistics) {
     StringBuilder text = new StringBuilder();
-    for (ViewKey part : key.parts()) {
-      text.append("shared by every view that begins this way:\n");
-      text.append(plans(part, statistics).alone.explanation().indent(2));
-    }
+
     text.append(plans(key, statistics).sharing.explanation());
     @Nullable Object[] arguments = ((ShapeKey) key).arguments;
     for (int i = 0; i < arguments.length; i++) {
@@ -197,7 +194,11 @@ public final class Planner {
         || known.isOutdated
         || !known.isRightFor(graph)
         || !known.basis.holds(graph, interest)) {
-      known = shape.plan(new Statistics(graph, samples, interest, setting.tuning()), limits.rows());
+      known =
+          shape.plan(
+              new Statistics(graph, samples, interest, setting.tuning()),
+              limits.rows(),
+              this::interned);
       planned.add(known);
     }
     return known;

@@ -2,11 +2,13 @@ package dev.abreast.view;
 
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.view.plan.Gate;
+import dev.abreast.view.plan.KeyedSplit;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
+import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Split;
 import dev.abreast.view.plan.Statistics;
-import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A query's tree with its plans, shared by every view of it. Any thread may use it. */
@@ -16,12 +18,8 @@ final class Shape {
   private final boolean isPart;
   private final int hash;
   private final boolean readsClock;
-  private final @Nullable Split split;
+  private final @Nullable Sharing split;
 
-  /** The shape of the shared part, if there is one, and the arguments that it takes. */
-  final @Nullable Shape part;
-
-  final List<Integer> partParameters;
   final @Nullable Gate gate;
 
   private volatile @Nullable Planning planning;
@@ -32,9 +30,8 @@ final class Shape {
     this.hash = tree.hashCode();
     this.readsClock = Plans.readsClock(tree);
     this.split = isPart ? null : Split.of(tree);
-    this.part = split == null ? null : new Shape(split.part(), true);
+
     this.gate = split == null ? null : Gate.of(split);
-    this.partParameters = split == null ? List.of() : split.partParameters();
   }
 
   boolean readsClock() {
@@ -47,10 +44,24 @@ final class Shape {
   }
 
   /** Makes new plans, and keeps them. */
-  Planning plan(Statistics statistics, int rowLimit) {
+  Planning plan(Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
     Planned alone =
         isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
-    Planned sharing = split == null ? alone : Plans.ofRest(split, rowLimit, statistics);
+    Sharing cut = split != null || isPart ? split : KeyedSplit.of(tree, statistics);
+    Planned sharing = alone;
+    if (cut != null) {
+      String heading =
+          cut.vertex() == null
+              ? "shared by every view that begins this way:\n"
+              : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
+      sharing = Plans.ofSharing(cut, new PartKeys(cut, interner), rowLimit, statistics);
+      sharing =
+          new Planned(
+              sharing.plan(),
+              heading
+                  + Plans.ofPart(cut.partFrom(null), statistics).explanation().indent(2)
+                  + sharing.explanation());
+    }
     var made = new Planning(this, alone, sharing, statistics);
     planning = made;
     return made;

@@ -35,17 +35,6 @@ final class ShapeKey implements ViewKey {
   }
 
   @Override
-  public List<ViewKey> parts() {
-    if (shape.part == null) {
-      return List.of();
-    }
-    List<Integer> used = shape.partParameters;
-    @Nullable Object[] shared = new Object[used.isEmpty() ? 0 : used.getLast() + 1];
-    used.forEach(index -> shared[index] = arguments[index]);
-    return List.of(new ShapeKey(shape.part, List.of(), shared));
-  }
-
-  @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ShapeKey key
         && hash == key.hash

@@ -3,6 +3,7 @@ package dev.abreast.view;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.Plan;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public interface View {
    * @param before results for which the view is exact: those of its last advance, or later ones
    *     whose changes {@link Dependents} found to be no concern of it
    */
-  void touchParts(List<Result> before);
+  void touchParts(Map<ViewKey, Result> before);
 
   /**
    * Starts an advance, and abandons any that is unfinished. Both snapshots must stay pinned until
@@ -55,9 +56,9 @@ public interface View {
    * @param from any revision at which the graph was still as the last advance saw it, as far as the
    *     view watches it; or null to start over, as the first advance does anyway
    * @param clockMillis what {@code timestamp()} gives; it never goes backwards
-   * @param parts the results at {@code to} of {@link ViewKey#parts}; none for a one-off read
+   * @param parts the results at {@code to} of its {@link #parts}
    */
-  void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, List<Result> parts);
+  void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts);
 
   /**
    * Works until the advance ends or about {@code budget} units are spent, and says whether it has
@@ -68,7 +69,24 @@ public interface View {
    */
   boolean proceed(long budget);
 
-  /** As of the last advance that ended. It is the same object for as long as it is the same. */
+  /**
+   * The views whose results it takes as input, as of the last advance. They have no parts of their
+   * own. It is the same list for as long as they are the same.
+   */
+  List<ViewKey> parts();
+
+  /**
+   * Whether the last advance was given all its parts. If not, the view has no result for that
+   * revision.
+   */
+  boolean isWhole();
+
+  /** Has it do without parts, from the next time that it starts over. */
+  void stopSharing();
+
+  /**
+   * As of the last advance that ended whole. It is the same object for as long as it is the same.
+   */
   Result result();
 
   /** The first time at which the clock alone may change the result, or {@code Long.MAX_VALUE}. */

@@ -8,7 +8,4 @@ public interface ViewKey {
 
   /** Whether the query calls {@code timestamp()}. */
   boolean readsClock();
-
-  /** The views whose results this one takes as input. They have no parts of their own. */
-  List<ViewKey> parts();
 }

@@ -45,8 +45,7 @@ class DependentsTest {
         keys.stream().map(key -> new Watched(warehouse.planner, key, warehouse.graph)).toList();
     Dependents<Integer> all = new Dependents<>();
     keys.forEach(key -> all.add(key, keys.indexOf(key)));
-    Watched part =
-        new Watched(warehouse.planner, keys.getFirst().parts().getFirst(), warehouse.graph);
+    Watched part = new Watched(warehouse.planner, partOf(keys.getFirst()), warehouse.graph);
     Random random = new Random(rest.length());
     views.forEach(Watched::catchUp);
 
@@ -75,7 +74,7 @@ class DependentsTest {
     Dependents<Long> dependents = new Dependents<>();
     LongStream.range(0, 1000).forEach(t -> dependents.add(key("top > $t RETURN b.id", t), t));
     dependents.remove(key("top > $t RETURN b.id", 5L), 5L);
-    ViewKey partKey = key("top > $t RETURN b.id", 0L).parts().getFirst();
+    ViewKey partKey = partOf(key("top > $t RETURN b.id", 0L));
     Watched part = new Watched(warehouse.planner, partKey, warehouse.graph);
     Result before = part.catchUp();
 
@@ -100,5 +99,11 @@ class DependentsTest {
 
   private ViewKey key(String rest, Object threshold) {
     return warehouse.planner.key(new Member(PART + rest, Collections.singletonMap("t", threshold)));
+  }
+
+  private ViewKey partOf(ViewKey key) {
+    Watched watched = new Watched(warehouse.planner, key, warehouse.graph);
+    watched.catchUp();
+    return watched.view.parts().getFirst();
   }
 }

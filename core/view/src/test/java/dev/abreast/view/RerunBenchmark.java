@@ -35,7 +35,14 @@ final class RerunBenchmark {
     Tuning usual = Tuning.DEFAULT;
     Tuning follows =
         new Tuning(
-            usual.spareRows(), usual.fewVertices(), Integer.MAX_VALUE, usual.slice(), 1024, 3);
+            usual.spareRows(),
+            usual.fewVertices(),
+            Integer.MAX_VALUE,
+            usual.slice(),
+            1024,
+            3,
+            64,
+            256);
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());
     System.out.println("| query | changed | ms, delta | ms, re-run | ms, as chosen |");
     System.out.println("| --- | ---: | ---: | ---: | ---: |");

@@ -97,7 +97,7 @@ class ShortcutTest {
     String query = "MATCH (s:Site) RETURN EXISTS { (s)-[:HAS]->(i) WHERE %s > 0 }";
     Snapshot now = warehouse.graph.pinNewest();
     View view = warehouse.planner.read(warehouse.key(query.formatted("i.price")), now);
-    view.begin(null, now, now.timeMillis(), List.of());
+    view.begin(null, now, now.timeMillis(), Map.of());
     assertThat(view.proceed(100)).isTrue();
     assertThat(view.result().rows()).containsExactly(List.of(true));
 

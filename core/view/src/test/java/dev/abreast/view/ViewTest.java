@@ -188,11 +188,11 @@ class ViewTest {
     Watched watched = warehouse.watch(query);
     Snapshot first = warehouse.graph.pinNewest();
     warehouse.commit(put(item(0), Map.of("price", 50L)));
-    watched.view.begin(null, first, first.timeMillis(), List.of());
+    watched.view.begin(null, first, first.timeMillis(), Map.of());
     assertThat(watched.view.proceed(1)).isFalse();
     Snapshot second = warehouse.graph.pinNewest();
 
-    watched.view.begin(first, second, second.timeMillis(), List.of());
+    watched.view.begin(first, second, second.timeMillis(), Map.of());
 
     assertThat(watched.view.proceed(Long.MAX_VALUE)).isTrue();
     assertThat(watched.view.result().rows()).isEqualTo(warehouse.read(query).rows());

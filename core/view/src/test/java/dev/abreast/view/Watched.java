@@ -10,8 +10,9 @@ import dev.abreast.view.watch.Router;
 import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.WatchIndex;
 import dev.abreast.view.watch.Watches;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A view and its parts, driven as a node drives them: touched only through its own watches, and
@@ -26,20 +27,22 @@ final class Watched implements Watches {
   int advances;
 
   private final Graph graph;
-  private final List<Watched> parts = new ArrayList<>();
+  private final Planner planner;
+  private final Map<ViewKey, Watched> parts = new HashMap<>();
   private final WatchIndex index = WatchIndex.forOneView();
   private final Router router = new Router(index.interest);
   private int watches;
   private int relays;
   private final Dependents<Watched> dependents = new Dependents<>();
-  private List<Result> partResults = List.of();
+  private Map<ViewKey, Result> partResults = Map.of();
+  private boolean wantsIndexes;
   private Snapshot at;
 
   Watched(Planner planner, ViewKey key, Graph graph) {
     this.graph = graph;
     this.view = planner.watch(key, graph.pinNewest(), this);
     dependents.add(key, this);
-    key.parts().forEach(part -> parts.add(new Watched(planner, part, graph)));
+    this.planner = planner;
   }
 
   static void buildIndexes(View view, Graph graph) {
@@ -50,14 +53,15 @@ final class Watched implements Watches {
 
   static Result read(Planner planner, ViewKey key, Snapshot snapshot) {
     View view = planner.read(key, snapshot);
-    view.begin(null, snapshot, snapshot.timeMillis(), List.of());
+    view.begin(null, snapshot, snapshot.timeMillis(), Map.of());
     while (!view.proceed(1000)) {}
     return view.result();
   }
 
   void buildIndexes() {
     buildIndexes(view, graph);
-    parts.forEach(Watched::buildIndexes);
+    wantsIndexes = true;
+    parts.values().forEach(Watched::buildIndexes);
   }
 
   Result catchUp() {
@@ -65,12 +69,16 @@ final class Watched implements Watches {
   }
 
   Result advanceTo(Snapshot to) {
-    List<Result> results = parts.stream().map(part -> part.advanceTo(to)).toList();
+    Map<ViewKey, Result> results = partsAt(to);
     boolean[] due = {
       at == null || !view.isRightFor(to) || view.nextThresholdMillis() <= to.timeMillis()
     };
-    if (at != null && !results.equals(partResults)) {
-      dependents.forEachConcerned(partResults.getFirst(), results.getFirst(), _ -> due[0] = true);
+    if (at != null) {
+      partResults.forEach((key, before) -> {
+        if (results.containsKey(key) && !before.equals(results.get(key))) {
+          dependents.forEachConcerned(before, results.get(key), _ -> due[0] = true);
+        }
+      });
     }
     if (at != null) {
       Batch batch = Batch.of(at.revision(), to, to.revision() % 3 == 0);
@@ -90,7 +98,29 @@ final class Watched implements Watches {
     }
     at = to;
     partResults = results;
+    if (!view.isWhole()) {
+      partResults = partsAt(to);
+      view.begin(to, to, to.timeMillis(), partResults);
+      while (!view.proceed(budget)) {}
+      return advanceTo(to);
+    }
     return view.result();
+  }
+
+  /** Brings the parts that the view needs to a revision, and closes the others. */
+  private Map<ViewKey, Result> partsAt(Snapshot to) {
+    Map<ViewKey, Result> results = new HashMap<>();
+    for (ViewKey key : view.parts()) {
+      Watched part = parts.computeIfAbsent(key, _ -> new Watched(planner, key, graph));
+      if (wantsIndexes) {
+        part.buildIndexes();
+      }
+      results.put(key, part.advanceTo(to));
+    }
+    List.copyOf(parts.keySet()).stream()
+        .filter(key -> !results.containsKey(key))
+        .forEach(key -> parts.remove(key).close());
+    return results;
   }
 
   /** Makes the next advance start over, as when history is lost. */
@@ -103,7 +133,7 @@ final class Watched implements Watches {
   }
 
   long workWithParts() {
-    return view.work() + parts.stream().mapToLong(Watched::workWithParts).sum();
+    return view.work() + parts.values().stream().mapToLong(Watched::workWithParts).sum();
   }
 
   void close() {
@@ -111,7 +141,7 @@ final class Watched implements Watches {
     assertThat(List.of(watches, relays, index.sieves.size()))
         .as("what is left after close")
         .containsOnly(0);
-    parts.forEach(Watched::close);
+    parts.values().forEach(Watched::close);
   }
 
   @Override

@@ -202,7 +202,7 @@ class WorkTest {
     Watched some = warehouse.watch(query + "39950 RETURN b.id, worth");
     Watched none = warehouse.watch(query + "50000 RETURN b.id, worth");
 
-    assertThat(some.view.key().parts()).hasSize(1).isEqualTo(none.view.key().parts());
+    assertThat(some.view.parts()).hasSize(1).isEqualTo(none.view.parts());
     assertThat(some.view.result().rowCount()).isEqualTo(3);
     assertThat(some.view.memoryBytes()).isLessThan(2_000);
     assertThat(some.watchCount()).isZero();
@@ -259,7 +259,7 @@ class WorkTest {
   void aFirstEvaluationStopsWhenItsBudgetIsSpent(OperatorCase operator) {
     Snapshot snapshot = warehouse.graph.pinNewest();
     View view = warehouse.planner.read(warehouse.key(operator.query), snapshot);
-    view.begin(null, snapshot, snapshot.timeMillis(), List.of());
+    view.begin(null, snapshot, snapshot.timeMillis(), Map.of());
 
     assertThat(view.proceed(500)).isFalse();
     assertThat(view.work()).isBetween(500L, 2_000L);

@@ -70,6 +70,8 @@ final class Grouping {
       case COUNT -> (long) values.size();
       case MIN -> values.isEmpty() ? null : values.getFirst();
       case MAX -> values.isEmpty() ? null : values.getLast();
+      case PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS ->
+          throw new IllegalArgumentException("only a plan has " + aggregation.kind());
       case FIRST -> Collections.min(group, Row.by(clause.firstOrder())).get(argument);
       case COLLECT -> Bounds.checked(values);
       case SUM -> areDurations(values) ? total(values, 1) : sum(values);

@@ -55,7 +55,11 @@ final class RandomQueriesTest {
     assertThat(records)
         .containsAll(recordNames(Clause.class))
         .containsAll(recordNames(Expr.class))
-        .containsAll(Stream.of(Aggregation.Kind.values()).map(Enum::name).toList());
+        .containsAll(
+            Stream.of(Aggregation.Kind.values())
+                .map(Enum::name)
+                .filter(name -> !name.contains("PART"))
+                .toList());
   }
 
   @Test

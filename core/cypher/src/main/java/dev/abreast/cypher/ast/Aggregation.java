@@ -30,6 +30,14 @@ public record Aggregation(
      * The value in the group's first row, even if that is null. No query can name it: it carries a
      * key of the rows' order through the grouping.
      */
-    FIRST
+    FIRST,
+    /**
+     * No query can name these either. A sum so far, as {@link
+     * dev.abreast.cypher.value.ExactSum#part}.
+     */
+    PART_OF_SUM,
+    /** SUM and AVG of all that some such parts stand for. */
+    SUM_OF_PARTS,
+    AVG_OF_PARTS
   }
 }

@@ -9,5 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param bound whether the incoming row holds the variable already. If its value there is null, or
  *     anything but a vertex, nothing matches
  * @param label the label that it must have, or null for any
+ * @param isFirstLabel whether that must be the label which identifies the vertex
  */
-public record Node(Variable variable, boolean bound, @Nullable String label) {}
+public record Node(Variable variable, boolean bound, @Nullable String label, boolean isFirstLabel) {
+  public Node(Variable variable, boolean bound, @Nullable String label) {
+    this(variable, bound, label, false);
+  }
+}

@@ -94,7 +94,7 @@ final class Calls {
         switch (kind) {
           case COUNT -> Types.INTEGER;
           case SUM, AVG -> Typing.AMOUNT;
-          case MIN, MAX, FIRST -> Types.ANY;
+          case MIN, MAX, FIRST, PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS -> Types.ANY;
           case COLLECT -> Types.LIST;
         };
     boolean distinct =

@@ -2,6 +2,9 @@ package dev.abreast.cypher.value;
 
 import dev.abreast.model.IsoDuration;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +90,53 @@ public final class ExactSum {
       return durations.over(durations.count(), "avg()");
     }
     return numbers == 0 ? null : Double.valueOf(rounded() / (double) numbers);
+  }
+
+  /** The whole state as a list of plain values, so that another sum can take it in exactly. */
+  public List<Object> part() {
+    List<Object> words = new ArrayList<>(List.of(numbers, small, floats, high, low));
+    boolean isRare =
+        large.signum() != 0
+            || (nans | positiveInfinities | negativeInfinities | others) != 0
+            || durations != null;
+    if (isRare) {
+      words.addAll(
+          List.of(
+              large.toString(),
+              (long) exponent,
+              nans,
+              positiveInfinities,
+              negativeInfinities,
+              others));
+      words.add(durations == null ? List.of() : durations.part());
+    }
+    return words;
+  }
+
+  /** Adds, or takes back, all the values that a {@link #part} stands for. */
+  public void addPart(List<?> part, long weight) {
+    Iterator<?> words = part.iterator();
+    long count = Math.multiplyExact((Long) words.next(), weight);
+    add(words.next(), weight);
+    numbers += count - weight;
+    floats += (Long) words.next() * weight;
+    addFloat((Double) words.next(), weight);
+    addFloat((Double) words.next(), weight);
+    if (words.hasNext()) {
+      var scaled = new BigInteger((String) words.next()).multiply(BigInteger.valueOf(weight));
+      int scale = ((Long) words.next()).intValue();
+      int least = Math.min(exponent, scale);
+      large = large.shiftLeft(exponent - least).add(scaled.shiftLeft(scale - least));
+      exponent = least;
+      nans += (Long) words.next() * weight;
+      positiveInfinities += (Long) words.next() * weight;
+      negativeInfinities += (Long) words.next() * weight;
+      others += (Long) words.next() * weight;
+      if (words.next() instanceof List<?> lengths && !lengths.isEmpty()) {
+        durations = durations == null ? new DurationSum() : durations;
+        durations.addPart(lengths, weight);
+      }
+    }
   }
 
   private void checkNumbers(String who) {

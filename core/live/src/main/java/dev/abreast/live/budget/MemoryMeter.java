@@ -15,6 +15,8 @@ public final class MemoryMeter {
   /** Smaller changes are not reported, so that most advances leave the shared total alone. */
   private static final long STEP_BYTES = 1024;
 
+  private static final int MODEST_SHARE = 64;
+
   private final long limitBytes;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<Plan, Integer> planUsers = new ConcurrentHashMap<>();
@@ -29,6 +31,29 @@ public final class MemoryMeter {
 
   public boolean isFull() {
     return bytes() > limitBytes;
+  }
+
+  /** The last quarter is kept for the clients that hold little. */
+  public boolean isFullFor(Account client) {
+    return bytes() > (client.bytes() > limitBytes / MODEST_SHARE ? limitBytes / 4 * 3 : limitBytes);
+  }
+
+  /** As {@link #charge(long, long)}, for a holder that is one client's. */
+  public long charge(Account client, long chargedBytes, long bytes) {
+    boolean isGreedy = client.bytes() > limitBytes / 4 && isFull();
+    if (isGreedy && bytes - chargedBytes >= STEP_BYTES && bytes > limitBytes / 1024) {
+      throw new AbreastException(Refusals.outOfMemory());
+    }
+    long charged = charge(chargedBytes, bytes);
+    if (charged != chargedBytes) {
+      client.addBytes(charged - chargedBytes);
+    }
+    return charged;
+  }
+
+  public void release(Account client, long chargedBytes) {
+    client.addBytes(-chargedBytes);
+    release(chargedBytes);
   }
 
   /**

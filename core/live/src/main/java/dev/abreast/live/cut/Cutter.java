@@ -6,6 +6,7 @@ import dev.abreast.live.route.Frontier;
 import dev.abreast.live.upkeep.SharedView;
 import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
@@ -19,6 +20,7 @@ public final class Cutter {
   private final Context context;
   private final Frontier frontier;
   private final Consumer<SharedView> await;
+  private final Consumer<SharedView> release;
   private final List<Group> toReview = new ArrayList<>();
   private final List<Lane> lanesWithPost = new ArrayList<>();
 
@@ -28,8 +30,16 @@ public final class Cutter {
           Comparator.<Group>comparingLong(group -> group.wantedAt)
               .thenComparingLong(group -> group.serial));
 
-  /** Makes a cutter that calls {@code await} for each view that a new cut must wait for. */
-  public Cutter(Context context, Frontier frontier, Consumer<SharedView> await) {
+  /**
+   * Makes a cutter that calls {@code await} for each view that a new cut must wait for, and {@code
+   * release} for each part that a group lets go of.
+   */
+  public Cutter(
+      Context context,
+      Frontier frontier,
+      Consumer<SharedView> await,
+      Consumer<SharedView> release) {
+    this.release = release;
     this.context = context;
     this.frontier = frontier;
     this.await = await;
@@ -110,14 +120,20 @@ public final class Cutter {
       }
     }
     Group oldest = null;
-    for (Group group : view.groups) {
+    // Opening a cut may lay a group out again, which reorders the list.
+    for (Group group :
+        least < most || least < view.admittedAt ? List.copyOf(view.groups) : view.groups) {
       if (group.awaits(view)) {
         boolean merge = least < most && !group.moved && group.openRevision() < frontier.revision();
         if (merge || group.openRevision() < view.admittedAt) {
           group.moved = true;
-          group.openCut(frontier, await);
+          openCut(group);
+          if (group.isComplete()) {
+            enqueue(group);
+          }
         }
-        if (oldest == null || group.openRevision() < oldest.openRevision()) {
+        if (group.awaits(view)
+            && (oldest == null || group.openRevision() < oldest.openRevision())) {
           oldest = group;
         }
       }
@@ -125,11 +141,53 @@ public final class Cutter {
     return oldest;
   }
 
+  /**
+   * Tells a view's groups that its parts are others now.
+   *
+   * @param hasMore whether any is new, so that no open cut can serve the view
+   */
+  public void partsChanged(SharedView view, boolean hasMore) {
+    for (Group group : List.copyOf(view.groups)) {
+      group.hasOldParts = true;
+      if (!group.hasOpenCut()) {
+        enqueue(group);
+      } else if (hasMore) {
+        reopen(group);
+      }
+    }
+  }
+
+  /** Has a group let go at once of the parts that its members no longer need. */
+  public void renew(Group group) {
+    if (group.hasOpenCut()) {
+      reopen(group);
+    } else {
+      Arrays.stream(group.layOutParts()).forEach(release);
+    }
+  }
+
+  /** Moves a group's open cut, if it has one, to the node's revision. */
+  public void reopen(Group group) {
+    if (group.hasOpenCut()) {
+      openCut(group);
+      enqueue(group);
+    }
+  }
+
+  private void openCut(Group group) {
+    if (group.hasOldParts) {
+      Arrays.stream(group.layOutParts()).forEach(release);
+    }
+    group.openCut(frontier, await);
+  }
+
   /** Looks at every group that was enqueued, and says whether there was any. */
   public boolean review() {
     boolean any = !toReview.isEmpty();
-    for (int start = 0; start < toReview.size(); start += RUN) {
-      List<Group> run = toReview.subList(start, Math.min(start + RUN, toReview.size()));
+    for (int start = 0; start < toReview.size(); ) {
+      List<Group> run =
+          List.copyOf(toReview.subList(start, Math.min(start + RUN, toReview.size())));
+      start += run.size();
       readAhead(run);
       for (Group group : run) {
         group.queued = false;
@@ -167,7 +225,7 @@ public final class Cutter {
     } else {
       return;
     }
-    group.openCut(frontier, await);
+    openCut(group);
     if (group.isComplete()) {
       group.mailbox.caughtUp();
       cut = close(group, cut);

@@ -4,13 +4,16 @@ import dev.abreast.live.console.Roster;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.upkeep.SharedView;
 import dev.abreast.model.BrokenInvariant;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed set of views, and the cut: the one place that decides which versions go out together.
+ * A fixed set of members, and the cut: the one place that decides which versions go out together.
  * Only the coordinator uses it.
  *
  * <p>A cut is opened at the node's revision, and takes at once the version of every view that is
@@ -21,16 +24,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Group {
   static final long NEVER = Long.MAX_VALUE;
+  private static final SharedView[] NO_VIEWS = {};
 
   final long serial;
   final Roster roster;
   public final Mailbox mailbox;
 
   /** The members in order, and then their parts, whose versions the members' advances need. */
-  public final SharedView[] views;
+  public SharedView[] views;
 
   /** Where each slot is in its view's list of groups. */
-  private final int[] positions;
+  private int[] positions = {};
+
+  /** Whether a member's parts have changed since the slots were laid out. */
+  boolean hasOldParts = true;
 
   /** Copied from the roster, which would cost each cut two cache misses. */
   private final int members;
@@ -74,16 +81,42 @@ public final class Group {
     members = roster.size();
     readsClock = roster.readsClock();
     this.views = views.toArray(SharedView[]::new);
-    positions = new int[views.size()];
+    join();
+  }
+
+  /** Gives each part of a member a slot, and returns the views that had one before. */
+  SharedView[] layOutParts() {
+    hasOldParts = false;
+    SharedView[] old = views;
+    Set<SharedView> parts = new ObjectLinkedOpenHashSet<>(0);
+    for (int slot = 0; slot < members; slot++) {
+      parts.addAll(old[slot].parts);
+    }
+    if (parts.isEmpty() && old.length == members) {
+      return NO_VIEWS;
+    }
+    unlist();
+    views =
+        Stream.concat(Arrays.stream(old, 0, members), parts.stream()).toArray(SharedView[]::new);
+    join();
+    return Arrays.copyOfRange(old, members, old.length);
+  }
+
+  private void join() {
+    positions = new int[views.length];
     for (int slot = 0; slot < positions.length; slot++) {
-      positions[slot] = this.views[slot].groups.size();
-      this.views[slot].groups.add(this);
+      positions[slot] = views[slot].groups.size();
+      views[slot].groups.add(this);
     }
   }
 
   /** Takes this group off the lists of its views. */
   public void leave() {
     closed = true;
+    unlist();
+  }
+
+  private void unlist() {
     for (int slot = 0; slot < views.length; slot++) {
       List<Group> groups = views[slot].groups;
       Group last = groups.removeLast();
@@ -190,7 +223,10 @@ public final class Group {
     for (Version version : versions) {
       BrokenInvariant.check(version != null, "a cut was closed without one of its members");
     }
-    BrokenInvariant.check(openRevision >= sameThrough, "a group's cuts went backwards");
+    if (openRevision < sameThrough) {
+      throw new BrokenInvariant(
+          "a group's cuts went from revision %d back to %d".formatted(sameThrough, openRevision));
+    }
     open = null;
     moved = false;
     first = sameThrough < openRevision ? sameThrough + 1 : first;
@@ -218,13 +254,13 @@ public final class Group {
     return false;
   }
 
-  /** The name of a member that is this view, or has it as a part. */
-  public String nameOf(SharedView view) {
+  /** The name of a member that is this view, or has it as a part, or null if it no longer has. */
+  public @Nullable String nameOf(SharedView view) {
     for (int slot = 0; slot < roster.size(); slot++) {
       if (views[slot] == view || views[slot].parts.contains(view)) {
         return roster.panel(slot).name();
       }
     }
-    throw new BrokenInvariant("a view lists a group that does not hold it");
+    return null;
   }
 }

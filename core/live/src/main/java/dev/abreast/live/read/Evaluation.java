@@ -6,9 +6,10 @@ import dev.abreast.live.Refusals;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
-import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,11 @@ public final class Evaluation {
         budget -= proceedWithMember(budget);
       }
     } catch (RuntimeException e) {
-      throw new AbreastException(Refusals.inMember(roster.panel(slot).name(), Refusals.of(e)));
+      Failure failure = Refusals.of(e);
+      if (failure.code() == ErrorCode.TOO_EXPENSIVE) {
+        Refusals.logTooExpensive(roster.panel(slot).member(), failure);
+      }
+      throw new AbreastException(Refusals.inMember(roster.panel(slot).name(), failure));
     }
   }
 
@@ -87,7 +92,7 @@ public final class Evaluation {
     View running = view;
     if (running == null) {
       running = context.planner.read(roster.panel(slot).key(), snapshot);
-      running.begin(null, snapshot, snapshot.timeMillis(), List.of());
+      running.begin(null, snapshot, snapshot.timeMillis(), Map.of());
       view = running;
     }
     long workBefore = running.work();

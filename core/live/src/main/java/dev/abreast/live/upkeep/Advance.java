@@ -9,9 +9,11 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
+import dev.abreast.view.ViewKey;
 import dev.abreast.view.watch.Events;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * write.
  */
 public final class Advance {
+  /** A view whose parts keep changing faster than they can be evaluated does without them. */
+  static final int MOST_UNWHOLE = 8;
+
   private enum Step {
     NEW,
     DATA_ALONE,
@@ -32,23 +37,25 @@ public final class Advance {
 
   final SharedView shared;
   public final Snapshot to;
-  final List<Result> parts;
+  final Map<ViewKey, Result> parts;
 
   /** Where the view's state holds, or null if it must be evaluated from nothing. */
   final @Nullable Snapshot from;
 
   private final Runner runner;
   private final @Nullable Touches touches;
-  private final List<Result> partsBefore;
+  private final Map<ViewKey, Result> partsBefore;
+  private final boolean stopsSharing;
   private final @Nullable Version before;
   private final boolean hasConsoles;
   private Step step = Step.NEW;
   private boolean sameData;
 
-  /** The outcome: a version, a failure, or neither if the view was dropped meanwhile. */
+  /** The outcome: a version, a failure, or neither if it lacked a part or was dropped meanwhile. */
   @Nullable Version version;
 
   public @Nullable Failure failure;
+  List<ViewKey> partKeys = List.of();
   long thresholdMillis;
   long work;
   long memoryBytes;
@@ -67,7 +74,7 @@ public final class Advance {
       @Nullable Snapshot from,
       Snapshot to,
       @Nullable Touches touches,
-      List<Result> parts) {
+      Map<ViewKey, Result> parts) {
     this.shared = shared;
     this.from = from;
     this.to = to;
@@ -77,6 +84,7 @@ public final class Advance {
     checkedThrough = to.revision();
     partsBefore = shared.partResults;
     before = shared.version;
+    stopsSharing = shared.unwhole > MOST_UNWHOLE;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
   }
@@ -156,12 +164,20 @@ public final class Advance {
     }
     boolean twoSteps = from != null && thresholdMillis <= to.timeMillis();
     view.touchParts(partsBefore);
+    if (stopsSharing) {
+      view.stopSharing();
+    }
     view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
     step = twoSteps ? Step.DATA_ALONE : Step.LAST;
   }
 
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
   private void endStep(View view) {
+    partKeys = view.parts();
+    if (!view.isWhole()) {
+      step = Step.ENDED;
+      return;
+    }
     Result result = view.result();
     if (step == Step.DATA_ALONE) {
       sameData = before != null && result == before.result;

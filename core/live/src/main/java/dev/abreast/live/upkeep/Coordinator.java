@@ -13,8 +13,8 @@ import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Waits;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.view.ViewKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -61,7 +61,7 @@ public final class Coordinator {
     this.waits = waits;
     frontier = new Frontier(context.graph);
     views = new Views(context);
-    scheduler = new Scheduler(context, frontier, views, this::handBack, this::fail);
+    scheduler = new Scheduler(context, frontier, views, this::handBack, this::fail, this::release);
     housekeeper = new Housekeeper(context, indexes, () -> submit(scheduler::replan));
     finishedMillis = context.nowMillis();
   }
@@ -168,6 +168,7 @@ public final class Coordinator {
     if (replaced || !(views.isEmpty() || scheduler.dispatcher.route(after, newest))) {
       context.counters.resyncs.add(context.counters.groups.get());
       scheduler.startOver();
+      scheduler.reopenCuts();
     }
     scheduler.followLabels();
     return true;
@@ -196,15 +197,7 @@ public final class Coordinator {
   private void start(Roster roster, Mailbox mailbox) {
     var slots = new ArrayList<SharedView>();
     for (Panel panel : roster.panels()) {
-      slots.add(views.acquire(panel.key(), panel.member()));
-    }
-    for (Panel panel : roster.panels()) {
-      for (ViewKey key : panel.key().parts()) {
-        SharedView part = views.acquire(key, panel.member());
-        if (!slots.contains(part)) {
-          slots.add(part);
-        }
-      }
+      slots.add(views.acquire(panel.key(), panel.member(), mailbox.subscription.console.account));
     }
     var group = new Group(groupsOpened++, roster, mailbox, slots);
     mailbox.group = group;
@@ -228,7 +221,8 @@ public final class Coordinator {
     if (view.dropped || view.isUsed()) {
       return;
     }
-    if (view.version == null || view.footing != SharedView.Footing.SOUND) {
+    // One that lingered would keep its parts in use.
+    if (view.version == null || view.state() != ViewState.FOLLOWING || !view.parts.isEmpty()) {
       drop(view);
     } else {
       views.linger(view);
@@ -236,11 +230,18 @@ public final class Coordinator {
   }
 
   private void fail(SharedView view, Failure failure) {
-    while (!view.groups.isEmpty()) {
-      Group group = view.groups.getLast();
-      group.mailbox.fail(Refusals.inMember(group.nameOf(view), failure));
-      scheduler.cutter.post(group.mailbox);
-      end(group);
+    if (failure.code() == ErrorCode.TOO_EXPENSIVE) {
+      Refusals.logTooExpensive(view.member, failure);
+    }
+    for (Group group : List.copyOf(view.groups)) {
+      String name = group.closed ? null : group.nameOf(view);
+      if (name != null) {
+        group.mailbox.fail(Refusals.inMember(name, failure));
+        scheduler.cutter.post(group.mailbox);
+        end(group);
+      } else if (!group.closed) {
+        scheduler.cutter.renew(group);
+      }
     }
     List.copyOf(view.dependents()).forEach(this::drop);
     drop(view);

@@ -2,6 +2,7 @@ package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.cut.Version;
 import dev.abreast.model.Member;
@@ -31,6 +32,7 @@ final class Runner implements Watches {
   private final ViewKey key;
   private final Member member;
   private final int id;
+  private final Account client;
   private volatile @Nullable View view;
   private long memberBytes;
   private long watches;
@@ -45,7 +47,8 @@ final class Runner implements Watches {
   /** How much of that list is in the index. */
   private int indexed;
 
-  Runner(Context context, ViewKey key, Member member, int id) {
+  Runner(Context context, ViewKey key, Member member, int id, Account client) {
+    this.client = client;
     this.member = member;
     this.context = context;
     this.key = key;
@@ -56,7 +59,7 @@ final class Runner implements Watches {
   View view(Snapshot snapshot) {
     View known = view;
     if (known == null) {
-      memberBytes = RequestMemory.weigh(List.of(member));
+      memberBytes = key.columns().isEmpty() ? 0 : RequestMemory.weigh(List.of(member));
       known = context.planner.watch(key, snapshot, this);
       view = known;
     }
@@ -133,7 +136,7 @@ final class Runner implements Watches {
             + memberBytes
             + watches * BYTES_A_WATCH
             + (long) sieves * BYTES_A_SIEVE;
-    chargedBytes = context.memory.charge(chargedBytes, bytes);
+    chargedBytes = context.memory.charge(client, chargedBytes, bytes);
     return bytes;
   }
 
@@ -142,7 +145,7 @@ final class Runner implements Watches {
   }
 
   void close() {
-    context.memory.release(chargedBytes);
+    context.memory.release(client, chargedBytes);
     View known = view;
     if (known != null) {
       known.close();

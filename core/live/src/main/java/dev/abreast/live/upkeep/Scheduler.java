@@ -12,16 +12,18 @@ import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inboxes;
 import dev.abreast.live.route.Reconciler;
 import dev.abreast.live.route.Touches;
-import dev.abreast.live.upkeep.SharedView.Footing;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
+import dev.abreast.view.ViewKey;
 import dev.abreast.view.watch.ReadAhead;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,6 +46,15 @@ final class Scheduler {
 
   private static final int MOST_SETBACKS = 3;
 
+  /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
+  private static final int MOST_UNUSED_CHANGES = 16;
+
+  /** A view that more groups than this share is nobody's own. */
+  private static final int FEW_GROUPS = 4;
+
+  /** The advances of heavy clients wait as if they were this many times as many. */
+  private static final int HEAVY_RANK = 16;
+
   final Dispatcher dispatcher;
   final Cutter cutter;
   final Alarms alarms;
@@ -53,15 +64,20 @@ final class Scheduler {
   private final Views views;
   private final Inboxes inboxes;
   private final Reconciler reconciler;
-  private final Errands toWorkers;
-  private final Errands toSlowLane;
+  private final Courier toWorkers;
+  private final Courier toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
 
   /** Parts go first, so that a dependent view never finds its part merely waiting for its turn. */
   private final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
 
   private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
-  private final ArrayDeque<SharedView> line = new ArrayDeque<>();
+
+  /** Those of heavy clients come last, and get only what is left of the turn. */
+  private final ArrayDeque<SharedView> queuedHeavy = new ArrayDeque<>();
+
+  private final Line line = new Line();
+  private final Consumer<SharedView> release;
   private long workInTurn;
   private long labelsVersion;
 
@@ -70,13 +86,16 @@ final class Scheduler {
    *
    * @param handBack gets, on any thread, the advances for {@link #settle}
    * @param fail must end the groups of a view, and drop it
+   * @param release must let a view linger or drop it, if it has no user
    */
   Scheduler(
       Context context,
       Frontier frontier,
       Views views,
       Consumer<List<Advance>> handBack,
-      BiConsumer<SharedView, Failure> fail) {
+      BiConsumer<SharedView, Failure> fail,
+      Consumer<SharedView> release) {
+    this.release = release;
     this.context = context;
     this.frontier = frontier;
     this.views = views;
@@ -85,17 +104,17 @@ final class Scheduler {
     inboxes = new Inboxes(context.options);
     reconciler = new Reconciler(context, frontier, handBack);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
-    toWorkers = new Errands(context, context.host.workers(), handBack);
-    toSlowLane = new Errands(context, context.slowLane, handBack);
-    cutter = new Cutter(context, frontier, this::await);
+    toWorkers = new Courier(context, context.host.workers(), handBack);
+    toSlowLane = new Courier(context, context.slowLane, handBack);
+    cutter = new Cutter(context, frontier, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
   }
 
   private void touch(SharedView view, long key, long mask, long detail, long revision) {
-    if (view.footing == Footing.SOUND || view.footing == Footing.ADMITTED) {
+    if (view.state().keepsChanges()) {
       putBehind(view, revision - 1);
       if (!inboxes.add(view, key, mask, detail, revision)) {
-        loseFooting(view);
+        loseTrack(view);
       }
     }
   }
@@ -119,19 +138,30 @@ final class Scheduler {
   private void startOver(Stream<SharedView> some) {
     some.forEach(view -> {
       putBehind(view, frontier.previous.revision());
-      loseFooting(view);
+      loseTrack(view);
     });
+  }
+
+  /** An open cut may hold a part's rows, whose handles are those of the graph before. */
+  void reopenCuts() {
+    views
+        .all()
+        .filter(SharedView::isPart)
+        .flatMap(part -> part.groups.stream())
+        .distinct()
+        .toList()
+        .forEach(cutter::reopen);
   }
 
   /** Has the views that have a better plan evaluated from nothing, with that. */
   void replan() {
     views
         .all()
-        .filter(view -> view.runner.isOutdated() && view.footing == Footing.SOUND)
+        .filter(view -> view.runner.isOutdated() && view.state() == ViewState.FOLLOWING)
         .toList()
         .forEach(view -> {
           putBehind(view, frontier.revision());
-          loseFooting(view);
+          loseTrack(view);
         });
   }
 
@@ -147,9 +177,27 @@ final class Scheduler {
         dispatch(view);
       }
       toWorkers.flush();
-    } while (admit() || cutter.review());
+      if (!queuedHeavy.isEmpty()) {
+        workForHeavy();
+      }
+    } while (admit()
+        || cutter.review()
+        || !queuedParts.isEmpty()
+        || !queuedViews.isEmpty()
+        || !queuedHeavy.isEmpty());
     toSlowLane.flush();
     reconciler.flush();
+  }
+
+  private void workForHeavy() {
+    toWorkers.startBatch(HEAVY_RANK * queuedHeavy.size());
+    readAhead(queuedHeavy);
+    for (SharedView view; queuedParts.isEmpty() && (view = queuedHeavy.poll()) != null; ) {
+      view.queued = false;
+      dispatch(view);
+    }
+    toWorkers.flush();
+    toWorkers.startBatch(0);
   }
 
   /** Brings what a dispatch uses into the processor's cache. */
@@ -195,13 +243,19 @@ final class Scheduler {
     view.fallBehind(knownThrough);
     if (!view.queued && !view.away) {
       view.queued = true;
-      (view.isPart() ? queuedParts : queuedViews).add(view);
+      (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : queuedViews).add(view);
     }
   }
 
-  private void loseFooting(SharedView view) {
+  private boolean isHeavy(SharedView view) {
+    return view.groups.size() <= FEW_GROUPS && view.client.isHeavy(frontier.turnMillis);
+  }
+
+  private void loseTrack(SharedView view) {
     inboxes.clear(view);
-    view.footing = view.footing == Footing.IN_LINE ? Footing.IN_LINE : Footing.NONE;
+    if (view.state().keepsChanges()) {
+      view.moveTo(ViewState.UNEVALUATED);
+    }
   }
 
   private @Nullable SharedView nextQueued() {
@@ -209,10 +263,17 @@ final class Scheduler {
   }
 
   private void dispatch(SharedView view) {
-    if (view.dropped || view.away || view.isCurrent() || view.footing == Footing.IN_LINE) {
+    if (view.dropped || view.away || view.isCurrent() || view.state() == ViewState.IN_LINE) {
       return;
     }
-    if (view.footing == Footing.NONE) {
+    if (!view.isUsed()) {
+      if (view.state() != ViewState.FOLLOWING
+          || (view.inbox != null && view.inbox.size() > MOST_UNUSED_CHANGES)) {
+        fail.accept(view, Refusals.overloaded("nobody uses this view"));
+      }
+      return;
+    }
+    if (view.state() == ViewState.UNEVALUATED) {
       joinLine(view);
       return;
     }
@@ -233,14 +294,10 @@ final class Scheduler {
   }
 
   private void joinLine(SharedView view) {
-    if (!view.isUsed()) {
-      fail.accept(view, Refusals.overloaded("nobody uses this view"));
-      return;
-    }
     leaveFastPath(view);
     // A part that is evaluated from nothing may take long. It calls this view when it is done.
     if (view.parts.stream().allMatch(part -> part.version != null)) {
-      view.footing = Footing.IN_LINE;
+      view.moveTo(ViewState.IN_LINE);
       line.add(view);
     }
   }
@@ -255,10 +312,10 @@ final class Scheduler {
       if (view.dropped) {
         continue;
       }
-      if (view.version == null && context.memory.isFull()) {
+      if (view.version == null && view.unwhole == 0 && context.memory.isFullFor(view.client)) {
         fail.accept(view, Refusals.outOfMemory());
       } else {
-        view.footing = Footing.ADMITTED;
+        view.moveTo(ViewState.ADMITTED);
         view.admittedAt = frontier.revision();
         putBehind(view, frontier.revision());
       }
@@ -266,22 +323,27 @@ final class Scheduler {
     return true;
   }
 
-  /** The view's next advance, or null if it must wait for a part or has lost its footing. */
+  /** The view's next advance, or null if it must wait for a part or has lost track. */
   private @Nullable Advance prepare(SharedView view) {
     Group group = cutter.oldestAwaiting(view);
+    if (view.dropped) {
+      return null;
+    }
     long target = group == null ? frontier.revision() : group.openRevision();
-    List<Result> parts = view.parts.isEmpty() ? List.of() : partsAt(view, group);
+    Map<ViewKey, Result> parts = view.parts.isEmpty() ? Map.of() : partsAt(view, group);
     if (parts == null) {
       return null;
     }
     try {
       Snapshot to = frontier.pinBetween(target, target);
       Snapshot from =
-          view.footing == Footing.SOUND
+          view.state() == ViewState.FOLLOWING
               ? frontier.pinBetween(view.advancedTo, Math.min(view.knownThrough, target))
               : null;
       Touches touches = inboxes.takeUpTo(view, target);
-      view.footing = Footing.SOUND;
+      if (view.state() == ViewState.ADMITTED) {
+        view.moveTo(ViewState.FOLLOWING);
+      }
       view.partsMoved = !view.areNewest(parts);
       return new Advance(view, from, to, from == null ? null : touches, parts);
     } catch (AbreastException compacted) {
@@ -291,14 +353,14 @@ final class Scheduler {
   }
 
   /** The results of a view's parts in the group's open cut, or else at the node's revision. */
-  private static @Nullable List<Result> partsAt(SharedView view, @Nullable Group group) {
-    var results = new ArrayList<Result>(view.parts.size());
+  private static @Nullable Map<ViewKey, Result> partsAt(SharedView view, @Nullable Group group) {
+    Map<ViewKey, Result> results = HashMap.newHashMap(view.parts.size());
     for (SharedView part : view.parts) {
       Version version = group != null ? group.held(part) : part.isCurrent() ? part.version : null;
       if (version == null) {
         return null;
       }
-      results.add(version.result);
+      results.put(part.key, version.result);
     }
     return results;
   }
@@ -318,7 +380,7 @@ final class Scheduler {
     }
   }
 
-  private void sendAway(Advance advance, Errands errands) {
+  private void sendAway(Advance advance, Courier errands) {
     markAway(advance.shared);
     errands.add(advance);
   }
@@ -343,6 +405,9 @@ final class Scheduler {
     SharedView view = advance.shared;
     view.lastWork = advance.from == null ? 0 : advance.work;
     view.totalWork += advance.work;
+    if (advance.from != null && view.groups.size() <= FEW_GROUPS) {
+      view.client.addWork(advance.work + WORK_TO_START, frontier.turnMillis);
+    }
     view.memoryBytes = advance.memoryBytes;
     view.advances++;
     context.counters.advances.increment();
@@ -360,19 +425,18 @@ final class Scheduler {
     Version before = view.version;
     Version version = advance.version;
     if (version == null) {
-      throw new BrokenInvariant("an advance ended with no outcome");
+      awaitParts(advance);
+      return;
     }
     boolean changed = before == null || version.differsInDataFrom(before);
+    view.wastedAdvances += version == before ? 1 : 0;
+    takeParts(view, advance.partKeys);
     if (wasAway || before == null) {
       view.dependents().forEach(dependent -> partMoved(view, dependent));
     } else if (changed && view.isPart()) {
       view.forEachConcerned(before, version, dependent -> partMoved(view, dependent));
     }
-    if (advance.lostTrack) {
-      loseFooting(view);
-    } else if (advance.missed != null && view.footing == Footing.SOUND) {
-      inboxes.addAll(view, advance.missed);
-    }
+    takeMissed(advance);
     view.take(advance, version, frontier.previous.revision());
     alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
     cutter.advanced(view, changed && !view.isPart());
@@ -381,12 +445,57 @@ final class Scheduler {
     }
   }
 
+  /** The view has come to parts that it wasn't given. It goes on once they are known. */
+  private void awaitParts(Advance advance) {
+    SharedView view = advance.shared;
+    takeMissed(advance);
+    view.take(advance, null, frontier.previous.revision());
+    takeParts(view, advance.partKeys);
+    if (view.unwhole > Advance.MOST_UNWHOLE) {
+      loseTrack(view);
+    }
+    putBehind(view, frontier.revision());
+    leaveFastPath(view);
+  }
+
+  private void takeMissed(Advance advance) {
+    SharedView view = advance.shared;
+    if (advance.lostTrack) {
+      loseTrack(view);
+    } else if (advance.missed != null && view.state() == ViewState.FOLLOWING) {
+      inboxes.addAll(view, advance.missed);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A view keeps its list while the parts stay.
+  private void takeParts(SharedView view, List<ViewKey> keys) {
+    if (keys == view.partKeys) {
+      return;
+    }
+    view.partKeys = keys;
+    List<SharedView> old = view.parts;
+    view.parts = keys.stream().map(key -> views.acquire(key, view.member, view.client)).toList();
+    Set<SharedView> gone = new ObjectLinkedOpenHashSet<>(old);
+    boolean hasMore = false;
+    for (SharedView part : view.parts) {
+      if (!gone.remove(part)) {
+        hasMore = true;
+        part.addDependent(view);
+      }
+    }
+    gone.forEach(part -> part.removeDependent(view));
+    if (hasMore || !gone.isEmpty()) {
+      cutter.partsChanged(view, hasMore);
+    }
+    gone.forEach(release);
+  }
+
   /** A revision that the view needed has left history. */
   private void setBack(SharedView view) {
     if (++view.setbacks > MOST_SETBACKS) {
       fail.accept(view, Refusals.overloaded("it takes longer than this node keeps history"));
     } else {
-      loseFooting(view);
+      loseTrack(view);
       putBehind(view, frontier.revision());
     }
   }

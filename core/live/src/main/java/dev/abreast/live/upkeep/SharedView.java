@@ -3,16 +3,20 @@ package dev.abreast.live.upkeep;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.live.Context;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Touches;
+import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Member;
 import dev.abreast.view.Dependents;
 import dev.abreast.view.Result;
 import dev.abreast.view.ViewKey;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,23 +26,20 @@ public final class SharedView {
   /** The {@link #knownThrough} of a view that nothing has touched since its last advance. */
   static final long CURRENT = Long.MAX_VALUE;
 
-  /** What the next advance starts from. */
-  enum Footing {
-    /** The state of the last advance, with every later change in the inbox. */
-    SOUND,
-    /** Nothing: the view is new, or has lost track of the changes. */
-    NONE,
-    /** Nothing, and it is in line for a turn to be evaluated. */
-    IN_LINE,
-    /** Nothing, and its turn came at {@link #admittedAt}. */
-    ADMITTED
-  }
-
   final int id;
   final ViewKey key;
   final Member member;
   final Runner runner;
-  public final List<SharedView> parts;
+  final Account client;
+
+  /** The shared parts that its last advance asked for. */
+  public List<SharedView> parts = List.of();
+
+  /** Their keys, as the view gave them. */
+  List<ViewKey> partKeys = List.of();
+
+  /** How many advances in a row have lacked a part. While any has, it has no version. */
+  int unwhole;
 
   /** The groups that hold this view, once for each of their slots that does. */
   public final List<Group> groups = new ArrayList<>(1);
@@ -62,7 +63,7 @@ public final class SharedView {
   long thresholdMillis = Long.MAX_VALUE;
 
   /** While it is behind: results of the parts for which the version is exact. */
-  List<Result> partResults = List.of();
+  Map<ViewKey, Result> partResults = Map.of();
 
   /** Whether a part may have changed, in a way that matters, since the last advance began. */
   boolean partsMoved;
@@ -70,7 +71,7 @@ public final class SharedView {
   /** The changes that no advance has taken yet. */
   public @Nullable Touches inbox;
 
-  Footing footing = Footing.NONE;
+  private ViewState state = ViewState.UNEVALUATED;
 
   /** No advance may aim before this revision, since the inbox starts there. */
   public long admittedAt;
@@ -93,18 +94,31 @@ public final class SharedView {
   long lastWork;
   long totalWork;
   long advances;
+  long wastedAdvances;
   long memoryBytes;
   long unusedSinceMillis;
 
   /** The only field that other threads read: it stops an advance that nobody needs. */
   volatile boolean dropped;
 
-  SharedView(Context context, int id, ViewKey key, Member member, List<SharedView> parts) {
+  SharedView(Context context, int id, ViewKey key, Member member, Account client) {
     this.id = id;
     this.key = key;
     this.member = member;
-    this.parts = parts;
-    runner = new Runner(context, key, member, id);
+    this.client = client;
+    runner = new Runner(context, key, member, id, client);
+  }
+
+  ViewState state() {
+    return state;
+  }
+
+  void moveTo(ViewState next) {
+    if (!state.mayMoveTo(next)) {
+      throw new BrokenInvariant("view %d cannot go from %s to %s".formatted(id, state, next));
+    }
+    state = next;
+    dropped = next == ViewState.DROPPED;
   }
 
   /** Reads from both ends of this object. The result means nothing. */
@@ -129,24 +143,28 @@ public final class SharedView {
   /** The version at a revision that has been routed and has this time, if that is known. */
   public @Nullable Version versionAt(long revision, long timeMillis) {
     boolean holds =
-        advancedTo <= revision && revision <= knownThrough && timeMillis < thresholdMillis;
+        unwhole == 0
+            && advancedTo <= revision
+            && revision <= knownThrough
+            && timeMillis < thresholdMillis;
     return holds ? version : null;
   }
 
   /** Notes that the version is not known to hold after a revision. */
   void fallBehind(long revision) {
     if (isCurrent() && !parts.isEmpty()) {
-      partResults = parts.stream().map(part -> requireNonNull(part.version).result).toList();
+      partResults = HashMap.newHashMap(parts.size());
+      parts.forEach(part -> partResults.put(part.key, requireNonNull(part.version).result));
     }
     knownThrough = Math.min(knownThrough, revision);
   }
 
   /** Whether these results of the parts hold at the node's revision. */
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
-  boolean areNewest(List<Result> results) {
+  boolean areNewest(Map<ViewKey, Result> results) {
     for (int i = 0; i < parts.size(); i++) {
       SharedView part = parts.get(i);
-      if (!part.isCurrent() || requireNonNull(part.version).result != results.get(i)) {
+      if (!part.isCurrent() || requireNonNull(part.version).result != results.get(part.key)) {
         return false;
       }
     }
@@ -156,24 +174,31 @@ public final class SharedView {
   /**
    * Takes the outcome of an advance, once the inbox has all that happened after it.
    *
+   * @param outcome null if it lacked a part
    * @param batchStart where the newest batch began
    */
-  void take(Advance advance, Version outcome, long batchStart) {
+  void take(Advance advance, @Nullable Version outcome, long batchStart) {
+    if (advance.to.revision() < advancedTo) {
+      throw new BrokenInvariant(
+          "view %d went from revision %d back to %d"
+              .formatted(id, advancedTo, advance.to.revision()));
+    }
+    unwhole = outcome == null ? unwhole + 1 : 0;
     // A second advance in one batch must not hide the gap that the first one left.
     knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
     advancedTo = advance.to.revision();
-    if (footing != Footing.SOUND || partsMoved) {
+    if (state != ViewState.FOLLOWING || partsMoved || outcome == null) {
       knownThrough = advancedTo;
     } else {
       knownThrough = inbox == null ? CURRENT : inbox.oldestRevision() - 1;
     }
     setbacks = 0;
     // Storing a reference, even the same one, makes the collector visit this object.
-    if (version != outcome) {
+    if (version != outcome && outcome != null) {
       version = outcome;
     }
-    if (!parts.isEmpty()) {
-      partResults = isCurrent() ? List.of() : advance.parts;
+    if (!parts.isEmpty() || !partResults.isEmpty()) {
+      partResults = isCurrent() ? Map.of() : advance.parts;
     }
   }
 

@@ -2,11 +2,11 @@ package dev.abreast.live.upkeep;
 
 import dev.abreast.live.Context;
 import dev.abreast.live.ViewCost;
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.Member;
 import dev.abreast.view.ViewKey;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The node's views, one for each distinct key. A view outlives its last user, so that a console
- * which comes back finds it ready. Only the coordinator calls this.
+ * which comes back finds it nearly ready. Meanwhile it only collects its changes, and goes if those
+ * are many. Only the coordinator calls this.
  */
 public final class Views {
   public static final long LINGER_MILLIS = 30_000;
@@ -55,22 +56,16 @@ public final class Views {
     return Arrays.stream(byId).filter(Objects::nonNull);
   }
 
-  /** The view for a key, made with its parts if need be. The caller must become its user. */
-  SharedView acquire(ViewKey key, Member member) {
+  /** The view for a key, made if need be. The caller must become its user. */
+  SharedView acquire(ViewKey key, Member member, Account client) {
     SharedView view = byKey.get(key);
     if (view != null) {
       unused.remove(view);
       return view;
     }
-    var parts = new ArrayList<SharedView>();
-    for (ViewKey part : key.parts()) {
-      parts.add(acquire(part, member));
-    }
+
     int id = freeIds.isEmpty() ? nextId++ : freeIds.popInt();
-    view = new SharedView(context, id, key, member, List.copyOf(parts));
-    for (SharedView part : parts) {
-      part.addDependent(view);
-    }
+    view = new SharedView(context, id, key, member, client);
     if (id == byId.length) {
       byId = Arrays.copyOf(byId, id * 2);
     }
@@ -99,7 +94,7 @@ public final class Views {
 
   /** Forgets a view that has no user. */
   void remove(SharedView view) {
-    view.dropped = true;
+    view.moveTo(ViewState.DROPPED);
     unused.remove(view);
     byKey.remove(view.key);
     byId[view.id] = null;

@@ -1,5 +1,6 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ExactSum;
@@ -74,6 +75,34 @@ sealed interface Accumulator {
     @Override
     public @Nullable Object value(Run run) {
       return averages ? sum.average() : sum.sum();
+    }
+  }
+
+  /** One half of a sum that is shared: the making of a part, or the adding up of parts. */
+  final class Halved implements Accumulator {
+    private final ExactSum sum = new ExactSum();
+    private final Aggregation.Kind kind;
+
+    Halved(Aggregation.Kind kind) {
+      this.kind = kind;
+    }
+
+    @Override
+    public void add(Run run, Object value, long weight) {
+      if (kind == Aggregation.Kind.PART_OF_SUM) {
+        sum.add(value, weight);
+      } else {
+        sum.addPart((List<?>) value, weight);
+      }
+    }
+
+    @Override
+    public @Nullable Object value(Run run) {
+      return switch (kind) {
+        case PART_OF_SUM -> sum.part();
+        case AVG_OF_PARTS -> sum.average();
+        default -> sum.sum();
+      };
     }
   }
 

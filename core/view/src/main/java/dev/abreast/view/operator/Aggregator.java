@@ -29,8 +29,8 @@ public record Aggregator(
 
   @Nullable Object ofNothing() {
     return switch (kind) {
-      case COUNT, SUM -> 0L;
-      case AVG, MIN, MAX, FIRST -> null;
+      case COUNT, SUM, SUM_OF_PARTS -> 0L;
+      case AVG, MIN, MAX, FIRST, PART_OF_SUM, AVG_OF_PARTS -> null;
       case COLLECT -> List.of();
     };
   }
@@ -41,6 +41,7 @@ public record Aggregator(
       case COUNT -> new Accumulator.DistinctCount();
       case SUM, AVG -> new Accumulator.Sum(kind == Kind.AVG, distinct);
       case MIN, MAX -> new Accumulator.Extreme(kind == Kind.MAX);
+      case PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS -> new Accumulator.Halved(kind);
       case FIRST -> new Accumulator.First(requireNonNull(listing));
       case COLLECT -> new Accumulator.Collect(requireNonNull(listing), distinct);
     };

@@ -6,8 +6,11 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.view.ViewKey;
 import dev.abreast.view.watch.Watches;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The operators of one view, and the order in which they work. For one thread at a time. */
@@ -16,6 +19,11 @@ public final class Pipeline {
   private static final int OPERATOR_BYTES = 200;
   private static final int ROOMY_BYTES = 1 << 20;
   private static final int SHRUNK_SHARE = 8;
+
+  /** An advance may take this much work, which is a second or two, and more on a large graph. */
+  private static final long FREE_WORK = 16_000_000;
+
+  private static final long WORK_AN_ELEMENT = 2;
   private static final int SPARE_GROWTH = 4;
 
   /** About the work of following up one touch, in the units of a first evaluation. */
@@ -59,10 +67,10 @@ public final class Pipeline {
       Snapshot to,
       long clockMillis,
       Touches touches,
-      @Nullable Output part) {
+      Map<ViewKey, ? extends Output> parts) {
     boolean exact = from != null && watches != null && run == null && operators.length > 0;
     work = work();
-    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, part);
+    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
     run = next;
     mayHaveChanged = false;
     next.mustStartOver =
@@ -90,6 +98,9 @@ public final class Pipeline {
       while (workOneSlice(current)) {
         current.beginSlice();
         current.charge(1);
+        if (current.work() > mostWork(current.graph())) {
+          throw tooMuchWork(current.graph());
+        }
         if (current.work() - startWork >= budget) {
           return false;
         }
@@ -102,9 +113,56 @@ public final class Pipeline {
     return true;
   }
 
+  /** Where an advance goes. */
+  public record Target(Snapshot graph, long clockMillis) {}
+
+  /** That of the advance in progress, if the plan has parts. */
+  public @Nullable Target target() {
+    return run == null || plan.part == null ? null : new Target(run.graph(), run.clockMillis());
+  }
+
   /** Whether the advance that has just ended came as far as the result. */
   public boolean mayHaveChanged() {
     return mayHaveChanged;
+  }
+
+  /** The shared parts that it needs, as of the advance that has just ended. */
+  public List<ViewKey> parts() {
+    PartJoin join = partJoin();
+    return join == null ? List.of() : join.parts();
+  }
+
+  /** Whether that advance was given all of them. If not, its output means nothing. */
+  public boolean isWhole() {
+    PartJoin join = partJoin();
+    return join == null || join.isWhole();
+  }
+
+  /** If not, the view has to start over with a plan that shares nothing. */
+  public boolean canShare() {
+    PartJoin join = partJoin();
+    return join == null || join.fits(setting.tuning());
+  }
+
+  private @Nullable PartJoin partJoin() {
+    return plan.part == null || operators.length == 0
+        ? null
+        : (PartJoin) operators[plan.part.stateIndex];
+  }
+
+  /** A query that takes far more work than reading the whole graph has run away. */
+  private long mostWork(Snapshot graph) {
+    return run == null || run.work() <= FREE_WORK
+        ? FREE_WORK
+        : FREE_WORK + WORK_AN_ELEMENT * (graph.estimateVertices(null) + graph.estimateEdges(null));
+  }
+
+  private AbreastException tooMuchWork(Snapshot graph) {
+    return new AbreastException(
+        ErrorCode.TOO_EXPENSIVE,
+        "the query takes more than "
+            + mostWork(graph)
+            + " steps; start it from an id or a selective property, or shorten its paths");
   }
 
   /** As of the advance that has just ended. */

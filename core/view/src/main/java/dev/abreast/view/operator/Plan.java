@@ -17,6 +17,7 @@ public final class Plan {
   final StatefulStep[] stateful;
   final SortStep last;
   final @Nullable Screen screen;
+  final @Nullable PartStep part;
 
   /** How many slots a frame has. */
   final int width;
@@ -43,6 +44,7 @@ public final class Plan {
         lookup.finish(width);
       }
     }
+    this.part = (PartStep) steps.stream().filter(PartStep.class::isInstance).findAny().orElse(null);
     this.start = steps.getFirst();
     this.last = (SortStep) steps.getLast();
     this.width = width;

@@ -3,11 +3,20 @@ package dev.abreast.view.operator;
 import dev.abreast.cypher.ast.Aggregation;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Gives one row for each group of rows: aggregates, or DISTINCT. */
 public final class ReduceStep extends StatefulStep {
+  private static final Set<Aggregation.Kind> SAFE =
+      EnumSet.of(
+          Aggregation.Kind.COUNT,
+          Aggregation.Kind.MIN,
+          Aggregation.Kind.MAX,
+          Aggregation.Kind.FIRST);
+
   final int stage;
   final int errorScope;
   final Aggregator[] aggregators;
@@ -74,10 +83,6 @@ public final class ReduceStep extends StatefulStep {
 
   /** Whether an aggregate can fail on some values. */
   boolean canFail() {
-    return Arrays.stream(aggregators)
-        .anyMatch(each ->
-            each.kind() == Aggregation.Kind.SUM
-                || each.kind() == Aggregation.Kind.AVG
-                || each.kind() == Aggregation.Kind.COLLECT);
+    return Arrays.stream(aggregators).anyMatch(each -> !SAFE.contains(each.kind()));
   }
 }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.watch.Watches;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One advance of one view: all that is needed only while it lasts. */
@@ -18,8 +20,8 @@ final class Run extends Frame {
 
   final Touches touches;
 
-  /** The shared part at the new revision, if the plan has one. */
-  final @Nullable Output part;
+  /** Shared parts at the new revision: all that the last advance asked for. */
+  final Map<ViewKey, ? extends Output> parts;
 
   /** Null for a one-off read, which keeps no state for later. */
   final @Nullable Watches watches;
@@ -39,13 +41,13 @@ final class Run extends Frame {
       Snapshot after,
       long clockMillis,
       Touches touches,
-      @Nullable Output part) {
+      Map<ViewKey, ? extends Output> parts) {
     super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.setting.limits());
     this.pipeline = pipeline;
     this.before = before;
 
     this.touches = touches;
-    this.part = part;
+    this.parts = parts;
     this.watches = pipeline.watches;
     this.tasks = new Task[pipeline.plan.stateful.length];
   }

@@ -119,6 +119,9 @@ final class Screen {
             ? new Screen(lookup, sort, known, slopes.getOrDefault(sort.layout[0], List.of()))
             : null;
       }
+      if (step instanceof PartStep) {
+        return null;
+      }
       if (step instanceof ReduceStep reduce) {
         if (reduce.canFail()) {
           return null;

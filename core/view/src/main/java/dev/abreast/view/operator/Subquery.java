@@ -10,6 +10,7 @@ import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
     Reads reads = frame.reads();
     Pipeline pipeline =
         new Pipeline(plan, arguments, outer.setting, reads == null ? null : new Recorder(reads));
-    pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), null);
+    pipeline.begin(null, frame.graph(), frame.clockMillis(), new Touches(), Map.of());
     // If it stops short, the charge is more than the outer slice may take.
     pipeline.proceed(Frame.mostWorkAtOnce(outer.setting.limits()) + 1);
     frame.charge(pipeline.work());

@@ -1,19 +1,20 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Reads;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** The changes that a view has been told of: each a key, a mask and a detail. */
 public final class Touches {
   private long[] triples = new long[Reads.STRIDE];
   private int size;
 
-  /** The shared part as the view last knew it, if it may have changed since. */
-  @Nullable Output partBefore;
+  /** The parts as the view last knew them, if they may have changed since. */
+  Map<ViewKey, ? extends Output> partsBefore = Map.of();
 
-  public void addPart(Output before) {
-    partBefore = partBefore == null ? before : partBefore;
+  public void setParts(Map<ViewKey, ? extends Output> before) {
+    partsBefore = before;
   }
 
   public void add(long key, long mask, long detail) {

@@ -199,7 +199,7 @@ final class Clauses {
               : expressions.slot(argument);
       Kind argumentKind = flow.binding(argument).kind();
       switch (kind) {
-        case COUNT, SUM, AVG -> {}
+        case COUNT, SUM, AVG, PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS -> {}
         case MIN, MAX, FIRST -> resultKind = argumentKind;
         case COLLECT -> {
           resultKind = argumentKind.derived();

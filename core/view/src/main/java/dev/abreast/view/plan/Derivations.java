@@ -42,15 +42,7 @@ final class Derivations {
 
   /** The arguments that an expression reads. */
   static BitSet parameters(Expr expr, Flow flow) {
-    BitSet indexes = new BitSet();
-    flow.draft
-        .within(expr)
-        .forEach(part -> {
-          if (part instanceof Expr.Parameter(int index)) {
-            indexes.set(index);
-          }
-        });
-    return indexes;
+    return Syntax.parameters(flow.draft.within(expr));
   }
 
   private static boolean isPlain(Expr expr, Set<Variable> subjects, Flow flow) {

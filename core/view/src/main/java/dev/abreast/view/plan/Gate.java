@@ -26,7 +26,7 @@ public record Gate(int column, Passes passes, int parameter, boolean isReadLater
   }
 
   /** The query's gate, if it has one. */
-  public static @Nullable Gate of(Split split) {
+  public static @Nullable Gate of(Sharing split) {
     Map<Expr, Variable> columns = new HashMap<>();
     split.part().columns().forEach(column -> columns.put(column, column));
     split.properties().forEach((column, property) -> columns.put(property, column));

@@ -25,12 +25,17 @@ sealed interface Move {
   record Follow(Node near, Hop hop, boolean fromLeft, Node far, boolean closes) implements Move {
     /** As the near end sees them. */
     List<Direction> directions() {
-      Direction forwards = fromLeft ? Direction.OUT : Direction.IN;
-      return switch (hop.direction()) {
-        case LEFT_TO_RIGHT -> List.of(forwards);
-        case RIGHT_TO_LEFT -> List.of(forwards.reverse());
-        case EITHER -> List.of(Direction.OUT, Direction.IN);
-      };
+      return Move.directions(hop, fromLeft);
     }
+  }
+
+  /** The directions of a hop, as its near end sees them. */
+  static List<Direction> directions(Hop hop, boolean fromLeft) {
+    Direction forwards = fromLeft ? Direction.OUT : Direction.IN;
+    return switch (hop.direction()) {
+      case LEFT_TO_RIGHT -> List.of(forwards);
+      case RIGHT_TO_LEFT -> List.of(forwards.reverse());
+      case EITHER -> List.of(Direction.OUT, Direction.IN);
+    };
   }
 }

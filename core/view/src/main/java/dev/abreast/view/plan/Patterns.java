@@ -158,7 +158,7 @@ final class Patterns {
   }
 
   private List<String> carriers(Node node) {
-    return node.label() == null
+    return node.label() == null || node.isFirstLabel()
         ? List.of()
         : flow.draft.statistics.labels().carriersOf(node.label());
   }

@@ -39,20 +39,24 @@ public final class Plans {
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
   }
 
-  /** As {@link #ofQuery}, but starting from the rows of the shared part. */
-  public static Planned ofRest(Split split, int rowLimit, Statistics statistics) {
+  /** As {@link #ofQuery}, but taking the rows of shared parts. */
+  public static Planned ofSharing(
+      Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
     Plans plans = new Plans(statistics);
-    plans.takePart(split);
-    return plans.finish(split.rest(), rowLimit);
+    new Clauses(plans.flow).plan(sharing.before());
+    plans.takePart(sharing, keys);
+    return plans.finish(sharing.rest(), rowLimit);
   }
 
   public static boolean readsClock(Block query) {
     return Syntax.within(query).anyMatch(Expr.Timestamp.class::isInstance);
   }
 
-  private void takePart(Split split) {
+  private void takePart(Sharing split, PartStep.Keys keys) {
+    Variable vertex = split.vertex();
+    int vertexSlot = vertex == null ? PartStep.NO_VERTEX : new Expressions(flow).slot(vertex);
     Flow part = new Flow(flow.draft.sibling());
-    new Clauses(part).plan(split.part().clauses());
+    new Clauses(part).plan(split.partFrom(null).clauses());
     List<Variable> columns = split.part().columns();
     int[] slots = columns.stream().mapToInt(_ -> flow.newSlot()).toArray();
     for (int i = 0; i < slots.length; i++) {
@@ -67,7 +71,12 @@ public final class Plans {
           });
       flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
-    flow.append(new PartStep(slots), "take " + Text.of(columns, ", ") + " from the shared part");
+    flow.append(
+        new PartStep(keys, vertexSlot, slots, split.takesOneRow()),
+        "take "
+            + Text.of(columns, ", ")
+            + " from the shared part"
+            + (vertex == null ? "" : " for each " + Text.of(vertex)));
   }
 
   /** The query's last slice and the row limit are one step, which mostly holds the result too. */

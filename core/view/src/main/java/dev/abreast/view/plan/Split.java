@@ -4,9 +4,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.Order;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,14 +19,12 @@ import org.jspecify.annotations.Nullable;
  * A query cut in two after its first aggregation, so that views which differ only in what follows
  * share one view of the first half. That half also reads the properties which the second needs of
  * its rows, so the second keeps nothing for a row that it rejects.
- *
- * @param part the shared half, as a query of its own
- * @param rest the other half, which starts from the part's rows
- * @param properties the part's columns that are properties of its other columns
  */
-public record Split(Block part, Block rest, Map<Variable, Expr.Property> properties) {
+public final class Split {
+  private Split() {}
+
   /** The split, or null where sharing is unlikely to pay. */
-  public static @Nullable Split of(Block query) {
+  public static @Nullable Sharing of(Block query) {
     List<Clause> clauses = query.clauses();
     int cut = 0;
     while (cut < clauses.size() && !(clauses.get(cut) instanceof Clause.Aggregate)) {
@@ -49,16 +45,7 @@ public record Split(Block part, Block rest, Map<Variable, Expr.Property> propert
     return at(clauses.subList(0, cut), new Block(List.of(), rest, query.columns(), query.order()));
   }
 
-  /** The indexes of the arguments that the part reads, ascending. */
-  public List<Integer> partParameters() {
-    return Syntax.within(part)
-        .flatMap(each -> each instanceof Expr.Parameter(int index) ? Stream.of(index) : Stream.of())
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  private static Split at(List<Clause> prefix, Block rest) {
+  private static Sharing at(List<Clause> prefix, Block rest) {
     Set<Expr> known = Syntax.within(prefix).collect(Collectors.toSet());
     List<Variable> columns =
         Syntax.within(rest)
@@ -89,8 +76,7 @@ public record Split(Block part, Block rest, Map<Variable, Expr.Property> propert
     columns.addAll(properties.keySet());
     List<Clause> clauses = new ArrayList<>(prefix);
     clauses.add(new Clause.Let(prefix.getLast().stage(), bindings));
-    List<SortKey> order = columns.stream().map(each -> new SortKey(each, Order.TOTAL)).toList();
-    return new Split(new Block(List.of(), clauses, columns, order), rest, properties);
+    return new Sharing(List.of(), null, Sharing.partOf(clauses, columns), rest, properties, false);
   }
 
   /** Maps each variable that surely holds a vertex or an edge to the one that it is a copy of. */

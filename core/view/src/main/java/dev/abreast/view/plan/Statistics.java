@@ -113,6 +113,16 @@ public final class Statistics {
     return typical == 0 ? mean : label == null ? typical : Math.sqrt(mean * typical);
   }
 
+  /** The same, leaning further towards the hubs, which are where views meet. */
+  double typicalDegree(@Nullable String label, List<String> types, List<Direction> directions) {
+    double typical =
+        types.size() == 1
+            ? samples.degree(graph, Name.of(types.getFirst()), directions.getFirst()).typical()
+            : 0;
+    double usual = degree(label, types, directions);
+    return typical == 0 ? usual : directions.size() * typical;
+  }
+
   /** Whether relays cost less than a watch on each vertex that a hop finds. */
   boolean areWorthRunning(List<Relay> along) {
     for (Relay relay : along) {

@@ -4,12 +4,17 @@ import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Node;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,5 +112,30 @@ final class Syntax {
       case Expr.And _, Expr.Or _, Expr.Exists _, Expr.HasLabel _, Expr.Quantified _ -> true;
       default -> false;
     };
+  }
+
+  /** The variables among some expressions, in order. */
+  static Set<Variable> variables(Stream<Expr> exprs) {
+    return exprs
+        .filter(Variable.class::isInstance)
+        .map(Variable.class::cast)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** The indexes of the arguments among some expressions. */
+  static BitSet parameters(Stream<Expr> exprs) {
+    BitSet indexes = new BitSet();
+    exprs.forEach(each -> {
+      if (each instanceof Expr.Parameter(int index)) {
+        indexes.set(index);
+      }
+    });
+    return indexes;
+  }
+
+  /** Whether an operator is {@code <} or one of its kin. */
+  static boolean isOrder(BinaryOperator operator) {
+    return operator.compareTo(BinaryOperator.LESS) >= 0
+        && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
   }
 }

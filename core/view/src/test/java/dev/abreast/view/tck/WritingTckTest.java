@@ -166,7 +166,7 @@ final class WritingTckTest {
   private static MemberResult read(Member query, Graph graph) {
     Planner planner = new Planner(ViewLimits.DEFAULT);
     View view = planner.read(planner.key(query), graph.pinNewest());
-    view.begin(null, graph.pinNewest(), 0, List.of());
+    view.begin(null, graph.pinNewest(), 0, Map.of());
     while (!view.proceed(1000)) {}
     return view.result().toMemberResult();
   }

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  *
  * <p>Only the coordinator calls this.
  */
-final class Errands {
+final class Courier {
   /** Later advances may pass those of a batch until they are this many times its size, less one. */
   private static final int PATIENCE = 4;
 
@@ -38,8 +38,8 @@ final class Errands {
   private long rank;
   private List<Advance> chunk = new ArrayList<>();
 
-  /** Makes errands that call {@code handBack} from any thread, at least once for each chunk. */
-  Errands(Context context, Executor pool, Consumer<List<Advance>> handBack) {
+  /** Makes a courier that calls {@code handBack} from any thread, at least once for each chunk. */
+  Courier(Context context, Executor pool, Consumer<List<Advance>> handBack) {
     this.context = context;
     this.pacing = context.options.pacing();
     this.pool = pool;

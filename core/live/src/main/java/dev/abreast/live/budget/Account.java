@@ -1,0 +1,50 @@
+package dev.abreast.live.budget;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What one client has cost this node. A view is charged to the client that first asked for it. When
+ * memory or time is short, those who have most wait or are refused, and no others.
+ */
+public final class Account {
+  /** Work that takes about this share of a core for a second makes a client heavy: a hundredth. */
+  private static final long HEAVY_WORK = 60_000;
+
+  private static final long HALF_LIFE_MILLIS = 500;
+
+  private final AtomicLong bytes = new AtomicLong();
+
+  /** The coordinator's own: recent work, which halves as time passes. */
+  private long work;
+
+  private long halvedMillis;
+
+  /** The memory of its views. Any thread may ask. */
+  public long bytes() {
+    return bytes.get();
+  }
+
+  void addBytes(long change) {
+    bytes.addAndGet(change);
+  }
+
+  /** Only the coordinator may call it. */
+  public void addWork(long units, long nowMillis) {
+    decay(nowMillis);
+    work += units;
+  }
+
+  /** Only the coordinator may ask. */
+  public boolean isHeavy(long nowMillis) {
+    decay(nowMillis);
+    return work > HEAVY_WORK;
+  }
+
+  private void decay(long nowMillis) {
+    long halvings = (nowMillis - halvedMillis) / HALF_LIFE_MILLIS;
+    if (halvings > 0) {
+      work >>= Math.min(halvings, Long.SIZE - 1);
+      halvedMillis = nowMillis;
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.abreast.view;
+
+import dev.abreast.model.VertexId;
+import dev.abreast.view.operator.PartStep;
+import dev.abreast.view.plan.Sharing;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Names the parts that the views of one plan share. Any thread may call it. */
+final class PartKeys implements PartStep.Keys {
+  /** No vertex has this label, and no id is null. */
+  private static final String NO_LABEL = "";
+
+  private final Sharing sharing;
+  private final List<Integer> parameters;
+  private final UnaryOperator<Shape> interner;
+
+  /** By the label of the vertex. */
+  private final Map<String, Shape> shapes = new ConcurrentHashMap<>(2);
+
+  PartKeys(Sharing sharing, UnaryOperator<Shape> interner) {
+    this.sharing = sharing;
+    this.parameters = sharing.partParameters();
+    this.interner = interner;
+  }
+
+  @Override
+  public ViewKey of(@Nullable Object[] arguments, @Nullable VertexId vertex) {
+    int used = parameters.isEmpty() ? 0 : parameters.getLast() + 1;
+    @Nullable Object[] shared = new Object[used + (sharing.vertex() == null ? 0 : 1)];
+    parameters.forEach(index -> shared[index] = arguments[index]);
+    if (vertex != null) {
+      shared[used] = vertex.id();
+    }
+    Shape shape =
+        shapes.computeIfAbsent(
+            vertex == null ? NO_LABEL : vertex.label(),
+            label -> interner.apply(new Shape(sharing.partFrom(label), true)));
+    return new ShapeKey(shape, List.of(), shared);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.abreast.view.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.view.operator.Edges;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds the vertices at which a query can be cut in two: a few rows that are each view's own lead
+ * to the vertex, and many edges lead on from there.
+ */
+final class CutVertices {
+  /** A head that gives more rows than this would need too many parts. */
+  private static final double FEW_ROWS = 16;
+
+  /** A vertex that fewer anchors than this lead to is one console's own. */
+  private static final double POPULAR = 3;
+
+  /**
+   * A query's clauses, cut at a vertex.
+   *
+   * @param head binds the vertex, which is never null
+   * @param rows about how many rows the head gives
+   * @param isCommon whether many views are likely to come to the same vertex
+   */
+  record Cut(
+      List<Clause> head, Variable vertex, List<Clause> tail, double rows, boolean isCommon) {}
+
+  /** How many anchors lead to a vertex, and how many such vertices one anchor leads to. */
+  private record Reach(double anchors, double rows, boolean isAnchor) {}
+
+  private final List<Clause> clauses;
+  private final Statistics statistics;
+  private final Map<Variable, Reach> reached = new HashMap<>();
+  private final Map<Variable, String> labels = new HashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+
+  private CutVertices(List<Clause> clauses, Statistics statistics) {
+    this.clauses = clauses;
+    this.statistics = statistics;
+  }
+
+  /** The cuts, earliest first. */
+  static List<Cut> of(List<Clause> clauses, Statistics statistics) {
+    var finder = new CutVertices(clauses, statistics);
+    for (int i = 0; i < clauses.size(); i++) {
+      finder.visit(i);
+    }
+    return finder.cuts;
+  }
+
+  /** Whether an expression surely gives no error, if its variables hold vertices or edges. */
+  static boolean isSafe(Expr expr, Set<Variable> entities) {
+    return switch (expr) {
+      case Expr.Literal _, Expr.Parameter _, Variable _ -> true;
+      case Expr.Property(var subject, _) -> entities.contains(subject);
+      case Expr.Binary(var operator, var left, var right) ->
+          !operator.canFail() && isSafe(left, entities) && isSafe(right, entities);
+      case Expr.Unary _, Expr.And _, Expr.Or _ ->
+          Syntax.isBoolean(expr)
+              && expr.children().stream().allMatch(each -> isSafeTest(each, entities));
+      case Expr.Exists(Block body) ->
+          body.clauses().stream()
+              .allMatch(clause ->
+                  clause instanceof Clause.Match match
+                      && match.conditions().stream()
+                          .allMatch(each -> isSafeTest(each, entitiesOf(match))));
+      default -> false;
+    };
+  }
+
+  static Set<Variable> entitiesOf(Clause.Match match) {
+    Set<Variable> entities = new HashSet<>();
+    match.nodes().forEach(node -> entities.add(node.variable()));
+    match.hops().stream()
+        .filter(hop -> hop.length() == null)
+        .forEach(hop -> entities.add(hop.edge()));
+    return entities;
+  }
+
+  private static boolean isSafeTest(Expr expr, Set<Variable> entities) {
+    return Syntax.isBoolean(expr) && isSafe(expr, entities);
+  }
+
+  private void visit(int index) {
+    switch (clauses.get(index)) {
+      case Clause.Match match -> {
+        spread(match);
+        for (Node node : match.nodes()) {
+          for (Hop hop : match.hops()) {
+            if (isWorthSharing(node.variable(), hop)) {
+              cutWithin(index, match, node, hop);
+            }
+          }
+        }
+      }
+      case Clause.Apply(_, Block body, _)
+          when body.imports().size() == 1
+              && body.clauses().getFirst() instanceof Clause.Match match -> {
+        Variable vertex = body.imports().getFirst();
+        if (match.hops().stream().anyMatch(hop -> isWorthSharing(vertex, hop))) {
+          add(clauses.subList(0, index), vertex, clauses.subList(index, clauses.size()));
+        }
+      }
+      case Clause.Let let -> {
+        for (Clause.Binding binding : let.bindings()) {
+          if (binding.value() instanceof Variable other && reached.containsKey(other)) {
+            reached.put(binding.variable(), reached.get(other));
+          }
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Goes out from the vertices that are found by id. */
+  private void spread(Clause.Match match) {
+    for (Node node : match.nodes()) {
+      if (node.label() != null) {
+        labels.put(node.variable(), node.label());
+      }
+      Expr id = new Expr.Property(node.variable(), Entities.ID);
+      if (!node.bound() && match.conditions().stream().anyMatch(each -> isAnchor(each, id))) {
+        reached.put(node.variable(), new Reach(1, 1, true));
+      }
+    }
+    for (int round = 0; round < Math.min(match.hops().size(), Edges.FEW_TYPES); round++) {
+      for (Hop hop : match.hops()) {
+        for (Variable near : List.of(hop.left(), hop.right())) {
+          Reach from = reached.get(near);
+          Variable far = farEnd(hop, near);
+          if (from != null && hop.length() == null && !reached.containsKey(far)) {
+            reached.put(
+                far,
+                new Reach(from.anchors * degree(far, hop), from.rows * degree(near, hop), false));
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isAnchor(Expr condition, Expr id) {
+    return condition instanceof Expr.Binary(var operator, var left, var right)
+        && operator == BinaryOperator.EQUAL
+        && ((left.equals(id) && right instanceof Expr.Parameter)
+            || (right.equals(id) && left instanceof Expr.Parameter));
+  }
+
+  private boolean isWorthSharing(Variable vertex, Hop hop) {
+    Reach reach = reached.get(vertex);
+    int least = statistics.tuning.sharedEdges();
+    return reach != null
+        && (hop.left().equals(vertex) || hop.right().equals(vertex))
+        && (least == 0 || (reach.rows <= FEW_ROWS && degree(vertex, hop) >= least));
+  }
+
+  /** Cuts a pattern so that all that lies beyond one hop from a node is in the tail. */
+  private void cutWithin(int index, Clause.Match match, Node node, Hop first) {
+    Variable vertex = node.variable();
+    Set<Variable> beyond = new HashSet<>(Set.of(farEnd(first, vertex), first.edge()));
+    beyond.remove(vertex);
+    for (int size = 0; size < beyond.size(); ) {
+      size = beyond.size();
+      for (Hop hop : match.hops()) {
+        if (beyond.contains(hop.left()) || beyond.contains(hop.right())) {
+          Stream.of(hop.left(), hop.edge(), hop.right())
+              .filter(v -> !v.equals(vertex))
+              .forEach(beyond::add);
+        }
+      }
+    }
+    var hops = partition(match.hops(), hop -> beyond.contains(hop.edge()));
+    var nodes = partition(match.nodes(), each -> beyond.contains(each.variable()));
+    Set<Variable> entities = entitiesOf(match);
+    // A row that a condition rejects raises no error, so one that can't fail may come earlier.
+    var conditions =
+        partition(
+            match.conditions(),
+            each -> Syntax.within(each).anyMatch(beyond::contains) || !isSafeTest(each, entities));
+    boolean mayReuseEdge =
+        hops.head.stream()
+            .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));
+    boolean hasAnchor = nodes.tail.stream().anyMatch(each -> each.bound() || isAnchor(each));
+    if (!mayReuseEdge && !hasAnchor) {
+      nodes.tail.add(new Node(vertex, true, null));
+      List<Clause> head = new ArrayList<>(clauses.subList(0, index));
+      head.add(new Clause.Match(match.stage(), nodes.head, hops.head, conditions.head));
+      List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
+      tail.set(0, new Clause.Match(match.stage(), nodes.tail, hops.tail, conditions.tail));
+      add(head, vertex, tail);
+    }
+  }
+
+  private boolean isAnchor(Node node) {
+    Reach reach = reached.get(node.variable());
+    return reach != null && reach.isAnchor;
+  }
+
+  private void add(List<Clause> head, Variable vertex, List<Clause> tail) {
+    // Views that differ in nothing but the vertex's id would share nothing.
+    Reach reach = requireNonNull(reached.get(vertex));
+    BitSet own = Syntax.parameters(Syntax.within(head));
+    own.andNot(Syntax.parameters(Syntax.within(tail)));
+    boolean isCommon =
+        reach.isAnchor
+            ? own.cardinality() > 1
+            : !own.isEmpty() && (reach.anchors >= POPULAR || statistics.tuning.sharedEdges() == 0);
+    cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon));
+  }
+
+  private record Halves<T>(List<T> head, List<T> tail) {}
+
+  private static <T> Halves<T> partition(List<T> all, Predicate<T> isInTail) {
+    var halves = new Halves<T>(new ArrayList<>(), new ArrayList<>());
+    all.forEach(each -> (isInTail.test(each) ? halves.tail : halves.head).add(each));
+    return halves;
+  }
+
+  private static boolean mayBeAlike(Hop one, Hop other) {
+    return one.types().isEmpty()
+        || other.types().isEmpty()
+        || !Collections.disjoint(one.types(), other.types());
+  }
+
+  private static Variable farEnd(Hop hop, Variable near) {
+    return hop.left().equals(near) ? hop.right() : hop.left();
+  }
+
+  private double degree(Variable near, Hop hop) {
+    return statistics.typicalDegree(
+        labels.get(near), hop.types(), Move.directions(hop, hop.left().equals(near)));
+  }
+}

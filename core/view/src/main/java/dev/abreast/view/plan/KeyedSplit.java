@@ -1,0 +1,201 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Entities;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a query so that the views which come to one vertex share what follows from it. Only what
+ * reduces is shared, since a view has to copy every row of its parts.
+ *
+ * <ul>
+ *   <li>Where each view comes to one vertex, as through a check of its user's permission, all the
+ *       rest of the query is shared.
+ *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up.
+ * </ul>
+ */
+public final class KeyedSplit {
+  /** A head that is expected to give no more rows than this is taken to give one. */
+  private static final double ONE_ROW = 1.2;
+
+  /** A query with more parts than this is not looked at. */
+  private static final int MOST_EXPRESSIONS = 512;
+
+  /** Slots for the variables that this makes up, which are apart from all others. */
+  private static final int FIRST_SLOT = -(1 << 20);
+
+  private final Block query;
+  private final CutVertices.Cut cut;
+
+  /** The head's variables, which the part can't read. */
+  private final Set<Variable> own;
+
+  private int madeUp;
+
+  private KeyedSplit(Block query, CutVertices.Cut cut) {
+    this.query = query;
+    this.cut = cut;
+    own = Syntax.variables(Syntax.within(cut.head()));
+    own.remove(cut.vertex());
+  }
+
+  /** The split, or null where sharing is unlikely to pay. */
+  public static @Nullable Sharing of(Block query, Statistics statistics) {
+    if (Syntax.within(query).count() > MOST_EXPRESSIONS) {
+      return null;
+    }
+    for (CutVertices.Cut cut : CutVertices.of(query.clauses(), statistics)) {
+      var split = new KeyedSplit(query, cut);
+      Sharing sharing = cut.isCommon() && cut.rows() <= ONE_ROW ? split.ofAllTheRest() : null;
+      sharing = sharing != null ? sharing : split.ofAggregation();
+      if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
+        return sharing;
+      }
+    }
+    return null;
+  }
+
+  /** Bounds on both sides, as of a map's viewport, are as a rule each view's own. */
+  private static boolean hasWindow(Block part) {
+    List<Expr> bounded =
+        Syntax.within(part)
+            .flatMap(each ->
+                each instanceof Expr.Binary(var operator, var left, Expr.Parameter _)
+                        && Syntax.isOrder(operator)
+                    ? Stream.of(left)
+                    : Stream.of())
+            .toList();
+    return Set.copyOf(bounded).size() < bounded.size();
+  }
+
+  private @Nullable Sharing ofAllTheRest() {
+    var rest = new Block(List.of(), List.of(), query.columns(), query.order());
+    Set<Variable> columns = Syntax.variables(Syntax.within(rest));
+    if (cut.tail().stream().noneMatch(KeyedSplit::reduces)
+        || readsOwn(Syntax.within(cut.tail()))
+        || !Collections.disjoint(columns, own)) {
+      return null;
+    }
+    // A total of no rows is a row too, which the part of a null vertex gives.
+    List<Clause> head = cut.head();
+    if (cut.tail().stream()
+        .anyMatch(each -> each instanceof Clause.Aggregate total && total.keys().isEmpty())) {
+      head =
+          List.of(
+              new Clause.Apply(
+                  0, new Block(List.of(), head, List.of(cut.vertex()), List.of()), true));
+    }
+    return new Sharing(
+        head, cut.vertex(), Sharing.partOf(cut.tail(), List.copyOf(columns)), rest, Map.of(), true);
+  }
+
+  private static boolean reduces(Clause clause) {
+    return clause instanceof Clause.Aggregate
+        || (clause instanceof Clause.Slice slice && slice.limit() != null);
+  }
+
+  private @Nullable Sharing ofAggregation() {
+    List<Clause> tail = cut.tail();
+    int end = 0;
+    while (end < tail.size()
+        && !(tail.get(end) instanceof Clause.Aggregate || tail.get(end) instanceof Clause.Slice)) {
+      end++;
+    }
+    if (end == tail.size()
+        || !(tail.get(end) instanceof Clause.Aggregate total)
+        || total.aggregations().isEmpty()) {
+      return null;
+    }
+    List<Clause> shared = new ArrayList<>(tail.subList(0, end));
+    List<Clause> rest = new ArrayList<>();
+    boolean pays = cut.isCommon();
+    if (shared.getLast() instanceof Clause.Let let) {
+      Set<Variable> entities = new HashSet<>(Set.of(cut.vertex()));
+      for (Clause clause : cut.head()) {
+        entities.addAll(
+            clause instanceof Clause.Match match ? CutVertices.entitiesOf(match) : Set.of());
+      }
+      List<Clause.Binding> later =
+          let.bindings().stream()
+              .filter(each -> isOwn(each.value()) && CutVertices.isSafe(each.value(), entities))
+              .toList();
+      shared.set(
+          end - 1,
+          new Clause.Let(
+              let.stage(), let.bindings().stream().filter(each -> !later.contains(each)).toList()));
+      rest.add(new Clause.Let(let.stage(), later));
+      later.forEach(each -> own.add(each.variable()));
+      // Even for one view: a write to such a property would otherwise redo every row of the total.
+      pays |=
+          later.stream()
+              .flatMap(each -> Syntax.within(each.value()))
+              .anyMatch(each ->
+                  each instanceof Expr.Property(_, String name) && !name.equals(Entities.ID));
+    }
+    List<Variable> columns = new ArrayList<>(total.keys());
+    columns.removeIf(key -> own.contains(key) || key.equals(cut.vertex()));
+    // With the vertex as a key, a part that matches nothing has no row.
+    List<Variable> keys = Stream.concat(Stream.of(cut.vertex()), columns.stream()).toList();
+    List<Aggregation> partial = new ArrayList<>();
+    List<Aggregation> whole = new ArrayList<>();
+    for (Aggregation each : total.aggregations()) {
+      Aggregation.Kind adding = adding(each);
+      if (adding == null) {
+        return null;
+      }
+      boolean isSum = each.kind() == Aggregation.Kind.SUM || each.kind() == Aggregation.Kind.AVG;
+      var result = new Variable(FIRST_SLOT - madeUp++, Text.of(each));
+      partial.add(
+          new Aggregation(
+              result, isSum ? Aggregation.Kind.PART_OF_SUM : each.kind(), each.argument(), false));
+      whole.add(new Aggregation(each.result(), adding, result, false));
+      columns.add(result);
+    }
+    shared.add(new Clause.Aggregate(total.stage(), keys, partial, List.of()));
+    rest.add(new Clause.Aggregate(total.stage(), total.keys(), whole, List.of()));
+    rest.addAll(tail.subList(end + 1, tail.size()));
+    return !pays || readsOwn(Syntax.within(shared))
+        ? null
+        : new Sharing(
+            cut.head(),
+            cut.vertex(),
+            Sharing.partOf(shared, columns),
+            new Block(List.of(), rest, query.columns(), query.order()),
+            Map.of(),
+            false);
+  }
+
+  /** The aggregate that gives one's value from its values for each vertex, if there is one. */
+  private static Aggregation.@Nullable Kind adding(Aggregation aggregation) {
+    return aggregation.distinct()
+        ? null
+        : switch (aggregation.kind()) {
+          case COUNT -> Aggregation.Kind.SUM;
+          case SUM -> Aggregation.Kind.SUM_OF_PARTS;
+          case AVG -> Aggregation.Kind.AVG_OF_PARTS;
+          case MIN, MAX -> aggregation.kind();
+          default -> null;
+        };
+  }
+
+  /** Whether each view can compute it from its own row. */
+  private boolean isOwn(Expr value) {
+    return Syntax.variables(Syntax.within(value)).stream()
+        .allMatch(each -> own.contains(each) || each.equals(cut.vertex()));
+  }
+
+  private boolean readsOwn(Stream<Expr> exprs) {
+    return exprs.anyMatch(own::contains);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Order;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query cut in three, so that views can share the middle.
+ *
+ * @param before each view's own clauses, which give the rows that are joined with a part
+ * @param vertex the variable of those rows that says which part, or null if there is only one
+ * @param part the shared query. It starts from that vertex, if there is one
+ * @param rest the view's own again, which starts from the joined rows
+ * @param properties the part's columns that are properties of its other columns
+ * @param takesOneRow whether this is right only while {@code before} gives at most one row
+ */
+public record Sharing(
+    List<Clause> before,
+    @Nullable Variable vertex,
+    Block part,
+    Block rest,
+    Map<Variable, Expr.Property> properties,
+    boolean takesOneRow) {
+
+  /** The indexes of the arguments that the part reads, ascending. */
+  public List<Integer> partParameters() {
+    return Syntax.parameters(Syntax.within(part)).stream().boxed().toList();
+  }
+
+  /**
+   * The part as a query of its own, which finds its vertex by a label and by the argument that
+   * follows the {@link #partParameters}.
+   */
+  public Block partFrom(@Nullable String label) {
+    if (vertex == null) {
+      return part;
+    }
+    List<Integer> used = partParameters();
+    Expr id = new Expr.Parameter(used.isEmpty() ? 0 : used.getLast() + 1);
+    Expr hasId = new Expr.Binary(BinaryOperator.EQUAL, new Expr.Property(vertex, Entities.ID), id);
+    var seek =
+        new Clause.Match(
+            0, List.of(new Node(vertex, false, label, true)), List.of(), List.of(hasId));
+    List<Clause> clauses = Stream.concat(Stream.of(seek), part.clauses().stream()).toList();
+    return new Block(List.of(), clauses, part.columns(), part.order());
+  }
+
+  /** A part that gives these columns, in an order that leaves no tie. */
+  static Block partOf(List<Clause> clauses, List<Variable> columns) {
+    List<SortKey> order = columns.stream().map(each -> new SortKey(each, Order.TOTAL)).toList();
+    return new Block(List.of(), List.copyOf(clauses), List.copyOf(columns), order);
+  }
+}
