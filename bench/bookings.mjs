@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// Usage: bookings.mjs URL plain|guard|lookup|cypher [TRUCKS=1] [COMMITS_PER_SECOND=5000] [SECONDS=10] [RUNAWAYS=0]
+// Usage: bookings.mjs URL plain|guard|lookup|long|cypher|optimistic [TRUCKS=1] [COMMITS_PER_SECOND=5000] [SECONDS=10] [RUNAWAYS=0]
 // Books and frees 24 hours of some trucks at a fixed rate, and prints the time to each answer.
 // RUNAWAYS other writers each keep sending a guard that passes its budget.
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,6 +11,7 @@ const WARM_UP_SECONDS = 5;
 const OVERLAP = "WHERE s.start < $end AND $start < s.end";
 const CLASHES = {
   guard: `MATCH (:Truck {id: $truck})<-[:ON]-(s:Shift) ${OVERLAP} RETURN s.id`,
+  long: `WITH size(range(1, 250000)) AS padding MATCH (:Truck {id: $truck})<-[:ON]-(s:Shift) ${OVERLAP} RETURN s.id, padding`,
   lookup: `MATCH (s:Shift {truck: $truck}) ${OVERLAP} RETURN s.id`,
 };
 const BOOK = `MATCH (t:Truck {id: $truck}) WHERE NOT EXISTS { (t)<-[:ON]-(s:Shift) ${OVERLAP} }
@@ -36,6 +37,25 @@ function nextCommit() {
   };
 }
 
+/** For comparison: reads at a snapshot, and commits if the truck's version is as it was, or tries again. */
+async function commitOptimistically(client, { if: [guard], do: changes }) {
+  const { params } = guard;
+  const truck = ["Truck", params.truck];
+  const version = { query: "MATCH (t:Truck {id: $truck}) RETURN t.version", params };
+  for (;;) {
+    const { members } = await client.query({ version, clashes: { query: CLASHES.guard, params } });
+    if (members.clashes.rows.length > 0 === "none" in guard) throw { code: "guard_failed" };
+    try {
+      return await client.commit({
+        if: [{ exists: truck, with: { version: members.version.rows[0][0] } }],
+        do: [...changes, { put: truck, add: { version: 1 } }],
+      });
+    } catch {
+      outcomes.conflicts = (outcomes.conflicts ?? 0) + 1;
+    }
+  }
+}
+
 async function runAway() {
   const client = connect(url, { followHints: false });
   const none = "UNWIND range(1, 3000) AS a UNWIND range(1, 3000) AS b RETURN a";
@@ -53,8 +73,8 @@ const begin = performance.now();
 for (let sent = 0; sent < rate * (WARM_UP_SECONDS + seconds); await sleep(1)) {
   for (; sent < ((performance.now() - begin) * rate) / 1000; sent++) {
     const [due, isMeasured] = [begin + (sent * 1000) / rate, sent >= rate * WARM_UP_SECONDS];
-    const answer = clients[sent % clients.length]
-      .commit(nextCommit())
+    const [client, commit] = [clients[sent % clients.length], nextCommit()];
+ const answer = (mode === "optimistic" ? commitOptimistically(client, commit) : client.commit(commit))
       .then(
         () => "committed",
         (error) => error.code,

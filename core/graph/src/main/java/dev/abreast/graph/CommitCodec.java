@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * guards  = count guard...
  * statements = count (changes-before query)...
  * query   = text parameters
- * trailer = [follows] [origin number]
+ * trailer = [follows] [origin number] [verdicts]
  * </pre>
  *
  * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
@@ -61,6 +61,7 @@ public final class CommitCodec {
   public static final int HAS_FOLLOWS = 8;
   public static final int HAS_ORIGIN = 16;
   public static final int HAS_QUERIES = 32;
+ public static final int HAS_VERDICTS = 64;
 
   private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
 
@@ -147,6 +148,11 @@ public final class CommitCodec {
    */
   public static byte[] ownEmptyCommit() {
     return new byte[] {VERSION, 0, 4, 0, 0, 0, 0, 0};
+  }
+
+  /** Whether an encoded commit has a guard by query or a Cypher change. */
+  public static boolean hasQueries(byte[] commit) {
+    return (commit[start(commit) + 1] & HAS_QUERIES) != 0;
   }
 
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */

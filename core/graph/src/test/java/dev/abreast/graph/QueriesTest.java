@@ -1,5 +1,8 @@
 package dev.abreast.graph;
 
+import dev.abreast.model.EdgePattern;
+import java.util.Arrays;
+import java.util.Map;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +60,7 @@ final class QueriesTest {
           long digest = expected instanceof Rows rows ? RowDigest.of(rows.rows()) : 0;
           Outcome outcome = graph.apply(now, guarded(new Guard.Unchanged("m", query, digest)));
           String context = "seed " + seed + ": " + query + " gave " + outcome;
-          if (outcome instanceof Failure failure && failure.code() == ErrorCode.TOO_EXPENSIVE) {
+          if (outcome.equals(Verdicts.NEEDED)) {
             tooExpensive++;
           } else if (expected instanceof Failure error) {
             assertThat(outcome instanceof Failure failure ? failure.message() : "")
@@ -221,9 +224,9 @@ final class QueriesTest {
 
   @Test
   void longQueriesGetOnlyAShareOfTheLogAndShortOnesPass() throws IOException {
-    Commit runaway = guarded(new Guard.None(new Member(RUNAWAY)));
+    Commit runaway = Commit.of(cypher(RUNAWAY));
     Commit medium =
-        guarded(new Guard.Some(new Member("UNWIND range(1, 9000) AS a RETURN a")))
+        guarded(new Guard.Some(new Member("UNWIND range(1, 4000) AS a RETURN a")))
             .withRetryKey(new RetryKey("w", 1));
     assertThat(code(apply(runaway))).isEqualTo(ErrorCode.TOO_EXPENSIVE);
     restart();
@@ -234,6 +237,28 @@ final class QueriesTest {
     assertThat(wait.code()).isEqualTo(ErrorCode.OVERLOADED);
     now += wait.retryAfterMillis();
     assertThat(apply(medium)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void verdictsCountOnlyAtTheirRevision() {
+    Guard.ByQuery slow = new Guard.None(new Member(RUNAWAY));
+    Guard.ByQuery screen = new Guard.Unchanged("m", new Member("RETURN $x", Map.of("x", 1L)), 7);
+    List<Guard> guards = List.of(slow, new Guard.Absent(new EdgePattern(truck(1), "AT", null)), screen, new Guard.Absent(truck(1)));
+    byte[] plain = CommitCodec.encode(new Commit(guards, List.of(put(truck(1)))).withRetryKey(new RetryKey("w", 1, 0)));
+    byte[] commit = CommitCodec.withOrigin(plain, 5, 1);
+    assertThat(Verdicts.guardsOf(commit)).containsExactly(slow, screen);
+    assertThat(Verdicts.contentOf(commit)).isEqualTo(Verdicts.contentOf(plain));
+
+    Verdicts atZero = new Verdicts(0, Arrays.asList(null, null));
+    assertThat(applyEntry(List.of(commit, encode(List.of()), atZero.addTo(plain))))
+        .containsExactly(Verdicts.NEEDED, new Committed(1, now), Verdicts.NEEDED);
+    byte[] decided = new Verdicts(1, atZero.objections()).addTo(CommitCodec.withOrigin(plain, 5, 2));
+    assertThat(applyEntry(List.of(decided, plain))).containsOnly(new Committed(2, now));
+
+    Failure changed = Verdicts.objection(screen, new Rows(List.of("x"), List.of()));
+    byte[] refused = new Verdicts(2, Arrays.asList(null, changed)).addTo(CommitCodec.encode(new Commit(guards, List.of())));
+    assertThat(applyEntry(List.of(refused)))
+        .containsExactly(new Failure(ErrorCode.GUARD_FAILED, "the member \"m\" has changed", 2, 2, Failure.NONE));
   }
 
   @Test

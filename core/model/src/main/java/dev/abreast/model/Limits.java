@@ -17,7 +17,7 @@ public final class Limits {
   /** Counts, at each visit to a vertex, its types and directions of edge past the first 1,000. */
   public static final int EDGE_LISTS_PASSED_IN_COMMIT = 200_000_000;
 
-  /** The steps that a commit's queries may take, before what its own size adds. */
+  /** The steps that a commit's Cypher changes may take, before what its own size adds. */
   public static final int QUERY_STEPS_IN_COMMIT = 250_000;
 
   /** The JSON of all that a commit's Cypher changes return. It is kept, for retries. */

@@ -13,7 +13,7 @@ public final class Budget {
 
   private static final int CHARS_PER_TICK = 2;
 
-  private final long limitTicks;
+  private long limitTicks;
   private long ticks;
 
   /** The budget has run out. This is routine, so it carries no stack trace. */
@@ -26,6 +26,11 @@ public final class Budget {
   }
 
   public Budget(long steps) {
+    limitTicks = steps * TICKS_PER_STEP;
+  }
+
+  /** Changes the limit, which counts the steps so far too. */
+  public void allow(long steps) {
     limitTicks = steps * TICKS_PER_STEP;
   }
 

@@ -42,7 +42,7 @@ final class Run {
     expressions = new Expressions(this, program.query.arguments(parameters), clockMillis);
   }
 
-  /** The rows of the whole program. {@code writer} makes each write for all rows. */
+  /** The rows of the whole program, in no order yet. {@code writer} makes each write for all rows. */
   List<Row> rows(BiFunction<Write, List<Row>, List<Row>> writer) {
     Block block = program.query.shape();
     Row start = new Row(program.query.slots());
@@ -53,8 +53,7 @@ final class Run {
       done = step.position();
       rows = writer.apply(step.write(), sorted(rows, step.order()));
     }
-    return sorted(
-        apply(block.clauses().subList(done, block.clauses().size()), rows, start), block.order());
+    return apply(block.clauses().subList(done, block.clauses().size()), rows, start);
   }
 
   /** The rows of a subquery, for one outer row. */
@@ -166,7 +165,7 @@ final class Run {
     return (Long) requireNonNull(expressions.eval(count, row));
   }
 
-  private List<Row> sorted(List<Row> rows, List<SortKey> order) {
+  List<Row> sorted(List<Row> rows, List<SortKey> order) {
     if (!order.isEmpty()) {
       rows.sort(Row.by(order, rows, budget));
     }

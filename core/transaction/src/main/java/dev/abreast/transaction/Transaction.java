@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import java.util.function.Supplier;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
@@ -65,17 +66,20 @@ public final class Transaction {
     Run run = start(guard.query(), false);
     try {
       List<Row> rows = run.rows((_, unchanged) -> unchanged);
-      return switch (guard) {
-        case Guard.None _ -> rows.isEmpty() ? null : "the query has a row, and must have none";
-        case Guard.Some _ -> rows.isEmpty() ? "the query has no row, and must have some" : null;
-        case Guard.Unchanged(var name, var _, long digest) ->
-            RowDigest.of(export(run, rows).rows()) == digest
-                ? null
-                : "the member \"" + name + "\" has changed";
-      };
+      return objection(guard, !rows.isEmpty(), () -> export(run, rows));
     } catch (QueryError error) {
       throw new AbreastException(error.failure());
     }
+  }
+
+  /** As {@link #check}, for a query that has been evaluated elsewhere. */
+  public static @Nullable String objection(Guard.ByQuery guard, boolean hasRows, Supplier<Rows> rows) {
+    return switch (guard) {
+      case Guard.None _ -> hasRows ? "the query has a row, and must have none" : null;
+      case Guard.Some _ -> hasRows ? null : "the query has no row, and must have some";
+      case Guard.Unchanged(var name, var _, long digest) ->
+          RowDigest.of(rows.get().rows()) == digest ? null : "the member \"" + name + "\" has changed";
+    };
   }
 
   /** Runs a statement, and returns what its RETURN gives. */
@@ -83,7 +87,7 @@ public final class Transaction {
     Run run = start(statement, true);
     try {
       List<Row> rows = run.rows(new Writes(run, this)::apply);
-      return export(run, run.program.query.columns().isEmpty() ? List.of() : rows);
+      return export(run, run.program.query.columns().isEmpty() ? new ArrayList<>() : rows);
     } catch (QueryError error) {
       throw new AbreastException(error.failure());
     } finally {
@@ -124,7 +128,7 @@ public final class Transaction {
     Query query = run.program.query;
     GraphReader remains = new Remains();
     List<List<@Nullable Object>> values = new ArrayList<>(rows.size());
-    for (Row row : rows) {
+    for (Row row : run.sorted(rows, query.shape().order())) {
       budget.charge(2L * query.columns().size());
       values.add(
           Lists.map(

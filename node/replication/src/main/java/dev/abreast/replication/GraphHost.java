@@ -1,5 +1,7 @@
 package dev.abreast.replication;
 
+import dev.abreast.replication.voter.GuardViews;
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.graph.Block;
@@ -78,6 +80,10 @@ final class GraphHost implements Host {
       announce.accept(head);
       unannounced.decrementAndGet();
     });
+  }
+
+  @Nullable GuardViews openViews(byte[] commit) {
+    return listener.openViews(commit);
   }
 
   void onBlock(Block block) {

@@ -1,5 +1,6 @@
 package dev.abreast.replication;
 
+import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Outcome;
@@ -41,6 +42,11 @@ public interface Replication extends AutoCloseable {
 
     /** How busy the node is. It is asked twice a second. */
     Load load();
+
+    /** As {@link Voter.Listener#openViews}. */
+    default @Nullable GuardViews openViews(byte[] commit) {
+      return null;
+    }
   }
 
   /**

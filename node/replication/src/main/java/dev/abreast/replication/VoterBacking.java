@@ -1,5 +1,6 @@
 package dev.abreast.replication;
 
+import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Outcome;
@@ -117,6 +118,11 @@ final class VoterBacking implements Backing, Consensus {
     public void onBlock(Block block) {
       network.execute(() -> feed.onBlock(block));
       host.onBlock(block);
+    }
+
+    @Override
+    public @Nullable GuardViews openViews(byte[] commit) {
+      return host.openViews(commit);
     }
 
     @Override

@@ -1,5 +1,11 @@
 package dev.abreast.server;
 
+import java.util.concurrent.TimeUnit;
+import dev.abreast.replication.voter.GuardViews;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.LinkedBlockingQueue;
+import dev.abreast.live.Lane;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.ClusterLink;
@@ -25,6 +31,7 @@ final class Coupling implements Replication.Listener {
   private final Traffic traffic;
   private @Nullable Graph graph;
   private volatile @Nullable LiveEngine engine;
+ private volatile @Nullable Lane guardLane;
 
   Coupling(LiveOptions limits, Traffic traffic) {
     this.limits = limits;
@@ -37,6 +44,10 @@ final class Coupling implements Replication.Listener {
   synchronized LiveEngine startEngine(Replication replication, Host host) {
     LiveEngine started =
         new LiveEngine(Objects.requireNonNull(graph), limits, host, new Link(replication));
+    // The thread ends by itself once the engine's timer has stopped.
+    Executor thread =
+        new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("guards").daemon().factory());
+    guardLane = started.lane(thread);
     engine = started;
     started.onRevision();
     return started;
@@ -57,6 +68,12 @@ final class Coupling implements Replication.Listener {
     if (running != null) {
       running.onRevision();
     }
+  }
+
+  @Override
+  public @Nullable GuardViews openViews(byte[] commit) {
+    Lane lane = guardLane;
+    return lane == null ? null : new GuardConsole(lane, commit);
   }
 
   @Override

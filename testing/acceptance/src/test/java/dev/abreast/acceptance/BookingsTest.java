@@ -45,6 +45,9 @@ final class BookingsTest extends InShell {
   private static final String BY_EDGE = SHIFTS + OVERLAP + " RETURN s.id";
   private static final String BY_PROPERTY =
       "MATCH (s:Shift {truck: $truck})" + OVERLAP + " RETURN s.id";
+  /** Too long for the log, so the leader's views decide it. */
+  private static final String LONG = "WITH size(range(1, 250000)) AS padding " + BY_EDGE + ", padding";
+
   private static final String IF_FREE =
       "MATCH (t:Truck {id: $truck}) WHERE NOT EXISTS { (t)<-[:ON]-(s:Shift)" + OVERLAP + " } ";
   private static final String BOOK =
@@ -160,13 +163,14 @@ final class BookingsTest extends InShell {
                 "end",
                 start + random.nextLong(1, 4));
         CommitBuilder commit = new CommitBuilder();
-        switch (random.nextInt(5)) {
+        switch (random.nextInt(7)) {
           case 0 -> book(commit.ifNone(BY_EDGE, slot), slot);
           case 1 -> book(commit.ifNone(BY_PROPERTY, slot), slot);
           case 2 -> commit.cypher(BOOK, slot);
           case 3 -> commit.ifSome(BY_EDGE, slot).cypher(CLEAR, slot);
-          default -> {
-            GroupState screen = client.query(Map.of("clashes", new Member(BY_EDGE, slot))).join();
+          case 4 -> book(commit.ifNone(LONG, slot), slot);
+ default -> {
+            GroupState screen = client.query(Map.of("clashes", new Member(n % 2 == 0 ? BY_EDGE : LONG, slot))).join();
             commit.ifUnchanged(screen);
             screen
                 .rows("clashes")

@@ -65,6 +65,9 @@ final class EncodedCommit {
   /** Where the trailer starts. */
   int contentEnd;
 
+ /** Where the leader's {@link Verdicts} start, or 0. */
+ int verdictsAt;
+
   /** For each vertex: its handle, {@link Snapshot#NONE} if it is absent, or {@link #UNKNOWN}. */
   int[] handles = new int[0];
 
@@ -111,6 +114,11 @@ final class EncodedCommit {
 
   private void readTrailer(int flags) {
     int end = in.length;
+    verdictsAt = 0;
+    if ((flags & CommitCodec.HAS_VERDICTS) != 0) {
+      end = (int) in.longAt(end - Long.BYTES);
+      verdictsAt = end;
+    }
     numberAtOrigin = 0;
     if ((flags & CommitCodec.HAS_ORIGIN) != 0) {
       end -= 2 * Long.BYTES;

@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import java.util.Iterator;
+import dev.abreast.graph.Verdicts;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
@@ -38,6 +40,10 @@ final class Queries {
   private static final int STEPS_PER_BYTE = 4;
 
   private static final int MOST_STEPS_FOR_BYTES = 2_000_000;
+  
+  /** Guards that take more are left to the leader's views: see {@link Verdicts}. */
+  private static final int STEPS_FOR_GUARDS = 25_000;
+
   private static final int PARAMETER_BYTES_PER_STEP = 8;
   private static final Commit NO_MORE = Commit.of();
 
@@ -54,6 +60,11 @@ final class Queries {
   private long revision;
   private long mostSteps;
   private boolean isHeldBack;
+  private boolean isAtGuards;
+
+  /** The rest of the leader's verdicts on the guards, if they count. */
+  private @Nullable Iterator<@Nullable Failure> verdicts;
+
   private Budget budget = new Budget(0);
   private @Nullable Transaction transaction;
 
@@ -86,7 +97,15 @@ final class Queries {
     long bytes = (long) commit.contentEnd - commit.sizeAt;
     mostSteps =
         Limits.QUERY_STEPS_IN_COMMIT + Math.min(bytes * STEPS_PER_BYTE, MOST_STEPS_FOR_BYTES);
-    budget = new Budget(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
+    budget = new Budget(isHeldBack ? QueryShare.FREE_STEPS : STEPS_FOR_GUARDS);
+    isAtGuards = true;
+    verdicts = null;
+    if (commit.verdictsAt != 0) {
+      Verdicts given = Verdicts.read(commit.in.seek(commit.verdictsAt));
+      if (given.revision() == newest || given.revision() == Verdicts.ANY_REVISION) {
+        verdicts = given.objections().iterator();
+      }
+    }
     transaction = new Transaction(data, budget, newest + 1, clockMillis);
   }
 
@@ -94,9 +113,12 @@ final class Queries {
   Outcome end(Outcome outcome) {
     share.spend(budget.spent());
     transaction = null;
-    return outcome instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED
-        ? new Failure(failure.code(), failure.message()).retryAfter(share.waitMillis())
-        : outcome;
+    if (outcome instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+      return failure.message().equals(Verdicts.NEEDED.message())
+          ? Verdicts.NEEDED
+          : new Failure(failure.code(), failure.message()).retryAfter(share.waitMillis());
+    }
+    return outcome;
   }
 
   /**
@@ -105,17 +127,16 @@ final class Queries {
    * @throws Refusal if there is no telling
    */
   @Nullable String check(int flags, Bytes in) {
-    return this.<@Nullable String>refusing(() -> {
-      Member query = read(in, false);
-      Guard.ByQuery guard;
-      if ((flags & CommitCodec.UNCHANGED) != 0) {
-        guard = new Guard.Unchanged(in.readString(), query, in.readLong());
-      } else {
-        guard =
-            (flags & CommitCodec.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
-      }
-      return requireNonNull(transaction).check(guard);
-    });
+    if (verdicts == null) {
+      return this.<@Nullable String>refusing(() -> requireNonNull(transaction).check(QueryGuards.guard(flags, read(in, false), in)));
+    }
+    QueryGuards.skipMember(in);
+    QueryGuards.guard(flags, new Member(""), in);
+    Failure objection = verdicts.next();
+    if (objection != null) {
+      throw new Refusal(objection.code(), objection.message());
+    }
+    return null;
   }
 
   /** Has {@code apply} apply what the changes come to. The commit has just read its last guard. */
@@ -123,7 +144,9 @@ final class Queries {
     int count = commit.in.readVarint();
     if (count == 0) {
       return apply.apply(commit);
-    }
+ }
+ isAtGuards = false;
+ budget.allow(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
     try {
       List<Statement> statements = new ArrayList<>();
       while (statements.size() < count) {
@@ -150,10 +173,9 @@ final class Queries {
   }
 
   private Member read(Bytes in, boolean mayWrite) {
-    String text = in.readString();
-    int from = in.skipSized();
-    budget.charge((in.at - from) / PARAMETER_BYTES_PER_STEP);
-    Member member = new Member(text, StoredJson.decodeParameters(in.data, from, in.at));
+    int start = in.at;
+    budget.charge(QueryGuards.skipMember(in) / PARAMETER_BYTES_PER_STEP);
+    Member member = QueryGuards.member(in.seek(start));
     requireNonNull(transaction)
         .prepare(
             member,
@@ -230,13 +252,15 @@ final class Queries {
     } catch (Refusal refusal) {
       throw refusal;
     } catch (Budget.Exhausted _) {
-      throw isHeldBack
-          ? new Refusal(
+      if (isAtGuards && !isHeldBack) {
+        throw new Refusal(Verdicts.NEEDED.code(), Verdicts.NEEDED.message());
+      }
+      throw isHeldBack ? new Refusal(
               ErrorCode.OVERLOADED,
               "long queries have had their share of the log's time; nothing was applied")
           : new Refusal(
               ErrorCode.TOO_EXPENSIVE,
-              "the queries of this commit take more than "
+              "the Cypher of this commit takes more than "
                   + mostSteps
                   + " steps; start each pattern from an id or a selective property, or use several commits");
     } catch (AbreastException refused) {

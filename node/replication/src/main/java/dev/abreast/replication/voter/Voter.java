@@ -24,6 +24,7 @@ public final class Voter implements AutoCloseable {
   private final RaftNode raft;
   private final Rules rules;
   private final Batcher batcher;
+ private final LongGuards longGuards;
 
   /** Hears what the voter does. No call may block. */
   public interface Listener {
@@ -43,6 +44,11 @@ public final class Voter implements AutoCloseable {
 
     /** The voter has stopped for good, such as on a full disk, and the process should exit. */
     void onFatal(Throwable cause);
+
+    /** Starts views of an encoded commit's guards. With none, a long guard is too expensive. */
+    default @Nullable GuardViews openViews(byte[] commit) {
+      return null;
+    }
   }
 
   /**
@@ -59,6 +65,7 @@ public final class Voter implements AutoCloseable {
     rules = new Rules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
     batcher = new Batcher(raft, rules, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
+ longGuards = new LongGuards(new OwnLog(listener));
   }
 
   /**
@@ -82,7 +89,7 @@ public final class Voter implements AutoCloseable {
    * @param commits each from {@link dev.abreast.graph.CommitCodec#encode}
    */
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
-    batcher.submit(commits, done);
+    longGuards.submit(commits, done);
   }
 
   /**
@@ -144,5 +151,39 @@ public final class Voter implements AutoCloseable {
   public void close() {
     raft.close();
     machine.close();
+  }
+
+
+  private final class OwnLog implements LongGuards.Log {
+    private final Listener listener;
+
+    OwnLog(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
+      batcher.submit(commits, done);
+    }
+
+    @Override
+    public long appliedRevision() {
+      return machine.revision();
+    }
+
+    @Override
+    public long nanoTime() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      raft.schedule(delayNanos, task);
+    }
+
+    @Override
+    public @Nullable GuardViews openViews(byte[] commit) {
+      return listener.openViews(commit);
+    }
   }
 }

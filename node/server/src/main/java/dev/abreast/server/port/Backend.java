@@ -1,5 +1,8 @@
 package dev.abreast.server.port;
 
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.model.AbreastException;
@@ -66,6 +69,19 @@ public record Backend(
       return;
     }
     replication.commit(commit, end);
+  }
+
+  /**
+   * The same, and waits out what holds up its queries. The answer comes on {@code thread}.
+   *
+   * @param isLatest whether its connection has sent no commit since
+   */
+  public void commit(byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+    if (CommitCodec.hasQueries(commit)) {
+      new Resend(this, commit, thread, isLatest, answer).send();
+    } else {
+      commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
+    }
   }
 
   Failure notReady() {

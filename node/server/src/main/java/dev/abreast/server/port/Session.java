@@ -63,7 +63,8 @@ final class Session {
   private final long openedNanos = System.nanoTime();
   private @Nullable Grant grant;
   private long toldEpoch;
-  private int openCommits;
+  private long commitsSeen;
+ private int openCommits;
   private long openCommitBytes;
   private boolean leaving;
   private boolean ended;
@@ -136,7 +137,8 @@ final class Session {
     int bytes = commit.length;
     openCommits++;
     openCommitBytes += bytes;
-    backend.commit(commit, outcome -> thread.execute(() -> answer(id, outcome, bytes)));
+    long number = ++commitsSeen;
+ backend.commit(commit, thread, () -> number == commitsSeen && !leaving && !ended, outcome -> answer(id, outcome, bytes));
   }
 
   private void answer(long id, Outcome outcome, int bytes) {

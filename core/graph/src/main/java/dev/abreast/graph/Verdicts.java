@@ -1,0 +1,87 @@
+package dev.abreast.graph;
+
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import dev.abreast.model.Failure;
+import org.jspecify.annotations.Nullable;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Guard;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteBuffer;
+import dev.abreast.graph.apply.QueryGuards;
+import dev.abreast.model.Rows;
+
+/**
+ * What the leader's views say of a commit's guards by query, when those are too long to run in the
+ * log. The leader adds them to the commit, and they count only if the graph is still at their
+ * revision. So the outcome is still a function of the log.
+ *
+ * @param objections for each guard by query, why it refuses the commit, or null if it holds
+ */
+public record Verdicts(long revision, List<@Nullable Failure> objections) {
+  /** The revision of a refusal that doesn't depend on the data. */
+  public static final long ANY_REVISION = -1;
+
+  /** The answer to a commit that lacks them. It is not remembered, so the commit can come again. */
+  public static final Failure NEEDED =
+      new Failure(ErrorCode.OVERLOADED, "the leader is evaluating this commit's guards; nothing was applied").retryAfter(10);
+
+  /** Refuses a commit at its first guard by query. */
+  public static Verdicts refusing(Failure failure) {
+    return new Verdicts(ANY_REVISION, List.of(failure));
+  }
+
+  /** Why a guard whose query has this result refuses a commit, or null if it holds. */
+  public static @Nullable Failure objection(Guard.ByQuery guard, MemberResult result) {
+    if (result instanceof Failure failure && (failure.code() != ErrorCode.TOO_MANY_ROWS || guard instanceof Guard.Unchanged)) {
+      return failure;
+    }
+    boolean hasRows = !(result instanceof Rows rows && rows.rows().isEmpty());
+    String reason = Transaction.objection(guard, hasRows, () -> (Rows) result);
+    return reason == null ? null : new Failure(ErrorCode.GUARD_FAILED, reason);
+  }
+
+  /** The guards by query of an encoded commit. */
+  public static List<Guard.ByQuery> guardsOf(byte[] commit) {
+    return QueryGuards.all(commit);
+  }
+
+  /** The part of an encoded commit that is the same in each attempt. */
+  public static ByteBuffer contentOf(byte[] commit) {
+    return QueryGuards.content(commit);
+  }
+
+  /** A copy of an encoded commit that has them. */
+  public byte[] addTo(byte[] commit) {
+    Bytes out = new Bytes().write(commit, 0, commit.length).writeLong(revision).writeVarint(objections.size());
+    out.data[CommitCodec.start(commit) + 1] |= (byte) CommitCodec.HAS_VERDICTS;
+    for (Failure objection : objections) {
+      out.writeSized((objection == null ? "" : remembered(objection.code()).name()).getBytes(UTF_8));
+      out.writeSized((objection == null ? "" : objection.message()).getBytes(UTF_8));
+    }
+    return out.writeLong(commit.length).toArray();
+  }
+
+  /** Only some codes can be stored as an outcome. */
+  private static ErrorCode remembered(ErrorCode code) {
+    return switch (code) {
+      case GUARD_FAILED, QUERY_FAILED, TOO_MANY_ROWS, TOO_LARGE, INTERNAL -> code;
+      default -> ErrorCode.TOO_EXPENSIVE;
+    };
+  }
+
+  /** Reads what {@link #addTo} added. */
+  public static Verdicts read(Bytes in) {
+    long revision = in.readLong();
+    List<@Nullable Failure> objections = new ArrayList<>();
+    for (int count = in.readVarint(); count > 0; count--) {
+      String code = in.readString();
+      String message = in.readString();
+      objections.add(code.isEmpty() ? null : new Failure(ErrorCode.valueOf(code), message));
+    }
+    return new Verdicts(revision, objections);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.protocol.StoredJson;
+import java.util.ArrayList;
+import dev.abreast.model.Member;
+import dev.abreast.graph.CommitCodec;
+import java.util.List;
+import dev.abreast.model.Guard;
+import dev.abreast.graph.FeatureLevel;
+import java.nio.ByteBuffer;
+
+/** Reads the queries of an encoded commit back. */
+public final class QueryGuards {
+  private QueryGuards() {}
+
+  /** Its guards by query, in order. */
+  public static List<Guard.ByQuery> all(byte[] bytes) {
+    Bytes in = open(bytes).in;
+    List<Guard.ByQuery> guards = new ArrayList<>();
+    for (int count = in.readVarint(); count > 0; count--) {
+      int flags = in.readByte();
+      if ((flags & CommitCodec.BY_QUERY) != 0) {
+        guards.add(guard(flags, member(in), in));
+        continue;
+      }
+      if ((flags & CommitCodec.OF_EDGES) != 0) {
+        new EncodedEdges().read(in);
+      } else {
+        in.readVarint();
+      }
+      PropertyEditor.skip(in);
+    }
+    return guards;
+  }
+
+  /** Its changes and its guards. */
+  public static ByteBuffer content(byte[] bytes) {
+    EncodedCommit commit = open(bytes);
+    return ByteBuffer.wrap(bytes, commit.sizeAt, commit.contentEnd - commit.sizeAt);
+  }
+
+  private static EncodedCommit open(byte[] bytes) {
+    EncodedCommit commit = new EncodedCommit();
+    commit.open(bytes, FeatureLevel.NEWEST);
+    commit.in.seek(commit.guardsAt);
+    return commit;
+  }
+
+  static Member member(Bytes in) {
+    String text = in.readString();
+    int from = in.skipSized();
+    return new Member(text, StoredJson.decodeParameters(in.data, from, in.at));
+  }
+
+  /** Passes over a query, and returns the size of its parameters. */
+  static int skipMember(Bytes in) {
+    in.skipSized();
+    int from = in.skipSized();
+    return in.at - from;
+  }
+
+  /** Reads what follows a guard's query. */
+  static Guard.ByQuery guard(int flags, Member query, Bytes in) {
+    if ((flags & CommitCodec.UNCHANGED) != 0) {
+      return new Guard.Unchanged(in.readString(), query, in.readLong());
+    }
+    return (flags & CommitCodec.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
+  }
+}

@@ -1,0 +1,19 @@
+package dev.abreast.replication.voter;
+
+import java.util.function.Consumer;
+import dev.abreast.model.Failure;
+import dev.abreast.graph.Verdicts;
+import org.jspecify.annotations.Nullable;
+/** Live views of one commit's guards by query. Any thread may call it, and no call blocks. */
+public interface GuardViews {
+  /** Whether {@link #verdictsAt} would now answer quickly. */
+  boolean isReady();
+
+  /** Why the node gave up on them, or null if it hasn't. */
+  @Nullable Failure failure();
+
+  /** Gives the verdicts at exactly this revision, on any thread. It may never answer. */
+  void verdictsAt(long revision, Consumer<Verdicts> answer);
+
+  void close();
+}

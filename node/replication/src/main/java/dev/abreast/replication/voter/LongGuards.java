@@ -1,0 +1,228 @@
+package dev.abreast.replication.voter;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashMap;
+import dev.abreast.graph.CommitCodec;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import dev.abreast.model.Outcome;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import dev.abreast.model.Failure;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.graph.Verdicts;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.nio.ByteBuffer;
+
+/**
+ * Decides the guards that are too long to run in the log. When the log asks for {@link Verdicts},
+ * this opens views of the commit's guards. When the commit comes again and they are ready, it holds
+ * later commits back until all earlier ones have been applied, reads the views at that revision, and
+ * sends the commit on with their verdicts. So a long guard costs the log about one round trip,
+ * whatever its query, and no write can slip in between.
+ *
+ * <p>Nothing here bears on safety: the log ignores verdicts from any revision but its newest. Any
+ * thread may call it.
+ */
+final class LongGuards {
+  private static final int MOST_OPEN = 64;
+  private static final long EVALUATION_NANOS = SECONDS.toNanos(3);
+
+  /** A client that was refused may take this long to come again. */
+  private static final long OPEN_NANOS = SECONDS.toNanos(15);
+
+  /** A hold ends after this long, and sooner if the views are slow. */
+  private static final long HOLD_NANOS = SECONDS.toNanos(1);
+
+  private static final long VIEW_WAIT_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final Failure TOO_EXPENSIVE =
+      new Failure(
+          ErrorCode.TOO_EXPENSIVE,
+          "the guards of this commit take more than 3 s to evaluate; start each pattern from an id or a selective property");
+
+  /** What it needs of the voter. */
+  interface Log {
+    void submit(List<byte[]> commits, Consumer<List<Outcome>> done);
+
+    long appliedRevision();
+
+    long nanoTime();
+
+    /** Runs a task later, and never inside the call. */
+    void schedule(long delayNanos, Runnable task);
+
+    /** Null if this node keeps no views. */
+    @Nullable GuardViews openViews(byte[] commit);
+  }
+
+  private record Open(@Nullable GuardViews views, long sinceNanos) {}
+
+  private record Submission(List<byte[]> commits, Consumer<List<Outcome>> done) {}
+
+  /** One commit that waits for its verdicts, ahead of all in {@link #waiting}. */
+  private static final class Hold {
+    final Submission alone;
+    final GuardViews views;
+    final long sinceNanos;
+    boolean hasAsked;
+
+    Hold(Submission alone, GuardViews views, long sinceNanos) {
+      this.alone = alone;
+      this.views = views;
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  private final Log log;
+  private final Map<ByteBuffer, Open> open = new HashMap<>();
+  private final Deque<Submission> waiting = new ArrayDeque<>();
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile @Nullable Hold hold;
+
+  /** Each hold is followed by as long without one, so other commits keep flowing. */
+  private long nextHoldNanos;
+
+  LongGuards(Log log) {
+    this.log = log;
+    nextHoldNanos = log.nanoTime();
+  }
+
+  /** As {@link Voter#submit}. */
+  synchronized void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    waiting.add(new Submission(commits, done));
+    drain();
+  }
+
+  private void drain() {
+    while (hold == null && !waiting.isEmpty()) {
+      Submission next = waiting.remove();
+      int index = open.isEmpty() ? -1 : firstDecidable(next.commits());
+      if (index < 0) {
+        pass(next.commits(), next.done());
+      } else if (next.commits().size() > 1) {
+        split(next, Math.max(index, 1));
+      } else {
+        decide(next);
+      }
+    }
+  }
+
+  private int firstDecidable(List<byte[]> commits) {
+    for (int i = 0; i < commits.size(); i++) {
+      Open known = CommitCodec.hasQueries(commits.get(i)) ? open.get(Verdicts.contentOf(commits.get(i))) : null;
+      if (known != null && (failureOf(known) != null || requireNonNull(known.views()).isReady())) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private @Nullable Failure failureOf(Open known) {
+    GuardViews views = known.views();
+    Failure failure = views == null ? TOO_EXPENSIVE : views.failure();
+    boolean isSlow = views != null && !views.isReady() && log.nanoTime() - known.sinceNanos() > EVALUATION_NANOS;
+    return failure == null && isSlow ? TOO_EXPENSIVE : failure;
+  }
+
+  /** Puts a submission back as two, which answer as one. */
+  private void split(Submission whole, int at) {
+    var first = new CompletableFuture<List<Outcome>>();
+    var second = new CompletableFuture<List<Outcome>>();
+    List<byte[]> commits = whole.commits();
+    waiting.addFirst(new Submission(commits.subList(at, commits.size()), second::complete));
+    waiting.addFirst(new Submission(commits.subList(0, at), first::complete));
+    var _ = first.thenAcceptBoth(second, (a, b) -> whole.done().accept(Stream.concat(a.stream(), b.stream()).toList()));
+  }
+
+  private void decide(Submission alone) {
+    ByteBuffer content = Verdicts.contentOf(alone.commits().getFirst());
+    Open known = requireNonNull(open.get(content));
+    Failure failure = failureOf(known);
+    if (failure != null) {
+      close(content, known);
+      pass(alone, failure.code().isTransient() ? null : Verdicts.refusing(failure));
+    } else if (log.nanoTime() - nextHoldNanos < 0) {
+      // The log has no need to run the guards again, only to be asked later.
+      alone.done().accept(List.of(Verdicts.NEEDED));
+    } else {
+      Hold started = new Hold(alone, requireNonNull(known.views()), log.nanoTime());
+      hold = started;
+      log.schedule(HOLD_NANOS, () -> release(started, null));
+      askIfQuiet();
+    }
+  }
+
+  private synchronized void askIfQuiet() {
+    Hold held = hold;
+    if (held != null && !held.hasAsked && unanswered.get() == 0) {
+      held.hasAsked = true;
+      log.schedule(VIEW_WAIT_NANOS, () -> release(held, null));
+      held.views.verdictsAt(log.appliedRevision(), verdicts -> log.schedule(0, () -> release(held, verdicts)));
+    }
+  }
+
+  private synchronized void release(Hold held, @Nullable Verdicts verdicts) {
+    if (!held.equals(hold)) {
+      return;
+    }
+    hold = null;
+    nextHoldNanos = 2 * log.nanoTime() - held.sinceNanos;
+    if (verdicts != null) {
+      ByteBuffer content = Verdicts.contentOf(held.alone.commits().getFirst());
+      Optional.ofNullable(open.get(content)).ifPresent(known -> close(content, known));
+    }
+    pass(held.alone, verdicts);
+    drain();
+  }
+
+  private void pass(Submission alone, @Nullable Verdicts verdicts) {
+    pass(verdicts == null ? alone.commits() : List.of(verdicts.addTo(alone.commits().getFirst())), alone.done());
+  }
+
+  /** The answer takes no lock, as it may come under the log's own. */
+  private void pass(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    unanswered.incrementAndGet();
+    log.submit(commits, outcomes -> {
+      for (int i = 0; i < commits.size(); i++) {
+        if (Verdicts.NEEDED.equals(outcomes.get(i))) {
+          byte[] commit = commits.get(i);
+          log.schedule(0, () -> openViews(commit));
+        }
+      }
+      if (unanswered.decrementAndGet() == 0 && hold != null) {
+        log.schedule(0, this::askIfQuiet);
+      }
+      done.accept(outcomes);
+    });
+  }
+
+  private synchronized void openViews(byte[] commit) {
+    ByteBuffer content = Verdicts.contentOf(commit);
+    if (open.size() < MOST_OPEN && !open.containsKey(content)) {
+      Open opened = new Open(log.openViews(commit), log.nanoTime());
+      open.put(content, opened);
+      log.schedule(EVALUATION_NANOS, () -> stopIfSlow(opened));
+      log.schedule(OPEN_NANOS, () -> close(content, opened));
+    }
+  }
+
+  private static void stopIfSlow(Open known) {
+    if (known.views() != null && !known.views().isReady()) {
+      known.views().close();
+    }
+  }
+
+  private synchronized void close(ByteBuffer content, Open known) {
+    if (open.remove(content, known) && known.views() != null) {
+      known.views().close();
+    }
+  }
+}

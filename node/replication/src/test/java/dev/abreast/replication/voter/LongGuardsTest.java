@@ -1,0 +1,143 @@
+package dev.abreast.replication.voter;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Verdicts;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.ErrorCode;
+import java.util.Collections;
+import java.util.Comparator;
+import dev.abreast.model.Failure;
+import java.util.Deque;
+import java.util.PriorityQueue;
+import dev.abreast.model.Guard;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.model.Member;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Steps {@link LongGuards} by hand, over a real graph. */
+final class LongGuardsTest implements LongGuards.Log, GuardViews {
+  private static final byte[] LONG =
+      CommitCodec.encode(new Commit(List.of(new Guard.Some(new Member("UNWIND range(1, 100000) AS i RETURN i"))), List.of()));
+  private static final byte[] PLAIN = CommitCodec.encode(Commit.of());
+
+  private record Timer(long dueNanos, Runnable task) {}
+
+  private final Graph graph = new Graph();
+  private final Deque<Runnable> entries = new ArrayDeque<>();
+  private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private final LongGuards guards = new LongGuards(this);
+  private long nowNanos;
+  private boolean isReady;
+  private boolean viewsAnswer = true;
+  private int openViews;
+
+  @Test
+  void aLongGuardIsDecidedBetweenTheCommitsAroundIt() {
+    ask();
+    isReady = true;
+    guards.submit(List.of(PLAIN, LONG, PLAIN), outcomes::addAll);
+    guards.submit(List.of(PLAIN), outcomes::addAll);
+    assertThat(entries).as("only the commit before it is sent").hasSize(1);
+    pass(1);
+    assertThat(outcomes.stream().map(done -> ((Committed) done).revision())).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(openViews).isZero();
+  }
+
+  @Test
+  void slowViewsHoldOtherCommitsOnlyBrieflyAndNotTwiceInARow() {
+    ask();
+    isReady = true;
+    viewsAnswer = false;
+    guards.submit(List.of(LONG), outcomes::addAll);
+    guards.submit(List.of(PLAIN), outcomes::addAll);
+    pass(30);
+    guards.submit(List.of(LONG, PLAIN), outcomes::addAll);
+    pass(1);
+    assertThat(outcomes.stream().map(Verdicts.NEEDED::equals)).containsExactly(true, false, true, false);
+  }
+
+  @Test
+  void viewsThatTakeTooLongRefuseTheCommit() {
+    ask();
+    pass(3100);
+    assertThat(openViews).isZero();
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1);
+    assertThat(((Failure) outcomes.getFirst()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
+  /** The first attempt, which opens the views. */
+  private void ask() {
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1);
+    assertThat(outcomes).containsExactly(Verdicts.NEEDED);
+    assertThat(openViews).isOne();
+    outcomes.clear();
+  }
+
+  private void pass(int millis) {
+    for (int i = 0; i < millis; i++, nowNanos += MILLISECONDS.toNanos(1)) {
+      while (!entries.isEmpty() || (!timers.isEmpty() && timers.peek().dueNanos() <= nowNanos)) {
+        (entries.isEmpty() ? timers.remove().task() : entries.remove()).run();
+      }
+    }
+  }
+
+  @Override
+  public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    entries.add(() -> done.accept(graph.apply(nowNanos / 1_000_000, commits).outcomes()));
+  }
+
+  @Override
+  public long appliedRevision() {
+    return graph.revision();
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(new Timer(nowNanos + delayNanos, task));
+  }
+
+  @Override
+  public GuardViews openViews(byte[] commit) {
+    openViews = 1;
+    return this;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public @Nullable Failure failure() {
+    return null;
+  }
+
+  @Override
+  public void verdictsAt(long revision, Consumer<Verdicts> answer) {
+    if (viewsAnswer) {
+      answer.accept(new Verdicts(revision, Collections.singletonList(null)));
+    }
+  }
+
+  @Override
+  public void close() {
+    openViews = 0;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.abreast.server;
+
+import java.util.Map;
+import java.util.ArrayList;
+import dev.abreast.replication.voter.GuardViews;
+import java.util.List;
+import java.util.HashMap;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.ResponseJson;
+import java.util.LinkedHashMap;
+import dev.abreast.protocol.Response;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import dev.abreast.model.Limits;
+import java.util.function.Consumer;
+import dev.abreast.model.Failure;
+import org.jspecify.annotations.Nullable;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Guard;
+import dev.abreast.graph.Verdicts;
+import static java.util.Objects.requireNonNull;
+import dev.abreast.live.Lane;
+import dev.abreast.live.Outlet;
+import dev.abreast.live.Console;
+import dev.abreast.model.MemberResult;
+
+/**
+ * Watches the guards of one commit as a group, the way that a client would. So it shares views with
+ * the node's consoles, and is under the same limits. Its lane's thread owns all but the volatile fields.
+ */
+final class GuardConsole implements GuardViews, Outlet {
+  private static final long GROUP_ID = 1;
+
+  private final Lane lane;
+  private final Map<String, Guard.ByQuery> guards = new LinkedHashMap<>();
+  private final Map<String, MemberResult> results = new HashMap<>();
+  private final Map<String, @Nullable Failure> objections = new LinkedHashMap<>();
+  private @Nullable Console console;
+  private long revision = -1;
+  private long wantedRevision = -1;
+  private Consumer<Verdicts> answer = _ -> {};
+  private volatile boolean isReady;
+  private volatile @Nullable Failure failure;
+
+  GuardConsole(Lane lane, byte[] commit) {
+    this.lane = lane;
+    lane.execute(() -> subscribe(Verdicts.guardsOf(commit)));
+  }
+
+  private void subscribe(List<Guard.ByQuery> all) {
+    if (all.size() > Limits.MEMBERS_IN_GROUP) {
+      failure = new Failure(ErrorCode.TOO_LARGE, "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards by query");
+      return;
+    }
+    Map<String, Member> members = new LinkedHashMap<>();
+    for (Guard.ByQuery guard : all) {
+      String name = "query guard " + guards.size();
+      guards.put(name, guard);
+      objections.put(name, null);
+      members.put(name, guard.query());
+    }
+    console = lane.open(this);
+    console.handle(new Request.Subscribe(GROUP_ID, members, 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public @Nullable Failure failure() {
+    return failure;
+  }
+
+  @Override
+  public void verdictsAt(long wanted, Consumer<Verdicts> then) {
+    lane.execute(() -> {
+      wantedRevision = wanted;
+      answer = then;
+      if (revision < wanted && console != null) {
+        console.handle(new Request.Sync(GROUP_ID, wanted));
+      } else {
+        answerIfThere();
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    lane.execute(() -> {
+      if (console != null) {
+        console.close();
+        console = null;
+ isReady = false;
+ }
+    });
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void send(byte[] bytes, int offset, int length) {
+    switch (ResponseJson.decode(bytes, offset, length)) {
+      case Response.Snapshot snapshot -> {
+        snapshot.members().forEach(this::update);
+        reach(snapshot.revision());
+      }
+      case Response.Delta delta -> {
+        delta.members().forEach((name, change) -> update(name, change.applyTo(results.get(name))));
+        reach(delta.revision());
+      }
+      case Response.Refused refused -> failure = refused.failure();
+      case null, default -> {}
+    }
+  }
+
+  @Override
+  public void flush() {}
+
+  private void update(String name, MemberResult result) {
+    results.put(name, result);
+    objections.put(name, Verdicts.objection(requireNonNull(guards.get(name)), result));
+  }
+
+  private void reach(long pushed) {
+    revision = pushed;
+    isReady = true;
+    answerIfThere();
+  }
+
+  private void answerIfThere() {
+    if (revision == wantedRevision) {
+      answer.accept(new Verdicts(revision, new ArrayList<>(objections.values())));
+    }
+  }
+}
