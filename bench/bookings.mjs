@@ -74,7 +74,9 @@ for (let sent = 0; sent < rate * (WARM_UP_SECONDS + seconds); await sleep(1)) {
   for (; sent < ((performance.now() - begin) * rate) / 1000; sent++) {
     const [due, isMeasured] = [begin + (sent * 1000) / rate, sent >= rate * WARM_UP_SECONDS];
     const [client, commit] = [clients[sent % clients.length], nextCommit()];
- const answer = (mode === "optimistic" ? commitOptimistically(client, commit) : client.commit(commit))
+    const answer = (
+      mode === "optimistic" ? commitOptimistically(client, commit) : client.commit(commit)
+    )
       .then(
         () => "committed",
         (error) => error.code,

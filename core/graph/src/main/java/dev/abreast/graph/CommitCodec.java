@@ -61,7 +61,7 @@ public final class CommitCodec {
   public static final int HAS_FOLLOWS = 8;
   public static final int HAS_ORIGIN = 16;
   public static final int HAS_QUERIES = 32;
- public static final int HAS_VERDICTS = 64;
+  public static final int HAS_VERDICTS = 64;
 
   private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
 

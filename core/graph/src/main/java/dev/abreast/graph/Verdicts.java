@@ -1,18 +1,19 @@
 package dev.abreast.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.apply.QueryGuards;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import dev.abreast.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import dev.abreast.model.Failure;
 import org.jspecify.annotations.Nullable;
-import dev.abreast.model.MemberResult;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Guard;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.ByteBuffer;
-import dev.abreast.graph.apply.QueryGuards;
-import dev.abreast.model.Rows;
 
 /**
  * What the leader's views say of a commit's guards by query, when those are too long to run in the
@@ -27,7 +28,10 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
 
   /** The answer to a commit that lacks them. It is not remembered, so the commit can come again. */
   public static final Failure NEEDED =
-      new Failure(ErrorCode.OVERLOADED, "the leader is evaluating this commit's guards; nothing was applied").retryAfter(10);
+      new Failure(
+              ErrorCode.OVERLOADED,
+              "the leader is evaluating this commit's guards; nothing was applied")
+          .retryAfter(10);
 
   /** Refuses a commit at its first guard by query. */
   public static Verdicts refusing(Failure failure) {
@@ -36,7 +40,8 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
 
   /** Why a guard whose query has this result refuses a commit, or null if it holds. */
   public static @Nullable Failure objection(Guard.ByQuery guard, MemberResult result) {
-    if (result instanceof Failure failure && (failure.code() != ErrorCode.TOO_MANY_ROWS || guard instanceof Guard.Unchanged)) {
+    if (result instanceof Failure failure
+        && (failure.code() != ErrorCode.TOO_MANY_ROWS || guard instanceof Guard.Unchanged)) {
       return failure;
     }
     boolean hasRows = !(result instanceof Rows rows && rows.rows().isEmpty());
@@ -56,10 +61,15 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
 
   /** A copy of an encoded commit that has them. */
   public byte[] addTo(byte[] commit) {
-    Bytes out = new Bytes().write(commit, 0, commit.length).writeLong(revision).writeVarint(objections.size());
+    Bytes out =
+        new Bytes()
+            .write(commit, 0, commit.length)
+            .writeLong(revision)
+            .writeVarint(objections.size());
     out.data[CommitCodec.start(commit) + 1] |= (byte) CommitCodec.HAS_VERDICTS;
     for (Failure objection : objections) {
-      out.writeSized((objection == null ? "" : remembered(objection.code()).name()).getBytes(UTF_8));
+      out.writeSized(
+          (objection == null ? "" : remembered(objection.code()).name()).getBytes(UTF_8));
       out.writeSized((objection == null ? "" : objection.message()).getBytes(UTF_8));
     }
     return out.writeLong(commit.length).toArray();

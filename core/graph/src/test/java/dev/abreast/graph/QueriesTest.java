@@ -1,8 +1,5 @@
 package dev.abreast.graph;
 
-import dev.abreast.model.EdgePattern;
-import java.util.Arrays;
-import java.util.Map;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
@@ -28,12 +26,15 @@ import dev.abreast.oracle.RandomQueries;
 import dev.abreast.protocol.RowDigest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Guards by query and Cypher changes, as the log applies them. */
 final class QueriesTest {
@@ -239,12 +240,28 @@ final class QueriesTest {
     assertThat(apply(medium)).isInstanceOf(Committed.class);
   }
 
+  /** Each would build millions of elements, or fail for its size, if it were called. */
+  @ParameterizedTest
+  @ValueSource(strings = {"range(1, 3000000)", "replace(s, '', s)"})
+  void aHugeValueIsPaidForBeforeItIsBuilt(String value) {
+    String statement =
+        "WITH reduce(s = 'a', i IN range(1, 13) | s + s) AS s RETURN size(" + value + ")";
+    assertThat(code(apply(Commit.of(cypher(statement))))).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
   @Test
   void verdictsCountOnlyAtTheirRevision() {
     Guard.ByQuery slow = new Guard.None(new Member(RUNAWAY));
     Guard.ByQuery screen = new Guard.Unchanged("m", new Member("RETURN $x", Map.of("x", 1L)), 7);
-    List<Guard> guards = List.of(slow, new Guard.Absent(new EdgePattern(truck(1), "AT", null)), screen, new Guard.Absent(truck(1)));
-    byte[] plain = CommitCodec.encode(new Commit(guards, List.of(put(truck(1)))).withRetryKey(new RetryKey("w", 1, 0)));
+    List<Guard> guards =
+        List.of(
+            slow,
+            new Guard.Absent(new EdgePattern(truck(1), "AT", null)),
+            screen,
+            new Guard.Absent(truck(1)));
+    byte[] plain =
+        CommitCodec.encode(
+            new Commit(guards, List.of(put(truck(1)))).withRetryKey(new RetryKey("w", 1, 0)));
     byte[] commit = CommitCodec.withOrigin(plain, 5, 1);
     assertThat(Verdicts.guardsOf(commit)).containsExactly(slow, screen);
     assertThat(Verdicts.contentOf(commit)).isEqualTo(Verdicts.contentOf(plain));
@@ -252,13 +269,18 @@ final class QueriesTest {
     Verdicts atZero = new Verdicts(0, Arrays.asList(null, null));
     assertThat(applyEntry(List.of(commit, encode(List.of()), atZero.addTo(plain))))
         .containsExactly(Verdicts.NEEDED, new Committed(1, now), Verdicts.NEEDED);
-    byte[] decided = new Verdicts(1, atZero.objections()).addTo(CommitCodec.withOrigin(plain, 5, 2));
+    byte[] decided =
+        new Verdicts(1, atZero.objections()).addTo(CommitCodec.withOrigin(plain, 5, 2));
     assertThat(applyEntry(List.of(decided, plain))).containsOnly(new Committed(2, now));
 
     Failure changed = Verdicts.objection(screen, new Rows(List.of("x"), List.of()));
-    byte[] refused = new Verdicts(2, Arrays.asList(null, changed)).addTo(CommitCodec.encode(new Commit(guards, List.of())));
+    byte[] refused =
+        new Verdicts(2, Arrays.asList(null, changed))
+            .addTo(CommitCodec.encode(new Commit(guards, List.of())));
     assertThat(applyEntry(List.of(refused)))
-        .containsExactly(new Failure(ErrorCode.GUARD_FAILED, "the member \"m\" has changed", 2, 2, Failure.NONE));
+        .containsExactly(
+            new Failure(
+                ErrorCode.GUARD_FAILED, "the member \"m\" has changed", 2, 2, Failure.NONE));
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
+import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of one run, and charges for each. */
 final class Expressions {
+  private static final int TICKS_TO_MAKE_A_TIME = 32;
+
   private final Run run;
   private final Budget budget;
   private final List<@Nullable Object> arguments;
@@ -101,7 +104,7 @@ final class Expressions {
     if (operator == BinaryOperator.CONTAINS
         && a instanceof String text
         && b instanceof String part) {
-      budget.tick((long) text.length() * part.length() / 64);
+      budget.tick((long) ticksToSearch(text, part));
     }
     return operator.apply(
         a, operator == BinaryOperator.IN && b instanceof SearchableList ? b : budget.weigh(b));
@@ -122,13 +125,34 @@ final class Expressions {
     if (function == ScalarFunction.LABELS && values[0] instanceof Entity entity) {
       run.reader.requireAlive(entity);
     }
-    try {
-      return budget.weigh(function.apply(values, run.reader));
-    } catch (QueryError error) {
-      // It may have built most of a huge value first.
-      budget.charge(error.equals(Bounds.tooLarge()) ? Bounds.ELEMENTS / 16 : 0);
-      throw error;
+    budget.tick((long) Math.min(ticksAhead(function, values), Integer.MAX_VALUE));
+    return budget.weigh(function.apply(values, run.reader));
+  }
+
+  /**
+   * A call can't be stopped, so one that may take far longer than reading its arguments pays first.
+   */
+  private static double ticksAhead(ScalarFunction function, @Nullable Object[] values) {
+    if (function == ScalarFunction.RANGE
+        && values[0] instanceof Number first
+        && values[1] instanceof Number last) {
+      double step =
+          values.length > 2 && values[2] instanceof Number given ? given.doubleValue() : 1;
+      double count = (last.doubleValue() - first.doubleValue()) / step;
+      return step != 0 && count > 0 ? count : 0;
     }
+    if ((function == ScalarFunction.REPLACE || function == ScalarFunction.SPLIT)
+        && values[0] instanceof String text
+        && values[1] instanceof String part) {
+      double each =
+          values[values.length - 1] instanceof String replacement ? replacement.length() : 0;
+      return ticksToSearch(text, part) + text.length() * each / (2.0 * Math.max(1, part.length()));
+    }
+    return function.result().isAmong(Types.COMPOUND) ? TICKS_TO_MAKE_A_TIME : 0;
+  }
+
+  private static double ticksToSearch(String text, String part) {
+    return text.length() / 64.0 * part.length();
   }
 
   /** AND if {@code decisive} is false, OR if it is true. */

@@ -42,7 +42,9 @@ final class Run {
     expressions = new Expressions(this, program.query.arguments(parameters), clockMillis);
   }
 
-  /** The rows of the whole program, in no order yet. {@code writer} makes each write for all rows. */
+  /**
+   * The rows of the whole program, in no order yet. {@code writer} makes each write for all rows.
+   */
   List<Row> rows(BiFunction<Write, List<Row>, List<Row>> writer) {
     Block block = program.query.shape();
     Row start = new Row(program.query.slots());

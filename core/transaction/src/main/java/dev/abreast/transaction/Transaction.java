@@ -1,6 +1,5 @@
 package dev.abreast.transaction;
 
-import java.util.function.Supplier;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,12 +73,15 @@ public final class Transaction {
   }
 
   /** As {@link #check}, for a query that has been evaluated elsewhere. */
-  public static @Nullable String objection(Guard.ByQuery guard, boolean hasRows, Supplier<Rows> rows) {
+  public static @Nullable String objection(
+      Guard.ByQuery guard, boolean hasRows, Supplier<Rows> rows) {
     return switch (guard) {
       case Guard.None _ -> hasRows ? "the query has a row, and must have none" : null;
       case Guard.Some _ -> hasRows ? null : "the query has no row, and must have some";
       case Guard.Unchanged(var name, var _, long digest) ->
-          RowDigest.of(rows.get().rows()) == digest ? null : "the member \"" + name + "\" has changed";
+          RowDigest.of(rows.get().rows()) == digest
+              ? null
+              : "the member \"" + name + "\" has changed";
     };
   }
 

@@ -1,7 +1,5 @@
 package dev.abreast.replication;
 
-import dev.abreast.replication.voter.GuardViews;
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.graph.Block;
@@ -11,11 +9,13 @@ import dev.abreast.replication.feed.Host;
 import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.GuardViews;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package dev.abreast.replication;
 
-import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Outcome;
@@ -9,6 +8,7 @@ import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.NodeStatus;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.abreast.replication;
 
-import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Outcome;
@@ -14,6 +13,7 @@ import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.raft.DivergedException;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
 import java.util.List;

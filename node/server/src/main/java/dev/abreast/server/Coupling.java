@@ -1,15 +1,10 @@
 package dev.abreast.server;
 
-import java.util.concurrent.TimeUnit;
-import dev.abreast.replication.voter.GuardViews;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.LinkedBlockingQueue;
-import dev.abreast.live.Lane;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.ClusterLink;
 import dev.abreast.live.Host;
+import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.live.LiveStats;
@@ -18,9 +13,14 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.server.port.Traffic;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class Coupling implements Replication.Listener {
   private final Traffic traffic;
   private @Nullable Graph graph;
   private volatile @Nullable LiveEngine engine;
- private volatile @Nullable Lane guardLane;
+  private volatile @Nullable Lane guardLane;
 
   Coupling(LiveOptions limits, Traffic traffic) {
     this.limits = limits;
@@ -46,7 +46,13 @@ final class Coupling implements Replication.Listener {
         new LiveEngine(Objects.requireNonNull(graph), limits, host, new Link(replication));
     // The thread ends by itself once the engine's timer has stopped.
     Executor thread =
-        new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("guards").daemon().factory());
+        new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("guards").daemon().factory());
     guardLane = started.lane(thread);
     engine = started;
     started.onRevision();

@@ -91,7 +91,10 @@ final class Endpoints {
 
   private CompletableFuture<Reply> apply(byte[] commit) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    backend.commit(commit, Runnable::run, () -> true,
+    backend.commit(
+        commit,
+        Runnable::run,
+        () -> true,
         outcome -> {
           reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome), MemoryCharge.NONE));
         });

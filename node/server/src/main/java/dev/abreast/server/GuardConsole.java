@@ -1,33 +1,35 @@
 package dev.abreast.server;
 
-import java.util.Map;
-import java.util.ArrayList;
-import dev.abreast.replication.voter.GuardViews;
-import java.util.List;
-import java.util.HashMap;
-import dev.abreast.protocol.Request;
-import dev.abreast.protocol.ResponseJson;
-import java.util.LinkedHashMap;
-import dev.abreast.protocol.Response;
-import dev.abreast.model.Freshness;
-import dev.abreast.model.Member;
-import dev.abreast.model.Limits;
-import java.util.function.Consumer;
-import dev.abreast.model.Failure;
-import org.jspecify.annotations.Nullable;
-import dev.abreast.protocol.Protocol;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Guard;
-import dev.abreast.graph.Verdicts;
 import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Verdicts;
+import dev.abreast.live.Console;
 import dev.abreast.live.Lane;
 import dev.abreast.live.Outlet;
-import dev.abreast.live.Console;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import dev.abreast.replication.voter.GuardViews;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the guards of one commit as a group, the way that a client would. So it shares views with
- * the node's consoles, and is under the same limits. Its lane's thread owns all but the volatile fields.
+ * the node's consoles, and is under the same limits. Its lane's thread owns all but the volatile
+ * fields.
  */
 final class GuardConsole implements GuardViews, Outlet {
   private static final long GROUP_ID = 1;
@@ -50,7 +52,10 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private void subscribe(List<Guard.ByQuery> all) {
     if (all.size() > Limits.MEMBERS_IN_GROUP) {
-      failure = new Failure(ErrorCode.TOO_LARGE, "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards by query");
+      failure =
+          new Failure(
+              ErrorCode.TOO_LARGE,
+              "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards by query");
       return;
     }
     Map<String, Member> members = new LinkedHashMap<>();
@@ -61,7 +66,9 @@ final class GuardConsole implements GuardViews, Outlet {
       members.put(name, guard.query());
     }
     console = lane.open(this);
-    console.handle(new Request.Subscribe(GROUP_ID, members, 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
+    console.handle(
+        new Request.Subscribe(
+            GROUP_ID, members, 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
   }
 
   @Override
@@ -93,8 +100,8 @@ final class GuardConsole implements GuardViews, Outlet {
       if (console != null) {
         console.close();
         console = null;
- isReady = false;
- }
+        isReady = false;
+      }
     });
   }
 

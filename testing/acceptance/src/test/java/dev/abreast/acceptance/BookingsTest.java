@@ -45,8 +45,10 @@ final class BookingsTest extends InShell {
   private static final String BY_EDGE = SHIFTS + OVERLAP + " RETURN s.id";
   private static final String BY_PROPERTY =
       "MATCH (s:Shift {truck: $truck})" + OVERLAP + " RETURN s.id";
+
   /** Too long for the log, so the leader's views decide it. */
-  private static final String LONG = "WITH size(range(1, 250000)) AS padding " + BY_EDGE + ", padding";
+  private static final String LONG =
+      "WITH size(range(1, 250000)) AS padding " + BY_EDGE + ", padding";
 
   private static final String IF_FREE =
       "MATCH (t:Truck {id: $truck}) WHERE NOT EXISTS { (t)<-[:ON]-(s:Shift)" + OVERLAP + " } ";
@@ -169,8 +171,11 @@ final class BookingsTest extends InShell {
           case 2 -> commit.cypher(BOOK, slot);
           case 3 -> commit.ifSome(BY_EDGE, slot).cypher(CLEAR, slot);
           case 4 -> book(commit.ifNone(LONG, slot), slot);
- default -> {
-            GroupState screen = client.query(Map.of("clashes", new Member(n % 2 == 0 ? BY_EDGE : LONG, slot))).join();
+          default -> {
+            GroupState screen =
+                client
+                    .query(Map.of("clashes", new Member(n % 2 == 0 ? BY_EDGE : LONG, slot)))
+                    .join();
             commit.ifUnchanged(screen);
             screen
                 .rows("clashes")

@@ -39,7 +39,7 @@ public final class Bounds {
     }
   }
 
-  public static QueryError tooLarge() {
+  static QueryError tooLarge() {
     return new QueryError(
         "a value is too large: the limits are "
             + ELEMENTS

@@ -65,8 +65,8 @@ final class EncodedCommit {
   /** Where the trailer starts. */
   int contentEnd;
 
- /** Where the leader's {@link Verdicts} start, or 0. */
- int verdictsAt;
+  /** Where the leader's {@link Verdicts} start, or 0. */
+  int verdictsAt;
 
   /** For each vertex: its handle, {@link Snapshot#NONE} if it is absent, or {@link #UNKNOWN}. */
   int[] handles = new int[0];

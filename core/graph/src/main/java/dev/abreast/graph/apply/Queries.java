@@ -1,10 +1,9 @@
 package dev.abreast.graph.apply;
 
-import java.util.Iterator;
-import dev.abreast.graph.Verdicts;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Verdicts;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
@@ -14,17 +13,16 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
-import dev.abreast.protocol.StoredJson;
 import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Transaction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,7 +38,7 @@ final class Queries {
   private static final int STEPS_PER_BYTE = 4;
 
   private static final int MOST_STEPS_FOR_BYTES = 2_000_000;
-  
+
   /** Guards that take more are left to the leader's views: see {@link Verdicts}. */
   private static final int STEPS_FOR_GUARDS = 25_000;
 
@@ -128,7 +126,8 @@ final class Queries {
    */
   @Nullable String check(int flags, Bytes in) {
     if (verdicts == null) {
-      return this.<@Nullable String>refusing(() -> requireNonNull(transaction).check(QueryGuards.guard(flags, read(in, false), in)));
+      return this.<@Nullable String>refusing(
+          () -> requireNonNull(transaction).check(QueryGuards.guard(flags, read(in, false), in)));
     }
     QueryGuards.skipMember(in);
     QueryGuards.guard(flags, new Member(""), in);
@@ -144,9 +143,9 @@ final class Queries {
     int count = commit.in.readVarint();
     if (count == 0) {
       return apply.apply(commit);
- }
- isAtGuards = false;
- budget.allow(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
+    }
+    isAtGuards = false;
+    budget.allow(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
     try {
       List<Statement> statements = new ArrayList<>();
       while (statements.size() < count) {
@@ -255,7 +254,8 @@ final class Queries {
       if (isAtGuards && !isHeldBack) {
         throw new Refusal(Verdicts.NEEDED.code(), Verdicts.NEEDED.message());
       }
-      throw isHeldBack ? new Refusal(
+      throw isHeldBack
+          ? new Refusal(
               ErrorCode.OVERLOADED,
               "long queries have had their share of the log's time; nothing was applied")
           : new Refusal(

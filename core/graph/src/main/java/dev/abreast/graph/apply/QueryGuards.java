@@ -1,14 +1,14 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.memory.Bytes;
-import dev.abreast.protocol.StoredJson;
-import java.util.ArrayList;
-import dev.abreast.model.Member;
 import dev.abreast.graph.CommitCodec;
-import java.util.List;
-import dev.abreast.model.Guard;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.StoredJson;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads the queries of an encoded commit back. */
 public final class QueryGuards {

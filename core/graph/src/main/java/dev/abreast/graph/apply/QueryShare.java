@@ -11,7 +11,7 @@ final class QueryShare {
   /** What any commit's queries may take. It costs about as much as a hundred plain changes. */
   static final long FREE_STEPS = 2000;
 
-  private static final long STEPS_PER_MILLI = 3000;
+  private static final long STEPS_PER_MILLI = 1000;
   private static final long MOST_DEBT = 200_000;
 
   private long debt;

@@ -1,9 +1,10 @@
 package dev.abreast.replication.voter;
 
-import java.util.function.Consumer;
-import dev.abreast.model.Failure;
 import dev.abreast.graph.Verdicts;
+import dev.abreast.model.Failure;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** Live views of one commit's guards by query. Any thread may call it, and no call blocks. */
 public interface GuardViews {
   /** Whether {@link #verdictsAt} would now answer quickly. */

@@ -1,31 +1,32 @@
 package dev.abreast.replication.voter;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.HashMap;
-import dev.abreast.graph.CommitCodec;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import dev.abreast.model.Outcome;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.Optional;
-import dev.abreast.model.Failure;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.graph.Verdicts;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Verdicts;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the guards that are too long to run in the log. When the log asks for {@link Verdicts},
  * this opens views of the commit's guards. When the commit comes again and they are ready, it holds
- * later commits back until all earlier ones have been applied, reads the views at that revision, and
- * sends the commit on with their verdicts. So a long guard costs the log about one round trip,
+ * later commits back until all earlier ones have been applied, reads the views at that revision,
+ * and sends the commit on with their verdicts. So a long guard costs the log about one round trip,
  * whatever its query, and no write can slip in between.
  *
  * <p>Nothing here bears on safety: the log ignores verdicts from any revision but its newest. Any
@@ -117,7 +118,10 @@ final class LongGuards {
 
   private int firstDecidable(List<byte[]> commits) {
     for (int i = 0; i < commits.size(); i++) {
-      Open known = CommitCodec.hasQueries(commits.get(i)) ? open.get(Verdicts.contentOf(commits.get(i))) : null;
+      Open known =
+          CommitCodec.hasQueries(commits.get(i))
+              ? open.get(Verdicts.contentOf(commits.get(i)))
+              : null;
       if (known != null && (failureOf(known) != null || requireNonNull(known.views()).isReady())) {
         return i;
       }
@@ -128,7 +132,8 @@ final class LongGuards {
   private @Nullable Failure failureOf(Open known) {
     GuardViews views = known.views();
     Failure failure = views == null ? TOO_EXPENSIVE : views.failure();
-    boolean isSlow = views != null && !views.isReady() && log.nanoTime() - known.sinceNanos() > EVALUATION_NANOS;
+    boolean isSlow =
+        views != null && !views.isReady() && log.nanoTime() - known.sinceNanos() > EVALUATION_NANOS;
     return failure == null && isSlow ? TOO_EXPENSIVE : failure;
   }
 
@@ -139,7 +144,9 @@ final class LongGuards {
     List<byte[]> commits = whole.commits();
     waiting.addFirst(new Submission(commits.subList(at, commits.size()), second::complete));
     waiting.addFirst(new Submission(commits.subList(0, at), first::complete));
-    var _ = first.thenAcceptBoth(second, (a, b) -> whole.done().accept(Stream.concat(a.stream(), b.stream()).toList()));
+    var _ =
+        first.thenAcceptBoth(
+            second, (a, b) -> whole.done().accept(Stream.concat(a.stream(), b.stream()).toList()));
   }
 
   private void decide(Submission alone) {
@@ -165,7 +172,8 @@ final class LongGuards {
     if (held != null && !held.hasAsked && unanswered.get() == 0) {
       held.hasAsked = true;
       log.schedule(VIEW_WAIT_NANOS, () -> release(held, null));
-      held.views.verdictsAt(log.appliedRevision(), verdicts -> log.schedule(0, () -> release(held, verdicts)));
+      held.views.verdictsAt(
+          log.appliedRevision(), verdicts -> log.schedule(0, () -> release(held, verdicts)));
     }
   }
 
@@ -184,24 +192,28 @@ final class LongGuards {
   }
 
   private void pass(Submission alone, @Nullable Verdicts verdicts) {
-    pass(verdicts == null ? alone.commits() : List.of(verdicts.addTo(alone.commits().getFirst())), alone.done());
+    pass(
+        verdicts == null ? alone.commits() : List.of(verdicts.addTo(alone.commits().getFirst())),
+        alone.done());
   }
 
   /** The answer takes no lock, as it may come under the log's own. */
   private void pass(List<byte[]> commits, Consumer<List<Outcome>> done) {
     unanswered.incrementAndGet();
-    log.submit(commits, outcomes -> {
-      for (int i = 0; i < commits.size(); i++) {
-        if (Verdicts.NEEDED.equals(outcomes.get(i))) {
-          byte[] commit = commits.get(i);
-          log.schedule(0, () -> openViews(commit));
-        }
-      }
-      if (unanswered.decrementAndGet() == 0 && hold != null) {
-        log.schedule(0, this::askIfQuiet);
-      }
-      done.accept(outcomes);
-    });
+    log.submit(
+        commits,
+        outcomes -> {
+          for (int i = 0; i < commits.size(); i++) {
+            if (Verdicts.NEEDED.equals(outcomes.get(i))) {
+              byte[] commit = commits.get(i);
+              log.schedule(0, () -> openViews(commit));
+            }
+          }
+          if (unanswered.decrementAndGet() == 0 && hold != null) {
+            log.schedule(0, this::askIfQuiet);
+          }
+          done.accept(outcomes);
+        });
   }
 
   private synchronized void openViews(byte[] commit) {

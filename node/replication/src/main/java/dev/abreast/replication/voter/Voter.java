@@ -24,7 +24,7 @@ public final class Voter implements AutoCloseable {
   private final RaftNode raft;
   private final Rules rules;
   private final Batcher batcher;
- private final LongGuards longGuards;
+  private final LongGuards longGuards;
 
   /** Hears what the voter does. No call may block. */
   public interface Listener {
@@ -65,7 +65,7 @@ public final class Voter implements AutoCloseable {
     rules = new Rules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
     batcher = new Batcher(raft, rules, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
- longGuards = new LongGuards(new OwnLog(listener));
+    longGuards = new LongGuards(new OwnLog(listener));
   }
 
   /**
@@ -152,7 +152,6 @@ public final class Voter implements AutoCloseable {
     raft.close();
     machine.close();
   }
-
 
   private final class OwnLog implements LongGuards.Log {
     private final Listener listener;

@@ -1,39 +1,44 @@
 package dev.abreast.replication.voter;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.abreast.model.Commit;
-import dev.abreast.model.Committed;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Verdicts;
-import dev.abreast.model.Outcome;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.abreast.model.Failure;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
-import dev.abreast.model.Guard;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import dev.abreast.graph.CommitCodec;
-import dev.abreast.model.Member;
 import java.util.function.Consumer;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** Steps {@link LongGuards} by hand, over a real graph. */
 final class LongGuardsTest implements LongGuards.Log, GuardViews {
   private static final byte[] LONG =
-      CommitCodec.encode(new Commit(List.of(new Guard.Some(new Member("UNWIND range(1, 100000) AS i RETURN i"))), List.of()));
+      CommitCodec.encode(
+          new Commit(
+              List.of(new Guard.Some(new Member("UNWIND range(1, 100000) AS i RETURN i"))),
+              List.of()));
   private static final byte[] PLAIN = CommitCodec.encode(Commit.of());
 
   private record Timer(long dueNanos, Runnable task) {}
 
   private final Graph graph = new Graph();
   private final Deque<Runnable> entries = new ArrayDeque<>();
-  private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private final List<Outcome> outcomes = new ArrayList<>();
   private final LongGuards guards = new LongGuards(this);
   private long nowNanos;
@@ -49,7 +54,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     guards.submit(List.of(PLAIN), outcomes::addAll);
     assertThat(entries).as("only the commit before it is sent").hasSize(1);
     pass(1);
-    assertThat(outcomes.stream().map(done -> ((Committed) done).revision())).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(outcomes.stream().map(done -> ((Committed) done).revision()))
+        .containsExactly(1L, 2L, 3L, 4L);
     assertThat(openViews).isZero();
   }
 
@@ -63,7 +69,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     pass(30);
     guards.submit(List.of(LONG, PLAIN), outcomes::addAll);
     pass(1);
-    assertThat(outcomes.stream().map(Verdicts.NEEDED::equals)).containsExactly(true, false, true, false);
+    assertThat(outcomes.stream().map(Verdicts.NEEDED::equals))
+        .containsExactly(true, false, true, false);
   }
 
   @Test

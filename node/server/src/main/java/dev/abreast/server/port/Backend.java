@@ -1,7 +1,5 @@
 package dev.abreast.server.port;
 
-import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.WorkMemory;
@@ -11,6 +9,8 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
 import dev.abreast.server.access.Gate;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What every connection of a node works with. */
@@ -76,7 +76,8 @@ public record Backend(
    *
    * @param isLatest whether its connection has sent no commit since
    */
-  public void commit(byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+  public void commit(
+      byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
     if (CommitCodec.hasQueries(commit)) {
       new Resend(this, commit, thread, isLatest, answer).send();
     } else {

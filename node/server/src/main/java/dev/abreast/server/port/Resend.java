@@ -1,18 +1,17 @@
 package dev.abreast.server.port;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import dev.abreast.graph.CommitCodec;
-import java.util.function.Consumer;
-import dev.abreast.model.Failure;
-import java.util.concurrent.Executor;
-import dev.abreast.model.Outcome;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
- * Sends a commit with queries again while the log asks it to wait: for an index, for its share of the
- * log's time, or for the leader's views. Its client then needs to know nothing of that.
+ * Sends a commit with queries again while the log asks it to wait: for an index, for its share of
+ * the log's time, or for the leader's views. Its client then needs to know nothing of that.
  */
 final class Resend {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -30,7 +29,12 @@ final class Resend {
    *
    * @param isLatest whether its connection has sent no commit since, which it must not land after
    */
-  Resend(Backend backend, byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+  Resend(
+      Backend backend,
+      byte[] commit,
+      Executor thread,
+      BooleanSupplier isLatest,
+      Consumer<Outcome> answer) {
     this.backend = backend;
     this.commit = commit;
     this.thread = thread;
@@ -46,11 +50,12 @@ final class Resend {
     long waitedNanos = System.nanoTime() - sinceNanos;
     if (outcome instanceof Failure failure
         && failure.code() == ErrorCode.OVERLOADED
-        
         && waitedNanos < PATIENCE_NANOS
         && isLatest.getAsBoolean()) {
-      long pauseMillis = Math.max(failure.retryAfterMillis(), TimeUnit.NANOSECONDS.toMillis(waitedNanos) / 4);
-      CompletableFuture.delayedExecutor(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), TimeUnit.MILLISECONDS, thread)
+      long pauseMillis =
+          Math.max(failure.retryAfterMillis(), TimeUnit.NANOSECONDS.toMillis(waitedNanos) / 4);
+      CompletableFuture.delayedExecutor(
+              Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), TimeUnit.MILLISECONDS, thread)
           .execute(() -> {
             if (isLatest.getAsBoolean()) {
               send();

@@ -64,7 +64,7 @@ final class Session {
   private @Nullable Grant grant;
   private long toldEpoch;
   private long commitsSeen;
- private int openCommits;
+  private int openCommits;
   private long openCommitBytes;
   private boolean leaving;
   private boolean ended;
@@ -138,7 +138,11 @@ final class Session {
     openCommits++;
     openCommitBytes += bytes;
     long number = ++commitsSeen;
- backend.commit(commit, thread, () -> number == commitsSeen && !leaving && !ended, outcome -> answer(id, outcome, bytes));
+    backend.commit(
+        commit,
+        thread,
+        () -> number == commitsSeen && !leaving && !ended,
+        outcome -> answer(id, outcome, bytes));
   }
 
   private void answer(long id, Outcome outcome, int bytes) {
