@@ -76,10 +76,25 @@ checkpoints read without regard to history.
 
 While 1M deleted vertices were freed and compacted, a console's pushes had a p99 of 11 to 18 ms in each two seconds, and 11 to 14 before.
 
+## What an independent reading found
+
+Each was tried on one voter with `ulimit -d` at 2 GiB, a 384 MiB heap and `--history-mib 64`, which makes the graph's limit 934 MiB.
+
+| Input | Before | After |
+| --- | --- | --- |
+| values of 33 KB, until the graph is full | the voter died first: each value took a 64 KiB page | `graph_full`, with 1,117 MiB in use |
+| a full graph of 5 KB values, deleted in random order in one commit | the voter died: pages came free only at the end, and history held a copy | `too_large` at 256 MiB |
+| the same in 19,360 commits sent together | not run | those past 64 MiB in one entry get `overloaded`; 1,058 MiB in use afterwards |
+| 1,000 guards over 100 edges with 500 KB values (no cap on memory) | apply took 8 s, in proportion to the guards | a long value is passed over by its length |
+
+The first guess was that any mass delete doubles memory. Values of 100 KB deleted in order did not, because history took their pages.
+Counting the allocator's rounding in the graph's size would have mended the first row too, but it would have tied a replicated number to
+one layout for good. So long values now share slabs of a few pages, which waste at most a fifth.
+
 ## Limits
 
 - Edges of the 128th type still take a record. A handle has no bit to spare, and stored edges would have to be found both ways.
 - Long properties that 0.2.0 wrote stay in one cell until their first change, so a guard or a read on them copies them all.
-- A guard that searches edges for a value is charged by the edge, however long each one's value is.
+- A change that is refused half way doesn't count against its entry's 64 MiB, since how far it got differs between nodes.
 - Slots and the hash index never shrink.
 - A block that drops over 16,384 names and makes new ones can leave nothing to read until it ends.

@@ -130,6 +130,28 @@ class CostTest {
     assertThat(failure.index()).isEqualTo(allowed);
   }
 
+  /** If each comparison read its edge's value, this would decode two terabytes. */
+  @Test
+  void aSearchForAShortValueReadsNoLongOne() {
+    apply(put(HUB));
+    for (int i = 0; i <= 20; i++) {
+      Update update = Update.setting(i < 20 ? Map.of("p", BODY) : Map.of("p", 1.0, "q", BODY));
+      apply(put(truck(i)), new Change.Link(new EdgeId(HUB, "AT", truck(i)), update));
+    }
+    EdgePattern any = new EdgePattern(HUB, "AT", null);
+    List<Guard> guards = new ArrayList<>(List.of(new Guard.Exists(any, Map.of("p", BODY))));
+    guards.addAll(Collections.nCopies(50_000, new Guard.Exists(any, Map.of("p", 1L))));
+    assertThat(graph.apply(0, new Commit(guards, List.of()))).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void aSearchForALongValueIsChargedForItsLength() {
+    makeHub();
+    Guard search = new Guard.Exists(new EdgePattern(null, "AT", HUB), Map.of("n", BODY));
+    Failure failure = (Failure) graph.apply(0, new Commit(List.of(search), List.of()));
+    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
   @Test
   void deletesCannotPutTheWholeGraphInHistoryAtOnce() {
     int fit = Limits.REWRITTEN_BYTES_IN_COMMIT / BODY.length() - 1;

@@ -3,10 +3,12 @@ package dev.abreast.graph.apply;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Direction;
 import dev.abreast.graph.FeatureLevel;
-import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Store;
@@ -14,7 +16,6 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the guards of a commit. Its messages are the same on every voter. */
@@ -24,6 +25,9 @@ final class Guards {
   private final Queries queries;
   private final Snapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
+  private final EdgeListEditor list;
+  private final EdgeEnds ends = new EdgeEnds();
+  private final Properties properties = new Properties();
 
   /** How many more edges the commit's guards may compare with values. */
   private long comparisonsLeft;
@@ -33,6 +37,7 @@ final class Guards {
     this.store = store;
     this.finder = finder;
     this.data = finder.snapshot;
+    list = new EdgeListEditor(store);
   }
 
   /** The failure of the first guard that doesn't hold at {@code revision}, the newest, or null. */
@@ -76,8 +81,7 @@ final class Guards {
     if (!mustExist) {
       return commit.vertexId(place) + " exists";
     }
-    String differing =
-        firstDifference(commit, commit.id(place), name -> data.vertexProperty(vertex, name));
+    String differing = firstDifference(commit, commit.id(place), vertex);
     return differing == null
         ? null
         : commit.vertexId(place) + " has another value of \"" + differing + "\"";
@@ -85,9 +89,9 @@ final class Guards {
 
   private @Nullable String checkEdges(EncodedCommit commit, boolean mustExist) {
     pattern.read(commit.in);
-    boolean hasValues = commit.in.data[commit.in.at] != 0;
-    if (hasValues && !pattern.isOneEdge() && store.level.atLeast(FeatureLevel.TWO)) {
-      chargeForSearch(commit);
+    WantedValues wanted = commit.in.data[commit.in.at] == 0 ? null : new WantedValues(commit, store.propertyNames);
+    if (wanted != null && !pattern.isOneEdge() && store.level.atLeast(FeatureLevel.TWO)) {
+      chargeForSearch(commit, wanted.weight());
     }
     finder.openMatches(commit, pattern);
     long first = finder.nextMatch();
@@ -95,8 +99,7 @@ final class Guards {
       return first == NO_EDGE ? null : describeMatches(commit, first);
     }
     for (long next = first; next != NO_EDGE; next = finder.nextMatch()) {
-      long edge = next;
-      if (firstDifference(commit, null, name -> data.edgeProperty(edge, name)) == null) {
+      if (wanted == null || wanted.areIn(propertiesOf(next))) {
         return null;
       }
     }
@@ -105,20 +108,28 @@ final class Guards {
         + (first == NO_EDGE ? "" : " with those values");
   }
 
+  private Properties propertiesOf(long edge) {
+    ends.read(edge, finder.snapshot);
+    list.seek(ends.from, ends.type, Direction.OUT, ends.to, ends.cell);
+    return list.properties(properties);
+  }
+
   /**
    * A search stops at the first edge with the right values, in an order that differs between nodes,
-   * so it is charged for all that match the pattern. A commit's first search is never refused.
+   * so it is charged for all that match the pattern. A commit's first search is never refused,
+   * unless it asks for many values or long ones.
    */
-  private void chargeForSearch(EncodedCommit commit) {
-    if (comparisonsLeft < 0) {
+  private void chargeForSearch(EncodedCommit commit, int weight) {
+    boolean wasSpent = comparisonsLeft < 0;
+    finder.openMatches(commit, pattern);
+    comparisonsLeft -= weight * finder.countMatches();
+    if (wasSpent || (weight > 1 && comparisonsLeft < 0)) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "the guards of a commit search at most "
               + Limits.EDGES_COMPARED_IN_COMMIT
               + " edges for values: name both ends and the key, or use several commits");
     }
-    finder.openMatches(commit, pattern);
-    comparisonsLeft -= finder.countMatches();
   }
 
   /** Which of several matches comes first differs between nodes, so only a lone one is named. */
@@ -134,10 +145,9 @@ final class Guards {
    * The first of the values that the commit is about to read that differs from the stored one, or
    * null. The commit stays where it is.
    *
-   * @param id a vertex's id, which reads as its property {@code id}
+   * @param id the vertex's id, which reads as its property {@code id}
    */
-  private @Nullable String firstDifference(
-      EncodedCommit commit, @Nullable Object id, Function<Name, @Nullable Object> properties) {
+  private @Nullable String firstDifference(EncodedCommit commit, Object id, int vertex) {
     Bytes in = commit.in;
     int start = in.at;
     String differing = null;
@@ -146,8 +156,8 @@ final class Guards {
       int tag = in.readByte();
       Object wanted = tag == Values.NULL ? null : Values.read(tag, in);
       Names.Entry name = commit.find(place, store.propertyNames);
-      Object stored = name == null ? null : properties.apply(name.name);
-      if (stored == null && id != null && commit.name(place).equals("id")) {
+      Object stored = name == null ? null : data.vertexProperty(vertex, name.name);
+      if (stored == null && commit.name(place).equals("id")) {
         stored = id;
       }
       if (stored == null ? wanted != null : !Values.equal(stored, wanted)) {

@@ -127,6 +127,21 @@ public final class Properties {
     return root;
   }
 
+  /** For the writer: the length of a property that is in a tree, without copying it; else 0. */
+  public int lengthApart(int number) {
+    if (root == 0) {
+      return 0;
+    }
+    PropertyTree found = inTree(number, number);
+    return found.next() ? found.length() : 0;
+  }
+
+  /** For the writer: the length of what the field that {@code in} is about to read stands for. */
+  public static int lengthOfField(Bytes in, Cells parts) {
+    long field = in.readVarlong();
+    return (field & 1) == 0 ? (int) (field >>> 1) : parts.lengthOf((int) (field >>> 1));
+  }
+
   public @Nullable Object get(int number) {
     if (root != 0) {
       PropertyTree found = inTree(number, number);

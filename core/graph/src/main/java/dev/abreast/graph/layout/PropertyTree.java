@@ -34,6 +34,11 @@ final class PropertyTree {
     return Node.high(walk.key());
   }
 
+  /** For the writer: the current property's length. */
+  int length() {
+    return Properties.lengthOfField(walk.field(), parts);
+  }
+
   /** Reads the current property. */
   Properties read() {
     return walk.properties(parts, position, one);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,11 @@ public final class TreeWalk {
   /** The key that comes after {@code skipped} others, where -1 is the current one. */
   public long keyAhead(int skipped) {
     return leaf.key(index + skipped);
+  }
+
+  /** The leaf's bytes, about to read the field of the current entry, which must have one. */
+  public Bytes field() {
+    return leaf.bytes.seek(leaf.fieldAt(index - 1, fieldIndex, fieldAt));
   }
 
   /** Views the properties of the current entry. */
