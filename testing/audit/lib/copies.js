@@ -5,7 +5,7 @@ import { WHOLE_GRAPH } from "./panels.js";
 import { expect } from "./probes.js";
 import { note, now } from "./record.js";
 import { json, pick } from "./values.js";
-import { http, parse } from "./wire.js";
+import { COLD_START_MS, http, parse } from "./wire.js";
 
 /** Records a backup's content. One that a fault interrupts may fail, but must say so. */
 export async function backUp(target) {
@@ -24,7 +24,7 @@ export async function backUp(target) {
 async function inspect(target, node, how, oldCluster, atLeast) {
   node.start();
   await untilReady([node.url]);
-  const ask = (body) => http(`${node.url}/v1/query`, target.token, json(body));
+  const ask = (body) => http(`${node.url}/v1/query`, target.token, json(body), COLD_START_MS);
   const { revision, members } = await ask({ members: WHOLE_GRAPH });
   note("copy", { how, atLeast, revision, members });
   const stale = await ask({ cluster: oldCluster, members: WHOLE_GRAPH });

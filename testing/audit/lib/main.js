@@ -19,7 +19,7 @@ import { Load } from "./load.js";
 import { calmProbes, heavyRequests } from "./probes.js";
 import { note, readRecord, recordTo } from "./record.js";
 import { json } from "./values.js";
-import { http, post } from "./wire.js";
+import { COLD_START_MS, http, post } from "./wire.js";
 
 const CHECKS = { ...COMMITS, ...READS, ...GROUPS, ...FAILURES, ...PROBES };
 
@@ -47,7 +47,7 @@ async function exercise(target) {
   const cluster = target.urls ? null : await Cluster.start(target);
   const { urls, token } = target;
   await untilReady(urls);
-  const seeded = await post(urls[0], "probe", token, "commit", SEED);
+  const seeded = await post(urls[0], "probe", token, "commit", SEED, COLD_START_MS);
   if (seeded.revision !== 1) throw new Error(`the cluster must be new, but gave ${json(seeded)}`);
   const { cluster: id } = await http(`${urls[0]}/v1/status`, token);
   await calmProbes(target);

@@ -121,14 +121,17 @@ export async function http(url, token, body, timeoutMs = 5000) {
 }
 
 /** A commit or a query over HTTP, recorded as a connection with one request. */
-export async function post(url, who, token, op, body) {
+export async function post(url, who, token, op, body, timeoutMs) {
   const conn = ++connections;
   note("open", { conn, url, who });
   note("sent", { conn, message: { op, id: 1, ...parse(json(body)) } });
-  const { text, ...answer } = await http(`${url}/v1/${op}`, token, json(body));
+  const { text, ...answer } = await http(`${url}/v1/${op}`, token, json(body), timeoutMs);
   if (!text) return answer;
   const success = op === "commit" ? "committed" : "result";
   const message = { op: answer.status === 200 ? success : "error", ...answer, id: 1 };
   note("received", { conn, message });
   return message;
 }
+
+/** How long to wait for a whole graph to pass through nodes that have only just started. */
+export const COLD_START_MS = 60_000;

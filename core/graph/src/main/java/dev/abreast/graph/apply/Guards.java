@@ -89,7 +89,8 @@ final class Guards {
 
   private @Nullable String checkEdges(EncodedCommit commit, boolean mustExist) {
     pattern.read(commit.in);
-    WantedValues wanted = commit.in.data[commit.in.at] == 0 ? null : new WantedValues(commit, store.propertyNames);
+    WantedValues wanted =
+        commit.in.data[commit.in.at] == 0 ? null : new WantedValues(commit, store.propertyNames);
     if (wanted != null && !pattern.isOneEdge() && store.level.atLeast(FeatureLevel.TWO)) {
       chargeForSearch(commit, wanted.weight());
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
-import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
 import org.jspecify.annotations.Nullable;
 
