@@ -47,6 +47,7 @@
                 <include>ModelTest</include>
                 <include>IncrementTest</include>
                 <include>RaceTest</include>
+                <include>IndexTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>
               <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>

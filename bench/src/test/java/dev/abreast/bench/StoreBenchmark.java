@@ -15,6 +15,7 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Commit;
@@ -178,7 +179,7 @@ public final class StoreBenchmark {
   }
 
   private void buildIndex(Name label, Name property) {
-    while (!graph.buildIndex(label, property)) {
+    while (!graph.buildIndex(IndexDefinition.ofValues(label, property))) {
       checksum++;
     }
   }

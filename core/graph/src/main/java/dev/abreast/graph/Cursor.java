@@ -2,7 +2,7 @@ package dev.abreast.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.graph.index.IndexWalk;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
@@ -47,6 +47,7 @@ public final class Cursor {
 
   private int nextLabel;
 
+  private @Nullable IndexWalk indexWalk;
   private @Nullable Name property;
   private @Nullable Object value;
 
@@ -90,12 +91,12 @@ public final class Cursor {
   }
 
   /**
-   * In a walk of edges or of a label: passes over some that are at hand, and returns how many. That
-   * is the cheap way to count them.
+   * Unless it seeks a value: passes over some that are at hand, and returns how many. That is the
+   * cheap way to count them.
    */
   public int skipSome() {
     prefetched = Math.min(prefetched, 0);
-    return walk.skipLeaf();
+    return source == Source.INDEX ? requireNonNull(indexWalk).skipLeaf() : walk.skipLeaf();
   }
 
   private boolean step() {
@@ -106,7 +107,7 @@ public final class Cursor {
       prefetched--;
     } else if (prefetched == 0 && walk.keysAhead() > 0) {
       prefetched = walk.keysAhead();
-      requireNonNull(snapshot).prefetchVertices(walk, source == Source.INDEX ? 0 : Integer.SIZE);
+      requireNonNull(snapshot).prefetchVertices(walk, Integer.SIZE);
     }
     return true;
   }
@@ -157,16 +158,20 @@ public final class Cursor {
   }
 
   /**
-   * Walks some places of an index, and passes over the vertices that lack a value, if one is given.
+   * Follows a walk of an index, which the caller opens. It passes over the vertices that lack a
+   * value, if one is given.
    */
-  public Cursor openIndex(
-      StoreSnapshot snapshot, PropertyIndex index, int first, int last, @Nullable Object value) {
+  public IndexWalk openIndex(
+      StoreSnapshot snapshot, @Nullable Name property, @Nullable Object value) {
     pointAt(snapshot);
-    this.property = index.property;
+    this.property = property;
     this.value = value;
     source = Source.INDEX;
-    index.open(walk, first, last, snapshot.position);
-    return prefetchVertices();
+    prefetched = value == null ? -1 : 0;
+    if (indexWalk == null) {
+      indexWalk = new IndexWalk();
+    }
+    return indexWalk;
   }
 
   /** Under G1, storing a reference in an old object costs a memory fence, even if it was there. */
@@ -196,10 +201,10 @@ public final class Cursor {
     return false;
   }
 
-  /** An index holds only hashes, so each vertex is checked. */
+  /** An index of values holds only hashes, so each vertex is checked. */
   private boolean nextWithValue() {
-    while (step()) {
-      vertex = (int) walk.key();
+    IndexWalk entries = requireNonNull(indexWalk);
+    while ((vertex = entries.next(requireNonNull(snapshot), prefetched >= 0)) != Snapshot.NONE) {
       if (value == null) {
         return true;
       }

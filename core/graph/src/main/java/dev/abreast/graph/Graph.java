@@ -3,20 +3,20 @@ package dev.abreast.graph;
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.checkpoint.CheckpointLoader;
-import dev.abreast.graph.index.Indexes;
+import dev.abreast.graph.index.Filing;
+import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.store.Effects;
 import dev.abreast.graph.store.Store;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -188,31 +188,31 @@ public final class Graph implements AutoCloseable {
   /**
    * Builds one slice of a property index, holding up commits for well under a millisecond. Call it
    * until it returns true: the newest revision and all later ones then {@linkplain
-   * Snapshot#hasIndex have the index}.
+   * Snapshot#hasIndex have the index}, unless the graph lacks one of its names.
    *
    * @throws dev.abreast.model.AbreastException {@code too_expensive} if the graph has all the
    *     indexes that it may, or {@code compacted} if it is closed
    */
-  public boolean buildIndex(Name label, Name property) {
-    return buildIndex(label, property, false);
+  public boolean buildIndex(IndexDefinition definition) {
+    Filing filing = store.indexes.filingOf(definition);
+    Optional<PropertyIndex> unfinished =
+        lock.get(() -> {
+          store.horizon.checkRevision(revision());
+          return Optional.ofNullable(store.indexes.findOrStart(definition, filing))
+              .filter(index -> !index.addSlice(revision()));
+        });
+    unfinished.ifPresent(index -> index.readSlice(store.history.pinNewest()));
+    return unfinished.isEmpty();
   }
 
-  /** As {@link #buildIndex}, for {@link Snapshot#verticesWithin}. */
-  public boolean buildRangeIndex(Name label, Name property) {
-    return buildIndex(label, property, true);
-  }
-
-  private boolean buildIndex(Name label, Name property, boolean isForRanges) {
-    return lock.get(() -> {
-      store.horizon.checkRevision(revision());
-      if (store.indexes.count() >= Indexes.MAX_COUNT
-          && store.indexes.find(label, property, isForRanges) == null) {
-        throw new AbreastException(
-            ErrorCode.TOO_EXPENSIVE,
-            "a node keeps at most " + Indexes.MAX_COUNT + " property indexes");
-      }
-      return store.indexes.findOrStart(label, property, isForRanges).buildSlice(revision());
-    });
+  /**
+   * Drops the indexes that nothing has used for a long time. Call it about once a second.
+   *
+   * @return the indexes to {@linkplain #buildIndex build}: those that queries have {@linkplain
+   *     Snapshot#missIndex missed}, and those that the data have outgrown
+   */
+  public List<IndexDefinition> tidyIndexes(long nowMillis) {
+    return lock.get(() -> store.isClosed() ? List.of() : store.indexes.tidy(nowMillis));
   }
 
   /**

@@ -120,23 +120,32 @@ public interface Snapshot {
   /** Points {@code cursor} at the vertices with a label, or at all vertices if that is null. */
   Cursor vertices(@Nullable Name label, Cursor cursor);
 
-  /** Whether {@link #verticesWith} works here. If so, it does at all later revisions too. */
-  boolean hasIndex(Name label, Name property);
+  /**
+   * Whether an index can be walked here. Asking counts as a use, which keeps it for some seconds at
+   * least. A walk of one that has been dropped since throws {@code compacted}.
+   */
+  boolean hasIndex(IndexDefinition index);
+
+  /** Says that a query has had to do without an index. It is built if that recurs, or will. */
+  void missIndex(IndexDefinition index, boolean willRecur);
 
   /**
    * Points {@code cursor} at the vertices of a label whose property equals {@code value} as in
-   * Cypher, so 5 finds 5.0. It needs {@link #hasIndex}.
+   * Cypher, so 5 finds 5.0. It needs an {@linkplain IndexDefinition#ofValues index of values}.
    */
-  Cursor verticesWith(Name label, Name property, Object value, Cursor cursor);
-
-  /** Whether {@link #verticesWithin} works here. If so, it does at all later revisions too. */
-  boolean hasRangeIndex(Name label, Name property);
+  Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor);
 
   /**
-   * Points {@code cursor} at the vertices of a label whose property has a {@linkplain Ranges place}
-   * from {@code first} up to and with {@code last}. It needs {@link #hasRangeIndex}.
+   * Points {@code cursor} at the vertices in an interval of an {@linkplain IndexDefinition#ofOrder
+   * ordered index}, by rising or falling rank. A few just beyond its ends may come too.
    */
-  Cursor verticesWithin(Name label, Name property, int first, int last, Cursor cursor);
+  Cursor verticesWithin(IndexDefinition index, Interval interval, boolean descends, Cursor cursor);
+
+  /**
+   * Points {@code cursor} at the vertices in some boxes of an index of two fields, with some around
+   * them, and with those that are {@link Axis#ODD}. Each comes once.
+   */
+  Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor);
 
   /** Whether {@link #edges} is known to lead only to vertices with a label, from any vertex. */
   boolean leadsOnlyTo(Name type, Direction direction, Name label);

@@ -6,7 +6,6 @@ import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -179,18 +178,6 @@ class HistoryTest {
       applyAll(graph, 0, 100_000, id -> link(truck(id), type, DEPOT));
     }
     assertThat(graph.stats().memoryBytes() / graph.stats().edges()).isLessThan(22);
-  }
-
-  @Test
-  void queriesCannotMakeIndexesWithoutBound() {
-    Graph graph = new Graph();
-    Name label = Name.of("Truck");
-    for (int i = 0; i < Indexes.MAX_COUNT; i++) {
-      assertThat(graph.buildIndex(label, Name.of("p" + i))).isTrue();
-    }
-    assertThatThrownBy(() -> graph.buildIndex(label, Name.of("more")))
-        .hasMessageContaining("at most");
-    assertThat(graph.buildIndex(label, Name.of("p0"))).isTrue();
   }
 
   @Test

@@ -93,7 +93,8 @@ class ModelTest {
         assertThat(graph.head()).isEqualTo(voter.head());
         assertThat(graph.logicalBytes()).isEqualTo(voter.logicalBytes());
         if (random.nextInt(8) == 0) {
-          graph.buildIndex(LABEL, INDEXED.get(random.nextInt(INDEXED.size())));
+          graph.buildIndex(
+              IndexDefinition.ofValues(LABEL, INDEXED.get(random.nextInt(INDEXED.size()))));
         }
         graph.reclaimMemory();
         checkSomeRevisions(graph, random);
@@ -170,7 +171,7 @@ class ModelTest {
     TouchCheck.check(graph, model.at(from), model.at(to));
     checkCursorProperties(snapshot);
     for (Name property : INDEXED) {
-      if (snapshot.hasIndex(LABEL, property)) {
+      if (snapshot.hasIndex(IndexDefinition.ofValues(LABEL, property))) {
         for (Object value : List.of(1L, 2.0, -0.0, "a", Double.NaN, List.of(1.0), List.of())) {
           checkIndex(snapshot, expected, property, value);
         }
@@ -203,7 +204,10 @@ class ModelTest {
             holders.add(id);
           }
         });
-    assertThat(Graphs.vertices(snapshot.verticesWith(LABEL, property, value, new Cursor())))
+    assertThat(
+            Graphs.vertices(
+                snapshot.verticesWith(
+                    IndexDefinition.ofValues(LABEL, property), value, new Cursor())))
         .map(snapshot::vertexId)
         .hasSameSizeAs(holders)
         .containsAll(holders);

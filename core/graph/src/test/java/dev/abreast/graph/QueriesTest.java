@@ -95,7 +95,7 @@ final class QueriesTest {
                 links.add(new Change.Link(id, Update.setting(new HashMap<>(values)))));
         one.apply(now, List.of(encode(changes), encode(links)));
         twin.apply(now, List.of(encode(changes.reversed()), encode(links.reversed())));
-        while (!twin.buildIndex(Name.of("A"), Name.of("n"))) {}
+        while (!twin.buildIndex(IndexDefinition.ofValues(Name.of("A"), Name.of("n")))) {}
         RandomQueries queries = new RandomQueries(seed);
         for (int i = 0; i < 40; i++) {
           Commit commit =

@@ -25,10 +25,6 @@ public final class Ranks {
   /** The rank of null, which sorts last. */
   public static final long NULL = Long.MAX_VALUE;
 
-  /** The characters that fit in a rank, and the first that is too large for its byte. */
-  private static final int RANKED_CHARS = 7;
-
-  private static final int WIDE_CHAR = 0xFF;
   private static final long BAND = 1L << 60;
   private static final int STRINGS = 6;
   private static final long MICROS = 1_000_000;
@@ -45,17 +41,13 @@ public final class Ranks {
       return ofNumber(number.doubleValue());
     }
     if (value instanceof String text) {
-      long prefix = 0;
-      int last = 0;
-      for (int i = 0; i < RANKED_CHARS; i++) {
-        if (last != WIDE_CHAR) {
-          last = i < text.length() ? Math.min(text.charAt(i), WIDE_CHAR) : 0;
-        }
-        prefix = (prefix << Byte.SIZE) | last;
-      }
-      return inBand(STRINGS, prefix);
+      return inBand(STRINGS, TextRanks.bytesFrom(text, 0, 0));
     }
     return value == null ? Long.MAX_VALUE : value instanceof Boolean ? -1 : ofOther(value);
+  }
+
+  public static boolean isOfString(long rank) {
+    return rank >>> 60 == inBand(STRINGS, 0) >>> 60;
   }
 
   /** About the number that has this rank, or NaN if none has. */

@@ -184,7 +184,7 @@ class WorkTest {
 
   @Test
   void aRankingWhoseTopKeepsLeavingStartsOverOnlyAFewTimes() {
-    Watched watched = warehouse.watch("MATCH (i:Item) RETURN i.id ORDER BY i.price LIMIT 1");
+    Watched watched = warehouse.watch("MATCH (i:Item) RETURN i.id ORDER BY i.price + 1 LIMIT 1");
     long firstWork = watched.view.work();
 
     for (int i = 0; i < 2000; i++) {

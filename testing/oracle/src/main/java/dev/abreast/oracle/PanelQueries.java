@@ -85,7 +85,16 @@ final class PanelQueries {
 
   private String condition() {
     String element = recent();
-    return switch (dice.below(14)) {
+    return switch (dice.below(19)) {
+      case 14 ->
+          distance(element)
+              + dice.pick(" < ", " <= ", " > ")
+              + dice.pick("0", "2", "120000", "250000", element + ".n");
+      case 15 -> "point.withinBBox(%s, %s, %s)".formatted(position(element), place(), place());
+      case 16 ->
+          "%1$s.n > 0 AND %1$s.n <= %2$s AND %1$s.%3$s >= %4$s AND %1$s.%3$s < 3"
+              .formatted(element, number(), dice.pick("f", "m"), number());
+      case 17 -> dice.pick(vertices) + ".id" + order() + dice.pick("0", "1", "'0'");
       case 0 -> "(" + condition() + " OR " + condition() + ")";
       case 1 -> element + ".n IN [" + number() + ", " + number() + ", 2]";
       case 2 -> element + ".s STARTS WITH " + dice.pick("'a'", "''", "'b'");
@@ -137,7 +146,8 @@ final class PanelQueries {
 
   private String value(String element) {
     String other = property(dice.pick(elements));
-    return switch (dice.below(12)) {
+    return switch (dice.below(14)) {
+      case 13 -> distance(element);
       case 0 -> property(element) + dice.pick(" + ", " - ", " * ") + other;
       case 1 -> other + dice.pick(" + ", " - ") + property(element);
       case 2 -> "round(" + property(element) + " * (1 + " + other + "), 1)";
@@ -147,6 +157,31 @@ final class PanelQueries {
       case 6 -> element + ".s";
       default -> property(element);
     };
+  }
+
+  private String distance(String element) {
+    return dice.pick("point.distance(%1$s, %2$s)", "point.distance(%2$s, %1$s)")
+        .formatted(position(element), place());
+  }
+
+  private String position(String element) {
+    return dice.pick(
+            "%s.p",
+            "%s.p",
+            "%s.p",
+            "%s.m",
+            "point({x: %1$s.n, y: %1$s.f})",
+            "point({latitude: %1$s.n, longitude: %1$s.f})",
+            "point({longitude: %1$s.n, latitude: %1$s.m})")
+        .formatted(element);
+  }
+
+  private String place() {
+    return dice.chance(15)
+        ? dice.pick(
+            "point({x: 1, y: 1})", "point({x: 3, y: 2.5})", "null", dice.pick(elements) + ".p")
+        : "point({latitude: %d, longitude: %s})"
+            .formatted(dice.below(3), dice.pick("179", "180", "-179", "1"));
   }
 
   private String recent() {

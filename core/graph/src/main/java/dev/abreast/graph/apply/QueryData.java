@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Names;
@@ -105,8 +106,8 @@ final class QueryData implements Data {
   @Override
   public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
     IntList handles = new IntArrayList();
-    for (data.verticesWith(name(index.label()), name(index.property()), value, cursor);
-        cursor.next(); ) {
+    var definition = IndexDefinition.ofValues(name(index.label()), name(index.property()));
+    for (data.verticesWith(definition, value, cursor); cursor.next(); ) {
       if (handles.size() == most) {
         return null;
       }

@@ -63,7 +63,7 @@ final class QueryIndexes {
         return;
       }
       if (!share.isUsedUp()) {
-        pay(index, vertices, store.indexes.findOrStart(label, property, false), revision);
+        pay(index, vertices, store.indexes.keep(label, property), revision);
       }
       if (!isReady(index)) {
         throw new Refusal(
@@ -71,7 +71,7 @@ final class QueryIndexes {
             "an index on " + label + "." + property + " is being built for this query");
       }
     }
-    PropertyIndex own = store.indexes.findOrStart(label, property, false);
+    PropertyIndex own = store.indexes.keep(label, property);
     for (boolean isBuilt = own.answersAt(revision); !isBuilt; ) {
       isBuilt = own.buildSlice(revision);
     }

@@ -1,79 +1,213 @@
 package dev.abreast.graph.index;
 
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.IndexDefinition.Field;
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.PagedLog;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.version.Cells;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A graph's property indexes. They change only when a commit is kept, so never need undoing. */
+/**
+ * A graph's property indexes. They change only when a commit is kept, so never need undoing. Any
+ * thread may find one, and the rest is for the writer.
+ */
 public final class Indexes {
-  /** Each costs memory, and time on every commit that writes its property, until a restart. */
+  /** Each costs memory, and time on every commit that writes its property. */
   public static final int MAX_COUNT = 256;
 
-  // A move is three longs: the index's number over the vertex, and the marks of both values.
-  private static final int FROM_AT = 8;
-  private static final int TO_AT = 16;
-  private static final int MOVE_BYTES = 24;
+  /** An index that nothing has used for this long is dropped. */
+  public static final long IDLE_MILLIS = 600_000;
+
+  /** The same for one that has been replaced, or whose place another needs. */
+  public static final long UNWANTED_MILLIS = 3000;
+
+  private static final int PAGES_FREED_IN_SLICE = Scale.of(2048, 2);
+
+  /** A box index is checked for wear each time that one in this many of its vertices has moved. */
+  private static final int MOVES_A_CHECK = 8;
+
+  // A move is the index's position over the vertex, then these flags and a key's length, and that
+  // key.
+  private static final long HAD_ENTRY = 1L << 32;
+  private static final long COMES_OR_GOES = 1L << 33;
 
   private final Store store;
+  private final StoreSnapshot newest;
+  private final Cells cells;
+  private final PageEditor editor;
+
+  /** The newest comes first, so that it is found before one that it replaces. */
   private final Map<Name, List<PropertyIndex>> byLabel = new ConcurrentHashMap<>();
-  private final List<PropertyIndex> byNumber = new ArrayList<>();
+
+  /** The indexes that queries have missed, and whether that is likely to happen again. */
+  private final Map<IndexDefinition, Boolean> missed = new ConcurrentHashMap<>();
+
+  private final List<PropertyIndex> all = new ArrayList<>();
   private final PagedLog moves;
+  private final Entry from = new Entry();
+  private final Entry to = new Entry();
   private long stepStart;
+  private long nowMillis;
+
+  /** The roots of what is left of dropped trees. */
+  private final IntArrayList unfreed = new IntArrayList();
 
   public Indexes(Store store) {
     this.store = store;
+    newest = StoreSnapshot.ofWriter(store);
+    cells = store.newCells(Cells.INDEX);
+    editor = new PageEditor(cells);
     moves = new PagedLog(store.memory);
   }
 
   public int count() {
-    return byNumber.size();
+    return all.size();
   }
 
-  public @Nullable PropertyIndex find(Name label, Name property, boolean isForRanges) {
-    List<PropertyIndex> indexes = of(label);
+  /** The index, if it answers at a revision. That counts as a use. */
+  public @Nullable PropertyIndex find(IndexDefinition definition, long revision) {
+    List<PropertyIndex> indexes = of(definition.label());
     for (int i = 0; i < indexes.size(); i++) {
-      if (indexes.get(i).property.equals(property) && indexes.get(i).isForRanges == isForRanges) {
-        return indexes.get(i);
+      PropertyIndex index = indexes.get(i);
+      if (index.definition.equals(definition) && index.answersAt(revision) && index.use()) {
+        return index;
       }
     }
     return null;
   }
 
-  public PropertyIndex findOrStart(Name label, Name property, boolean isForRanges) {
-    PropertyIndex index = find(label, property, isForRanges);
-    if (index == null) {
-
-      index = new PropertyIndex(store, count(), label, property, isForRanges);
-      byLabel.put(label, Stream.concat(of(label).stream(), Stream.of(index)).toList());
-      byNumber.add(index);
-    }
+  /** An index of values that commits' own queries use. It is never dropped or refused. */
+  public PropertyIndex keep(Name label, Name property) {
+    var definition = IndexDefinition.ofValues(label, property);
+    PropertyIndex index = current(definition);
+    index = index == null ? start(definition, new Filing.ByHash()) : index;
+    index.isKept = true;
     return index;
   }
 
-  /** Notes that the properties in {@code mask} of a vertex have changed. */
+  /** For any thread: how an index files or is to file. A new box index takes a sample for that. */
+  public Filing filingOf(IndexDefinition definition) {
+    PropertyIndex index = current(definition);
+    if (index != null) {
+      return index.filing;
+    }
+    if (definition.isOfBoxes()) {
+      return new ZOrder(definition, store.history.pinNewest());
+    }
+    return definition.isOfValues() ? new Filing.ByHash() : new Filing.InOrder();
+  }
+
+  /** For any thread, as {@link StoreSnapshot#missIndex}. */
+  public void miss(IndexDefinition definition, boolean willRecur) {
+    if (hasNamesOf(definition)) {
+      if (missed.size() >= MAX_COUNT) {
+        missed.clear();
+      }
+      missed.merge(definition, willRecur, (_, _) -> true);
+    }
+  }
+
+  /**
+   * The index to build, or null if the graph lacks one of its names.
+   *
+   * @throws AbreastException {@code too_expensive} if all places are taken by indexes in use
+   */
+  public @Nullable PropertyIndex findOrStart(IndexDefinition definition, Filing filing) {
+    PropertyIndex index = current(definition);
+    if (index != null || !hasNamesOf(definition)) {
+      return index;
+    }
+    if (count() >= MAX_COUNT
+        && all.stream()
+            .sorted(Comparator.comparingLong(each -> each.usedMillis))
+            .noneMatch(each -> dropIfIdle(each, UNWANTED_MILLIS))) {
+      throw new AbreastException(
+          ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
+    }
+    return start(definition, filing);
+  }
+
+  /** Drops the indexes that are idle, and returns those that should be built. */
+  public List<IndexDefinition> tidy(long millis) {
+    nowMillis = millis;
+    List<IndexDefinition> due = new ArrayList<>(missed.keySet());
+    due.removeIf(definition -> !missed.remove(definition, true));
+    for (PropertyIndex index : List.copyOf(all)) {
+      IndexDefinition definition = index.definition;
+      boolean isUsed =
+          !dropIfIdle(index, index.isWorn ? UNWANTED_MILLIS : IDLE_MILLIS)
+              && index.usedMillis == millis;
+      if (isUsed
+          && !index.isWorn
+          && index.filing instanceof ZOrder squares
+          && index.movesSinceCheck * MOVES_A_CHECK > newest.estimateVertices(definition.label())) {
+        index.movesSinceCheck = 0;
+        index.isWorn = squares.isWorn(store.history.pinNewest());
+        due.addAll(index.isWorn ? List.of(definition) : List.of());
+      }
+    }
+    return due;
+  }
+
+  /** Any thread may ask, and may get an answer that is out of date. */
+  public boolean hasPagesToFree() {
+    return !unfreed.isEmpty();
+  }
+
+  /** Frees some pages of dropped indexes. */
+  public void freeSlice() {
+    Page page = new Page();
+    cells.keepHistory(false);
+    for (int budget = PAGES_FREED_IN_SLICE; budget > 0 && !unfreed.isEmpty(); budget--) {
+      int cell = unfreed.popInt();
+      page.read(cells, cell, Cells.NEWEST);
+      for (int i = 0; page.isInner() && i < page.count(); i++) {
+        unfreed.add(page.child(i));
+      }
+      cells.free(cell);
+    }
+    cells.endStep(true);
+    cells.keepHistory(true);
+  }
+
+  /**
+   * Notes that the aspects in {@code mask} of a vertex are about to change. The two sets of
+   * properties need hold only those that do.
+   */
   public void changed(Name label, int vertex, long mask, Properties before, Properties after) {
     List<PropertyIndex> indexes = of(label);
     for (int i = 0; i < indexes.size(); i++) {
       PropertyIndex index = indexes.get(i);
-      Names.Entry property = store.propertyNames.find(index.property);
-      if (property != null && (mask & property.bit) != 0) {
-        Object from = before.get(property.number);
-        Object to = after.get(property.number);
-        if (!Objects.equals(from, to)) {
-          moves.append(Node.key(index.number, vertex));
-          moves.append(index.mark(from));
-          moves.append(index.mark(to));
-        }
+      List<Field> fields = index.definition.fields();
+      Names.Entry first = nameOf(fields.getFirst());
+      Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
+      boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0 && index.filing instanceof Filing.InOrder;
+      if (comesOrGoes || ((bitOf(first) | bitOf(second)) & mask) != 0) {
+        boolean had =
+            index.filing.file(
+                oldValue(first, vertex, before, after),
+                oldValue(second, vertex, before, after),
+                vertex,
+                from);
+        moves.append(Node.key(index.position, vertex));
+        moves.append((had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0) | from.key.length);
+        moves.append(from.key.data, 0, from.key.length);
       }
     }
   }
@@ -82,15 +216,86 @@ public final class Indexes {
     if (stepStart == moves.head()) {
       return;
     }
-    for (long at = stepStart; kept && at < moves.head(); at += MOVE_BYTES) {
-      PropertyIndex index = byNumber.get(Node.high(moves.get(at)));
-      int vertex = (int) moves.get(at);
-      long from = moves.get(at + FROM_AT);
-      long to = moves.get(at + TO_AT);
-      index.move(vertex, from, to);
+    for (long at = stepStart; kept && at < moves.head(); ) {
+      long subject = moves.get(at);
+      long details = moves.get(at + Long.BYTES);
+      at += 2 * Long.BYTES;
+      moves.read(at, (int) details, from.key.clear());
+      at += PagedLog.padded((int) details);
+      from.vertex = (int) subject;
+      move(all.get(Node.high(subject)), from.vertex, details);
     }
     stepStart = moves.head();
     moves.dropBefore(stepStart);
+  }
+
+  /** Files a vertex as the step has left it, and takes out an entry that it had on the way. */
+  private void move(PropertyIndex index, int vertex, long details) {
+    boolean had = (details & HAD_ENTRY) != 0;
+    boolean comesOrGoes = (details & COMES_OR_GOES) != 0;
+    boolean has = index.file(newest, vertex, to);
+    if (comesOrGoes && index.definition.fields().getFirst().property() == null) {
+      from.set(to);
+    }
+    has = has && (!(index.filing instanceof Filing.InOrder) || newest.hasVertex(vertex));
+    if (comesOrGoes || had != has || (has && from.compareTo(to) != 0)) {
+      index.move(vertex, had ? from : null, has ? to : null);
+    }
+  }
+
+  private @Nullable PropertyIndex current(IndexDefinition definition) {
+    return of(definition.label()).stream()
+        .filter(index -> index.definition.equals(definition) && !index.isWorn && index.use())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasNamesOf(IndexDefinition definition) {
+    return store.labels.find(definition.label()) != null
+        && definition.fields().stream()
+            .allMatch(field -> field.property() == null || nameOf(field) != null);
+  }
+
+  private PropertyIndex start(IndexDefinition definition, Filing filing) {
+    var index = new PropertyIndex(store, definition, filing, cells, editor);
+    Name label = definition.label();
+    byLabel.put(label, Stream.concat(Stream.of(index), of(label).stream()).toList());
+    index.position = all.size();
+    all.add(index);
+    return index;
+  }
+
+  private boolean dropIfIdle(PropertyIndex index, long idleMillis) {
+    if (!index.dropIfIdle(nowMillis, idleMillis)) {
+      return false;
+    }
+    Name label = index.definition.label();
+    List<PropertyIndex> rest = of(label).stream().filter(each -> !each.equals(index)).toList();
+    byLabel.compute(label, (_, _) -> rest.isEmpty() ? null : rest);
+    all.getLast().position = index.position;
+    all.set(index.position, all.getLast());
+    all.removeLast();
+    unfreed.add(index.root);
+    return true;
+  }
+
+  private Names.@Nullable Entry nameOf(Field field) {
+    return field.property() == null ? null : store.propertyNames.find(field.property());
+  }
+
+  private static long bitOf(Names.@Nullable Entry property) {
+    return property == null ? 0 : property.bit;
+  }
+
+  private @Nullable Object oldValue(
+      Names.@Nullable Entry property, int vertex, Properties before, Properties after) {
+    if (property == null) {
+      return null;
+    }
+    Object old = before.get(property.number);
+    return old != null || after.get(property.number) != null
+        ? old
+        : newest.vertexProperty(vertex, property.name);
   }
 
   private List<PropertyIndex> of(Name label) {

@@ -1,54 +1,65 @@
 package dev.abreast.graph.index;
 
-import dev.abreast.graph.Keys;
-import dev.abreast.graph.Name;
-import dev.abreast.graph.Ranges;
-import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.IndexDefinition.Field;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.Node;
-import dev.abreast.graph.tree.TreeEditor;
-import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the vertices of one label by the value of one property: a B-tree whose keys are a hash of
- * the value, or for ranges its {@linkplain Ranges place}, and the vertex. It belongs to this node
- * alone, and no checkpoint holds it.
+ * Finds the vertices of one label by one or two of their values: a B-tree of {@link Entry}s, with
+ * keys that its {@link Filing} makes. It belongs to this node alone, and no checkpoint holds it.
  *
- * <p>Commits keep it up to date from the start, while slices of a scan add the vertices that were
- * there before. Nobody reads it until the scan ends, so until then it keeps no history.
+ * <p>Commits keep it up to date from the start, while a {@link Build} adds the vertices that were
+ * there before. Nobody reads it until that ends, so until then it keeps no history.
  */
 public final class PropertyIndex {
-  public static final int VERTICES_IN_SLICE = Scale.of(256, 3);
+  /** How many vertices the writer adds in one slice. */
+  public static final int VERTICES_IN_SLICE = Scale.of(2048, 3);
 
-  /** The {@link #mark} of a value that is not filed. No key of a vertex is this. */
-  private static final long UNFILED = Ranges.NOWHERE;
+  /** A reader moves it from idle to used, and the writer from used to idle to dropped. */
+  private enum Use {
+    USED,
+    IDLE,
+    DROPPED
+  }
 
-  final int number;
-  final Name label;
-  public final Name property;
-  final boolean isForRanges;
+  final IndexDefinition definition;
+  final Filing filing;
+  final int root;
+
+  // For the writer.
+  int position;
+  long usedMillis;
+  long movesSinceCheck;
+  boolean isKept;
+
+  /** Whether a fresh one is to take its place. */
+  volatile boolean isWorn;
 
   private final Store store;
   private final Cells cells;
-  private final TreeEditor tree;
-  private final int root;
-  private long nextToScan;
+  private final PageEditor editor;
+  private final AtomicReference<Use> use = new AtomicReference<>(Use.USED);
+  private volatile @Nullable Build build = new Build(this);
   private volatile long builtAtRevision = Long.MAX_VALUE;
 
-  PropertyIndex(Store store, int number, Name label, Name property, boolean isForRanges) {
-    this.number = number;
+  PropertyIndex(
+      Store store, IndexDefinition definition, Filing filing, Cells cells, PageEditor editor) {
     this.store = store;
-    this.label = label;
-    this.property = property;
-    this.isForRanges = isForRanges;
-    cells = store.newCells(Cells.INDEX);
+    this.definition = definition;
+    this.filing = filing;
+    this.cells = cells;
+    this.editor = editor;
     cells.keepHistory(false);
-    tree = new TreeEditor(cells);
-    root = tree.plant();
+    root = editor.plant();
+    endEdit();
   }
 
   public boolean answersAt(long revision) {
@@ -56,66 +67,93 @@ public final class PropertyIndex {
   }
 
   /**
-   * Scans some more, and returns whether the index is complete.
+   * For the writer, between two steps: reads and adds some more vertices, and returns whether the
+   * index is complete.
    *
    * @param revision the writer's newest, which it may not have published yet
    */
   public boolean buildSlice(long revision) {
-    StoreSnapshot newest = StoreSnapshot.ofWriter(store);
-    if (answersAt(revision)) {
+    Build own = build;
+    if (own != null) {
+      own.read(StoreSnapshot.ofWriter(store), VERTICES_IN_SLICE, true);
+    }
+    return addSlice(revision);
+  }
+
+  /** For any thread: gets more vertices ready, from a revision that is no older than the index. */
+  public void readSlice(StoreSnapshot graph) {
+    Build own = build;
+    if (own != null) {
+      own.read(graph, 2 * VERTICES_IN_SLICE, false);
+    }
+  }
+
+  /** As {@link #buildSlice}, but only with vertices that are ready. */
+  public boolean addSlice(long revision) {
+    Build own = build;
+    if (own == null) {
       return true;
     }
-    Names.Entry known = store.labels.find(label);
-    if (known != null) {
-      TreeWalk members = new TreeWalk();
-      members.open(store.parts, known.members, Cells.NEWEST, nextToScan, TreeWalk.END);
-      for (int budget = VERTICES_IN_SLICE; members.next(); budget--) {
-        if (budget == 0) {
-          nextToScan = members.key();
-          return false;
-        }
-        int vertex = Node.high(members.key());
-        move(vertex, UNFILED, mark(newest.vertexProperty(vertex, property)));
-      }
+    cells.keepHistory(false);
+    boolean isComplete = own.add(editor, VERTICES_IN_SLICE);
+    endEdit();
+    if (isComplete) {
+      build = null;
+      builtAtRevision = revision;
     }
-    cells.keepHistory(true);
-    builtAtRevision = revision;
-    return true;
+    return isComplete;
   }
 
-  /** Follows a change of a vertex's value from one {@link #mark} to another. */
-  void move(int vertex, long from, long to) {
-    int left = placeOf(from);
-    int entered = placeOf(to);
-    if (left != entered && left != Ranges.NOWHERE) {
-      tree.remove(root, Node.key(left, vertex));
+  /** Notes a use, unless it has been dropped. */
+  boolean use() {
+    return use.get() == Use.USED || use.compareAndExchange(Use.IDLE, Use.USED) != Use.DROPPED;
+  }
+
+  /** Drops it if nobody has used it for so long, and returns whether it did. */
+  boolean dropIfIdle(long nowMillis, long idleMillis) {
+    if (use.compareAndSet(Use.USED, Use.IDLE) || isKept) {
+      usedMillis = nowMillis;
+      return false;
     }
-    if (left != entered && entered != Ranges.NOWHERE) {
-      tree.add(root, Node.key(entered, vertex));
+    return nowMillis - usedMillis >= idleMillis && use.compareAndSet(Use.IDLE, Use.DROPPED);
+  }
+
+  /** The pages of a dropped index are reused, so a walk that was put aside for that long ends. */
+  void read(int cell, StoreSnapshot snapshot, Page out) {
+    out.read(cells, cell, snapshot.position);
+    if (!use()) {
+      throw new AbreastException(
+          ErrorCode.COMPACTED, "an index was dropped while it was being read");
     }
+  }
+
+  /** Fills in the entry of a vertex that exists, or returns false if it has none. */
+  boolean file(Snapshot graph, int vertex, Entry out) {
+    Field last = definition.fields().getLast();
+    Object second = definition.isOfBoxes() ? last.read(graph, vertex) : null;
+    return filing.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
+  }
+
+  /** Replaces the entry of a vertex. The old one need not be there. */
+  void move(int vertex, @Nullable Entry from, @Nullable Entry to) {
+    Build own = build;
+    if (own != null) {
+      own.moved.set(vertex);
+    }
+    cells.keepHistory(own == null);
+    if (from != null) {
+      editor.remove(root, from);
+    }
+    if (to != null) {
+      editor.add(root, to);
+    }
+    endEdit();
+    movesSinceCheck++;
+  }
+
+  private void endEdit() {
+    editor.flush();
     cells.endStep(true);
-  }
-
-  /** Points {@code walk} at keys whose low halves are the vertices filed in these places. */
-  public void open(TreeWalk walk, int first, int last, long position) {
-    walk.open(cells, root, position, Node.key(first, 0), Node.key(last, Integer.MAX_VALUE));
-  }
-
-  /** The high half of the key under which a value is filed, or {@link Ranges#NOWHERE}. */
-  public int place(@Nullable Object value) {
-    return placeOf(mark(value));
-  }
-
-  /** All that the index needs to know of a value: its key, or for ranges its place. */
-  long mark(@Nullable Object value) {
-    return isForRanges || value == null
-        ? Ranges.place(value)
-        : Keys.indexValue(label, property, value);
-  }
-
-  private static int placeOf(long mark) {
-    return mark == UNFILED
-        ? Ranges.NOWHERE
-        : (int) (mark ^ (mark >>> Integer.SIZE)) & Integer.MAX_VALUE;
+    cells.keepHistory(true);
   }
 }

@@ -1,4 +1,4 @@
-/** The property indexes that each node builds for its own queries. */
+/** The property indexes that each node builds for its own queries, and drops when they are idle. */
 @NullMarked
 package dev.abreast.graph.index;
 

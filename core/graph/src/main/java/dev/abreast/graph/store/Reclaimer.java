@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Gets back the memory that deletes and growing records leave behind, in slices between blocks. It
- * frees deleted entities, moves values out of sparse pages, and returns free pages to the system.
- * Nothing that can be read changes, so each node does it when it likes.
+ * frees deleted entities and dropped indexes, moves values out of sparse pages, and returns free
+ * pages to the system. Nothing that can be read changes, so each node does it when it likes.
  */
 public final class Reclaimer {
   /** A slice does about as much work as copying this many bytes. */
@@ -41,13 +41,20 @@ public final class Reclaimer {
 
   /** Any thread may ask, and may get an answer that is out of date. */
   public boolean isDue() {
-    return hasDeletions() || allocator.isFragmented() || store.memory.hasExcessPages();
+    return hasDeletions()
+        || store.indexes.hasPagesToFree()
+        || allocator.isFragmented()
+        || store.memory.hasExcessPages();
   }
 
   /** For the writer: does a slice of the work, and returns whether there may be more. */
   public boolean runSlice() {
     if (hasDeletions()) {
       store.releaseDeleted();
+      return true;
+    }
+    if (store.indexes.hasPagesToFree()) {
+      store.indexes.freeSlice();
       return true;
     }
     if (table == NO_PASS && allocator.isFragmented()) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Interval;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
@@ -22,8 +24,10 @@ import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import java.util.List;
@@ -306,36 +310,50 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
-  public boolean hasIndex(Name label, Name property) {
-    return index(label, property, false) != null;
+  public boolean hasIndex(IndexDefinition index) {
+    return store.indexes.find(index, revision) != null || hasNoValues(index);
   }
 
   @Override
-  public Cursor verticesWith(Name label, Name property, Object value, Cursor cursor) {
-    PropertyIndex index = requiredIndex(label, property, false);
-    return cursor.openIndex(this, index, index.place(value), index.place(value), value);
+  public void missIndex(IndexDefinition index, boolean willRecur) {
+    store.indexes.miss(index, willRecur);
   }
 
   @Override
-  public boolean hasRangeIndex(Name label, Name property) {
-    return index(label, property, true) != null;
+  public Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor) {
+    if (hasNoValues(index)) {
+      return cursor.openNothing();
+    }
+    cursor
+        .openIndex(this, index.fields().getFirst().property(), value)
+        .openValue(required(index), value);
+    return cursor;
   }
 
   @Override
-  public Cursor verticesWithin(Name label, Name property, int first, int last, Cursor cursor) {
-    return cursor.openIndex(this, requiredIndex(label, property, true), first, last, null);
+  public Cursor verticesWithin(
+      IndexDefinition index, Interval interval, boolean descends, Cursor cursor) {
+    cursor.openIndex(this, null, null).openInterval(required(index), interval, descends);
+    return cursor;
   }
 
-  private @Nullable PropertyIndex index(Name label, Name property, boolean isForRanges) {
-    PropertyIndex index = store.indexes.find(label, property, isForRanges);
-    return index != null && index.answersAt(revision) ? index : null;
+  @Override
+  public Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor) {
+    cursor.openIndex(this, null, null).openBoxes(required(index), boxes);
+    return cursor;
   }
 
-  private PropertyIndex requiredIndex(Name label, Name property, boolean isForRanges) {
-    PropertyIndex index = index(label, property, isForRanges);
+  /** It takes no index to find nothing under a name that the graph lacks. */
+  private boolean hasNoValues(IndexDefinition index) {
+    Name property = index.fields().getFirst().property();
+    return index.isOfValues() && property != null && find(store.propertyNames, property) == null;
+  }
+
+  private PropertyIndex required(IndexDefinition definition) {
+    PropertyIndex index = store.indexes.find(definition, revision);
     if (index == null) {
-      throw new IllegalStateException(
-          "revision " + revision + " has no index on " + label + "." + property);
+      throw new AbreastException(
+          ErrorCode.COMPACTED, "revision " + revision + " has no " + definition);
     }
     return index;
   }

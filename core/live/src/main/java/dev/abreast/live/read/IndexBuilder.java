@@ -1,5 +1,6 @@
 package dev.abreast.live.read;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.model.AbreastException;
@@ -37,6 +38,13 @@ public final class IndexBuilder {
       rest.run();
     } else {
       add(index, rest);
+    }
+  }
+
+  /** Drops the indexes that nothing uses, and starts those that are missed or worn. */
+  public void tidy(long nowMillis) {
+    for (IndexDefinition due : context.graph.tidyIndexes(nowMillis)) {
+      add(new WantedIndex(due), () -> {});
     }
   }
 

@@ -48,6 +48,7 @@ final class Housekeeper {
     call.step(() -> context.planner.tidy(newest, nowMillis));
     if (reviews) {
       context.watches.interest.narrow();
+      call.step(() -> indexes.tidy(nowMillis));
       call.step(() -> review(newest, call));
     }
     running.set(false);

@@ -66,13 +66,17 @@ final class Column {
       bits.set(0, edges);
       bits.andNot(present);
     }
-    for (int i = 0; i < values.length && measure.isOdd(values[i]); i++) {
-      bits.set(positions[i]);
-    }
+    addOdd(bits);
     for (int i = start(span.low()), end = end(span.high()); i < end; i++) {
       bits.set(positions[i]);
     }
     return bits;
+  }
+
+  void addOdd(BitSet bits) {
+    for (int i = 0; i < values.length && measure.isOdd(values[i]); i++) {
+      bits.set(positions[i]);
+    }
   }
 
   private int start(long low) {

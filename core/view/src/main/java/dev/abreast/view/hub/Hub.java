@@ -92,6 +92,13 @@ final class Hub {
     list();
     return switch (region) {
       case Region.Span span -> column(span.measure()).within(span, edges.size());
+      case Region.Area(var x, var y) -> {
+        BitSet bits = within(x);
+        bits.and(within(y));
+        column(x.measure()).addOdd(bits);
+        column(y.measure()).addOdd(bits);
+        yield bits;
+      }
       case Region.All(var parts) -> withinAll(parts);
       case Region.Any(var parts) -> {
         BitSet bits = new BitSet();
@@ -130,6 +137,7 @@ final class Hub {
   private long cost(Region region) {
     return switch (region) {
       case Region.All(var parts) -> parts.stream().mapToLong(this::cost).min().orElse(0);
+      case Region.Area(var x, var y) -> cost(x) + cost(y);
       case Region.Any(var parts) -> parts.stream().mapToLong(this::cost).sum();
       case Region.Span span -> {
         Column column = columns.get(span.measure());

@@ -2,6 +2,7 @@ package dev.abreast.view.hub;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Axis;
 import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
@@ -118,7 +119,7 @@ public final class Hubs {
       BitSet positions = hub.within(ask.region);
       Column order =
           ask.order != null && positions.cardinality() > (long) ORDER_SHARE * ask.wanted
-              ? hub.column(new Measure(ask.order, Measure.Kind.RANK))
+              ? hub.column(new Measure(ask.order, Axis.RANK))
               : null;
       long mask = loads.stream().mapToLong(load -> load.mask(graph)).reduce(0, (a, b) -> a | b);
       LongOpenHashSet changed = changesOf(key, hub, graph, mask | Keys.EXISTENCE);
@@ -289,6 +290,8 @@ public final class Hubs {
   private static void collectLoads(Region region, List<Load> loads) {
     switch (region) {
       case Region.Span span -> loads.add(span.measure().load());
+      case Region.Area(var x, var y) ->
+          loads.addAll(List.of(x.measure().load(), y.measure().load()));
       case Region.All(var parts) -> parts.forEach(part -> collectLoads(part, loads));
       case Region.Any(var parts) -> parts.forEach(part -> collectLoads(part, loads));
     }

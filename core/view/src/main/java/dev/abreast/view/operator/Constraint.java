@@ -2,7 +2,10 @@ package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Axis;
+import dev.abreast.graph.Interval;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.TextRanks;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.watch.Load;
@@ -23,12 +26,16 @@ public sealed interface Constraint {
    */
   record Compare(Load load, BinaryOperator operator, Code value) implements Constraint {
     private static final int MOST_VALUES = 256;
-    private static final String LAST_STRING = String.valueOf(Character.MAX_VALUE);
 
     /** Whether its span says all that there is to say of values that are strictly inside. */
     boolean isOrder() {
       return operator.compareTo(BinaryOperator.LESS) >= 0
           && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
+    }
+
+    /** For an order: whether the load is to be below the value. */
+    boolean isUpper() {
+      return operator.compareTo(BinaryOperator.LESS_OR_EQUAL) <= 0;
     }
 
     @Override
@@ -41,7 +48,7 @@ public sealed interface Constraint {
       try {
         given = value.scalar().eval(frame);
       } catch (QueryError _) {
-        return isOrder() ? ranks(Long.MIN_VALUE, Ranks.NULL, 0) : Region.All.EVERYWHERE;
+        return isOrder() ? ranks(Interval.ALL, 0) : Region.All.EVERYWHERE;
       }
       if (given == null) {
         return Region.Any.NOWHERE;
@@ -55,9 +62,9 @@ public sealed interface Constraint {
         case STARTS_WITH ->
             given instanceof String prefix
                 ? new Region.Span(
-                    new Measure(load, Measure.Kind.RANK),
-                    Ranks.of(prefix),
-                    Ranks.of(prefix + LAST_STRING),
+                    new Measure(load, Axis.RANK),
+                    new Interval(
+                        Ranks.of(prefix), TextRanks.lastWithPrefix(prefix), prefix, prefix),
                     Region.Width.SOME_VALUES,
                     0)
                 : Region.Any.NOWHERE;
@@ -66,7 +73,7 @@ public sealed interface Constraint {
     }
 
     private Region equalTo(Object given) {
-      var measure = new Measure(load, Measure.Kind.HASH);
+      var measure = new Measure(load, Axis.HASH);
       Region.Width width = given instanceof Boolean ? Region.Width.FLAG : Region.Width.ONE_VALUE;
       return new Region.Span(measure, measure.of(given), measure.of(given), width, 0);
     }
@@ -76,14 +83,38 @@ public sealed interface Constraint {
       boolean isNumber = given instanceof Number number && !Double.isNaN(number.doubleValue());
       long least = isNumber ? Ranks.of(Double.NEGATIVE_INFINITY) : Long.MIN_VALUE;
       long most = isNumber ? Ranks.of(Double.POSITIVE_INFINITY) : Ranks.NULL - 1;
-      boolean isUpper = operator.compareTo(BinaryOperator.LESS_OR_EQUAL) <= 0;
       long rank = Ranks.of(given);
-      return ranks(isUpper ? least : rank, isUpper ? rank : most, isNumber ? quiet : 0);
+      String text = given instanceof String string ? string : null;
+      // The zero keeps out nearly all the longer strings that start with the bound.
+      Interval interval =
+          isUpper()
+              ? new Interval(least, rank, null, text == null ? null : text + '\0')
+              : new Interval(rank, most, text, null);
+      return ranks(interval, isNumber ? quiet : 0);
     }
 
-    private Region ranks(long low, long high, long quiet) {
+    private Region ranks(Interval interval, long quiet) {
       return new Region.Span(
-          new Measure(load, Measure.Kind.RANK), low, high, Region.Width.BEYOND_A_BOUND, quiet);
+          new Measure(load, Axis.RANK), interval, Region.Width.BEYOND_A_BOUND, quiet);
+    }
+  }
+
+  /**
+   * A condition on a position, and on two values that don't depend on the element.
+   *
+   * @param isCircle whether they are a centre and a radius, rather than two corners
+   */
+  record Placed(Position position, boolean isCircle, Code first, Code second)
+      implements Constraint {
+    @Override
+    public Region region(Frame frame) {
+      try {
+        Object one = first.scalar().eval(frame);
+        Object other = second.scalar().eval(frame);
+        return isCircle ? position.around(one, other) : position.within(one, other);
+      } catch (QueryError _) {
+        return Region.All.EVERYWHERE;
+      }
     }
   }
 
@@ -91,7 +122,7 @@ public sealed interface Constraint {
   record Present(Load load) implements Constraint {
     @Override
     public Region region(Frame frame) {
-      var measure = new Measure(load, Measure.Kind.RANK);
+      var measure = new Measure(load, Axis.RANK);
       return new Region.Span(measure, Long.MIN_VALUE, Ranks.NULL - 1, Region.Width.FLAG, 0);
     }
   }

@@ -1,5 +1,7 @@
 package dev.abreast.view.operator;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far one view's {@link Screen} lets rows through. The bound is set each time that the view
  * starts over, and stays. The view starts over when too few rows are left within it, or when so
@@ -22,6 +24,7 @@ final class Cutoff {
   /** How many rows the lookup has let through and not taken back. */
   long admitted;
 
+  private @Nullable String origin;
   private double yield;
   private long mostAdmitted = Long.MAX_VALUE;
 
@@ -30,7 +33,24 @@ final class Cutoff {
     this.yield = screen.yield;
   }
 
-  void reset() {
+  /**
+   * Has strings ranked {@linkplain dev.abreast.model.TextRanks#around around} the first that is
+   * offered, which tells apart those with a long start in common. No string may have been ranked
+   * since the view started over.
+   */
+  void offerOrigin(Run run, String text) {
+    origin = origin == null ? text : origin;
+    begin(run);
+  }
+
+  /** Gets a frame ready for the screen. */
+  void begin(Run run) {
+    run.set(screen.origin, origin);
+  }
+
+  void reset(Run run) {
+    origin = null;
+    begin(run);
     bound = Screen.NO_BOUND;
     admitted = 0;
     mostAdmitted = Long.MAX_VALUE;

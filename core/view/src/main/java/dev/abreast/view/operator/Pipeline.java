@@ -72,6 +72,9 @@ public final class Pipeline {
     work = work();
     Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
     run = next;
+    if (cutoff != null) {
+      cutoff.begin(next);
+    }
     mayHaveChanged = false;
     next.mustStartOver =
         !exact
@@ -259,7 +262,7 @@ public final class Pipeline {
     current.mustStartOver = false;
     current.fromScratch = true;
     if (cutoff != null) {
-      cutoff.reset();
+      cutoff.reset(current);
     }
     Arrays.fill(current.tasks, null);
     Operator[] fresh = new Operator[plan.stateful.length];

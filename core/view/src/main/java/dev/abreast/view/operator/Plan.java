@@ -3,7 +3,6 @@ package dev.abreast.view.operator;
 import dev.abreast.view.WantedIndex;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a query, ready to run. It is immutable, and any number of views share it. */
@@ -19,7 +18,7 @@ public final class Plan {
   final @Nullable Screen screen;
   final @Nullable PartStep part;
 
-  /** How many slots a frame has. */
+  /** How many slots a frame has. The last is the screen's. */
   final int width;
 
   private final List<WantedIndex> indexes;
@@ -33,34 +32,35 @@ public final class Plan {
    * @param chars the length of the steps as text, which stands for the size of their expressions
    * @param slopes what is known of the values in some slots
    */
-  public Plan(List<Step> steps, int width, int chars, Map<Integer, List<Slope>> slopes) {
+  public Plan(List<Step> steps, int width, int chars, Map<Integer, List<SortKey>> slopes) {
     steps.reversed().forEach(Step::prepare);
     this.screen = screenOf(steps, slopes);
     if (screen != null) {
       screen.lookup.screen = screen;
+      screen.origin = width;
     }
     for (Step step : steps) {
       if (step instanceof LookupStep lookup) {
-        lookup.finish(width);
+        lookup.finish(width + 1);
       }
     }
     this.part = (PartStep) steps.stream().filter(PartStep.class::isInstance).findAny().orElse(null);
     this.start = steps.getFirst();
     this.last = (SortStep) steps.getLast();
-    this.width = width;
+    this.width = width + 1;
     this.stateful =
         steps.stream().filter(StatefulStep.class::isInstance).toArray(StatefulStep[]::new);
     for (int i = 0; i < stateful.length; i++) {
       stateful[i].stateIndex = i;
     }
-    this.indexes = steps.stream().map(Step::index).filter(Objects::nonNull).distinct().toList();
+    this.indexes = steps.stream().flatMap(step -> step.indexes().stream()).distinct().toList();
     this.bytes =
         steps.size() * (BYTES_A_STEP + (long) BYTES_A_STEP_AND_SLOT * width)
             + (long) BYTES_A_CHAR * chars;
   }
 
   /** That of the first lookup which can have one, since a row is best dropped early. */
-  private static @Nullable Screen screenOf(List<Step> steps, Map<Integer, List<Slope>> slopes) {
+  private static @Nullable Screen screenOf(List<Step> steps, Map<Integer, List<SortKey>> slopes) {
     for (int i = 0, tried = 0; i < steps.size() && tried < SCREENS_TRIED; i++) {
       if (steps.get(i) instanceof LookupStep lookup && lookup.isOnSpine && !lookup.isBlind()) {
         tried++;

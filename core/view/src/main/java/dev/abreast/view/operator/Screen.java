@@ -1,7 +1,10 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Axis;
+import dev.abreast.graph.Interval;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.TextRanks;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
@@ -58,9 +61,12 @@ final class Screen {
   /** The load that the key is, or follows, unless an element might fail in some other way. */
   private final @Nullable Load load;
 
-  private final @Nullable Slope slope;
+  final @Nullable SortKey sortKey;
 
-  private Screen(LookupStep lookup, SortStep sort, List<Assignment> known, List<Slope> slopes) {
+  /** The slot that holds the {@linkplain Cutoff#offerOrigin view's origin}. The plan sets it. */
+  int origin;
+
+  private Screen(LookupStep lookup, SortStep sort, List<Assignment> known, List<SortKey> slopes) {
     this.lookup = lookup;
     this.sort = sort;
     key = sort.layout[0];
@@ -91,8 +97,13 @@ final class Screen {
       }
     }
     ofRow = fixed.toArray(Assignment[]::new);
-    load = onlyKeyFails ? lookup.offers.load(key) : null;
-    slope =
+    Load own = onlyKeyFails ? lookup.offers.load(key) : null;
+    boolean scans = lookup instanceof SeekStep && !lookup.watchesFound();
+    load =
+        own != null && (own.canChange() || (scans && own.kind() == Load.Kind.VERTEX_ID))
+            ? own
+            : null;
+    sortKey =
         onlyKeyFails
             ? slopes.stream().filter(s -> s.step().equals(lookup)).findAny().orElse(null)
             : null;
@@ -104,7 +115,7 @@ final class Screen {
    * @param later the prepared steps after it, in order
    */
   static @Nullable Screen of(
-      LookupStep lookup, List<Step> later, Map<Integer, List<Slope>> slopes) {
+      LookupStep lookup, List<Step> later, Map<Integer, List<SortKey>> slopes) {
     BitSet available = (BitSet) lookup.liveOut.clone();
     BitSet branching = assignedTwice(later);
     List<Assignment> known = new ArrayList<>();
@@ -151,7 +162,20 @@ final class Screen {
 
   /** The load whose ranks are the elements' own, so that they can be taken best first. */
   @Nullable Load order(Frame frame) {
-    return load != null && load.canChange() && succeeds(ofRow, frame) ? load : null;
+    return canRank(frame) ? load : null;
+  }
+
+  /** Whether the frame's row is free of errors that would make every element count. */
+  boolean canRank(Frame frame) {
+    return succeeds(ofRow, frame);
+  }
+
+  /** The fields of an index from which the best elements could be taken first, if any. */
+  List<Measure> measures() {
+    if (sortKey instanceof Nearness(_, Position position, _) && !descends) {
+      return List.of(position.x(), position.y());
+    }
+    return load == null ? List.of() : List.of(new Measure(load, Axis.RANK));
   }
 
   boolean descends() {
@@ -160,11 +184,15 @@ final class Screen {
 
   /** Where the frame's row would come in the ranking, as far as its first key tells. */
   long rank(Frame frame) {
-    return succeeds(foreseen, frame) ? rankOf(frame.get(key)) : ALWAYS;
+    return succeeds(foreseen, frame) ? rankOf(frame, frame.get(key)) : ALWAYS;
   }
 
-  long rankOf(@Nullable Object firstKey) {
-    return descends ? ~Ranks.of(firstKey) : Ranks.of(firstKey);
+  long rankOf(Frame frame, @Nullable Object firstKey) {
+    long rank =
+        firstKey instanceof String text && frame.get(origin) instanceof String near
+            ? TextRanks.around(near, text)
+            : Ranks.of(firstKey);
+    return descends ? ~rank : rank;
   }
 
   /** Where the elements lie that may be within a bound, for the frame's row. */
@@ -173,21 +201,28 @@ final class Screen {
     if (!succeeds(ofRow, frame)) {
       return Region.All.EVERYWHERE;
     }
-    if (load != null && load.canChange()) {
+    if (load != null) {
       return new Region.Span(
-          new Measure(load, Measure.Kind.RANK),
-          descends ? limit : Long.MIN_VALUE,
-          descends ? Ranks.NULL : limit,
-          Region.Width.ONE_VALUE,
-          0);
+          new Measure(load, Axis.RANK), within(frame, limit), Region.Width.ONE_VALUE, 0);
     }
     try {
-      return slope == null
+      return sortKey == null
           ? Region.All.EVERYWHERE
-          : slope.region(frame, Ranks.numberAt(limit), !descends);
+          : sortKey.region(frame, Ranks.numberAt(limit), !descends);
     } catch (QueryError _) {
       return Region.All.EVERYWHERE;
     }
+  }
+
+  /** The values that rank no later than a limit, which for a string may be around the origin. */
+  private Interval within(Frame frame, long limit) {
+    if (frame.get(origin) instanceof String near && Ranks.isOfString(limit)) {
+      String text = TextRanks.startOf(near, limit);
+      return descends
+          ? new Interval(Ranks.of(text), Ranks.NULL, text, null)
+          : new Interval(Long.MIN_VALUE, TextRanks.lastWithPrefix(text), null, text);
+    }
+    return descends ? new Interval(limit, Ranks.NULL) : new Interval(Long.MIN_VALUE, limit);
   }
 
   private static boolean succeeds(Assignment[] assignments, Frame frame) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.WantedIndex;
 import dev.abreast.view.operator.SeekStep.Mode;
 import dev.abreast.view.watch.Load;
 import java.util.List;
@@ -64,30 +63,26 @@ final class Seek extends Lookup {
   @Override
   boolean open(Run run, Walk walk, Object source, @Nullable Shortlist best) {
     Snapshot graph = run.graph();
-    WantedIndex index = step.index();
+
     if (step.mode == Mode.VISIT || (step.mode == Mode.ID && !source.equals(SeekStep.EVERY))) {
       return true;
     }
-    if (index != null && index.isIn(graph)) {
-      if (step.mode == Mode.SCAN
-          ? step.openRange(run, walk.cursor)
-          : openValue(source, walk, graph)) {
-        return true;
-      }
+    if (step.mode == Mode.PROPERTY
+        && !source.equals(SeekStep.EVERY)
+        && IndexSearch.has(run, step.indexOfValues())) {
+      graph.verticesWith(step.indexOfValues(), source, walk.cursor);
+      return true;
+    }
+    if (!step.choice().equals(IndexChoice.NONE)
+        && new IndexSearch(run, walk, step, best == null ? bound() : best.bound())
+            .open(step.choice(), best)) {
+      return true;
     }
     walk.scans = true;
     graph.vertices(step.label, walk.cursor);
     if (step.prefetches() || step.mode == Mode.PROPERTY) {
       walk.cursor.prefetchVertices();
     }
-    return true;
-  }
-
-  private boolean openValue(Object source, Walk walk, Snapshot graph) {
-    if (source.equals(SeekStep.EVERY)) {
-      return false;
-    }
-    graph.verticesWith(label(), property(), source, walk.cursor);
     return true;
   }
 
@@ -121,7 +116,7 @@ final class Seek extends Lookup {
 
   @Override
   boolean canCount() {
-    return step.mode == Mode.SCAN && step.index() == null;
+    return step.mode == Mode.SCAN;
   }
 
   @Override

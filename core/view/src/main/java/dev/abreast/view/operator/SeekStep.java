@@ -6,18 +6,15 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.graph.Cursor;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.Ranges;
 import dev.abreast.model.CompoundType;
 import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
-import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -47,16 +44,20 @@ public final class SeekStep extends LookupStep {
   final Mode mode;
   final @Nullable Name property;
 
-  /** For a scan of the part of a label whose property is within bounds. */
-  private List<Code> lower = List.of();
+  /** Chosen when first needed, once the step is planned. A race costs only choosing again. */
+  private @Nullable IndexChoice choice;
 
-  private List<Code> upper = List.of();
+  private final @Nullable IndexDefinition ofValues;
   private boolean keepsUnmatched;
 
   private SeekStep(Code source, Mode mode, @Nullable Name label, @Nullable Name property) {
     super(source, label);
     this.mode = mode;
     this.property = property;
+    ofValues =
+        mode == Mode.PROPERTY && label != null && property != null
+            ? IndexDefinition.ofValues(label, property)
+            : null;
   }
 
   public static SeekStep scan(@Nullable Name label) {
@@ -92,47 +93,6 @@ public final class SeekStep extends LookupStep {
         Code.over(source, value), byId ? Mode.ID : Mode.PROPERTY, label, Name.of(property));
   }
 
-  /**
-   * Finds the vertices whose property may be within some bounds, which are not tracked. The
-   * conditions themselves must still be tested.
-   */
-  public static SeekStep within(Name label, String property, List<Code> lower, List<Code> upper) {
-    SeekStep step = new SeekStep(Code.pure(_ -> EVERY), Mode.SCAN, label, Name.of(property));
-    step.lower = lower;
-    step.upper = upper;
-    return step;
-  }
-
-  /** Points a cursor at the range of the frame's row, unless no bound rules anything out. */
-  boolean openRange(Run run, Cursor cursor) {
-    int first = lower.stream().mapToInt(bound -> place(bound, run)).max().orElse(Ranges.NOWHERE);
-    int last =
-        upper.stream()
-            .mapToInt(bound -> place(bound, run))
-            .filter(place -> place != Ranges.NOWHERE)
-            .min()
-            .orElse(Ranges.NOWHERE);
-    if (first == Ranges.NOWHERE && last == Ranges.NOWHERE) {
-      return false;
-    }
-    int end = last == Ranges.NOWHERE ? Ranges.LAST : last;
-    run.graph()
-        .verticesWithin(
-            requireNonNull(label),
-            requireNonNull(property),
-            Math.clamp(first, 0, end),
-            end,
-            cursor);
-    return true;
-  }
-
-  @Override
-  BitSet require(BitSet later) {
-    BitSet input = super.require(later);
-    Stream.concat(lower.stream(), upper.stream()).forEach(bound -> input.or(bound.reads()));
-    return input;
-  }
-
   @Override
   boolean watchesFound() {
     return mode == Mode.ID || mode == Mode.VISIT;
@@ -151,15 +111,6 @@ public final class SeekStep extends LookupStep {
   @Override
   List<Relay> relays() {
     return List.of(new Relay.ByValue(requireNonNull(label), requireNonNull(property)));
-  }
-
-  /** A bound that fails, or is no number, rules nothing out here. */
-  private static int place(Code bound, Frame frame) {
-    try {
-      return Ranges.place(bound.scalar().eval(frame));
-    } catch (QueryError _) {
-      return Ranges.NOWHERE;
-    }
   }
 
   /** The list of distinct values to seek for {@code = value}, or for {@code IN value}. */
@@ -197,19 +148,27 @@ public final class SeekStep extends LookupStep {
     };
   }
 
-  boolean usesIndex() {
-    return mode == Mode.PROPERTY || (mode == Mode.SCAN && property != null);
+  IndexDefinition indexOfValues() {
+    return requireNonNull(ofValues);
+  }
+
+  IndexChoice choice() {
+    IndexChoice known = choice;
+    if (known == null) {
+      known =
+          mode == Mode.SCAN && label != null
+              ? IndexChoice.of(label, tests, screen)
+              : IndexChoice.NONE;
+      choice = known;
+    }
+    return known;
   }
 
   @Override
   public List<String> watches() {
     List<String> watches = new ArrayList<>();
     switch (mode) {
-      case SCAN ->
-          watches.add(
-              property != null
-                  ? "that range of " + label + "." + property
-                  : label == null ? "all vertices" : "all " + label + " vertices");
+      case SCAN -> watches.add(describeScan());
       case ID -> watches.add(label == null ? "all vertices" : "the " + label + " with that id");
       case PROPERTY -> watches.add("that value of " + label + "." + property);
 
@@ -219,17 +178,28 @@ public final class SeekStep extends LookupStep {
     return watches;
   }
 
+  private String describeScan() {
+    IndexChoice.Index filter = choice().filter();
+    IndexChoice.Index order = choice().order();
+    String all = label == null ? "all vertices" : "all " + label + " vertices";
+    return (filter == null ? all : "that range of " + filter)
+        + (order == null ? "" : " in the order of " + order);
+  }
+
   @Override
-  @Nullable WantedIndex index() {
-    return usesIndex() && label != null && property != null
-        ? new WantedIndex(label, property, mode == Mode.SCAN)
-        : null;
+  List<WantedIndex> indexes() {
+    return ofValues != null
+        ? List.of(new WantedIndex(ofValues))
+        : Stream.of(choice().filter(), choice().order())
+            .filter(Objects::nonNull)
+            .map(index -> new WantedIndex(index.definition()))
+            .toList();
   }
 
   @Override
   boolean mayBeWoken(Run run) {
     Touches touches = run.touches;
-    boolean readsProperty = usesIndex() || readsVertexProperty();
+    boolean readsProperty = mode == Mode.PROPERTY || readsVertexProperty();
     for (int i = 0; i < touches.size(); i++) {
       if (!Keys.concernsEdges(touches.key(i))
           && (readsProperty || (touches.mask(i) & Keys.EXISTENCE) != 0)) {

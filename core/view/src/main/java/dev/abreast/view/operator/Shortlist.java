@@ -42,6 +42,10 @@ final class Shortlist {
     return wanted;
   }
 
+  boolean isUnused() {
+    return ranks.isEmpty();
+  }
+
   /** Whether it still has every element within the bound. */
   boolean isWhole() {
     return isWhole;

@@ -103,6 +103,9 @@ final class Sifter implements Sieve.Test {
     }
     read = Step.withScope(read, earlierMark);
     read.and(Step.slotSet(step.input));
+    if (screen != null) {
+      read.set(screen.origin);
+    }
     rowSlots = read.stream().toArray();
     parameters = used.stream().toArray();
     constraints = tests.stream().map(Condition::constraint).filter(Objects::nonNull).toList();

@@ -1,6 +1,7 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.graph.Axis;
 import dev.abreast.model.Ranks;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
@@ -23,7 +24,8 @@ public record Slope(
     BinaryOperator operator,
     boolean loadIsLeft,
     Code other,
-    @Nullable Code digits) {
+    @Nullable Code digits)
+    implements SortKey {
   /** More than all rounding of floats comes to, as a share of the operands. */
   private static final double BLUR = 1e-9;
 
@@ -32,12 +34,12 @@ public record Slope(
 
   private static final long MOST_DIGITS = 15;
 
-  /** The loads for which the slot may be at most, or at least, a limit. */
-  Region region(Frame frame, double limit, boolean atMost) {
+  @Override
+  public Region region(Frame frame, double limit, boolean atMost) {
     Object places = digits == null ? (Object) 0L : digits.scalar().eval(frame);
     if (!(other.scalar().eval(frame) instanceof Number operand)
         || !(places instanceof Long count && count >= 0 && count <= MOST_DIGITS)
-        || !(Math.abs(operand.doubleValue()) < Measure.TAME && Math.abs(limit) < Measure.TAME)) {
+        || !(Math.abs(operand.doubleValue()) < Axis.TAME && Math.abs(limit) < Axis.TAME)) {
       return Region.All.EVERYWHERE;
     }
     double value = operand.doubleValue();
@@ -59,7 +61,7 @@ public record Slope(
     long edge = Ranks.of((limit + (atMost ? slack : -slack) - offset) / factor);
     boolean isUpper = atMost == factor > 0;
     return new Region.Span(
-        new Measure(load, Measure.Kind.NUMBER),
+        new Measure(load, Axis.NUMBER),
         isUpper ? 0 : edge,
         isUpper ? edge : Ranks.NULL,
         Region.Width.ONE_VALUE,

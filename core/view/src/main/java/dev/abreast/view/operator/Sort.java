@@ -94,7 +94,7 @@ final class Sort extends Operator {
       // The screen lets such a row through only because it might have failed, and not its like.
       if (cutoff != null
           && cutoff.screen.sort.equals(step)
-          && cutoff.screen.rankOf(run.get(step.layout[0])) > cutoff.bound) {
+          && cutoff.screen.rankOf(run, run.get(step.layout[0])) > cutoff.bound) {
         return;
       }
       Ranking ranking =

@@ -5,7 +5,6 @@ import dev.abreast.view.eval.Assignments.Assignment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One step of a plan. What it does is fixed once the {@link Plan} is made. */
 public abstract class Step {
@@ -33,8 +32,8 @@ public abstract class Step {
     return List.of();
   }
 
-  @Nullable WantedIndex index() {
-    return null;
+  List<WantedIndex> indexes() {
+    return List.of();
   }
 
   /** What it computes, once it is prepared. */

@@ -3,13 +3,20 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
+import dev.abreast.graph.Axis;
+import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Constraint;
 import dev.abreast.view.operator.LookupStep;
+import dev.abreast.view.operator.Nearness;
+import dev.abreast.view.operator.Position;
 import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Measure;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a condition says about where the element of one lookup must lie. */
@@ -42,6 +49,13 @@ final class Constraints {
         Constraint direct = fits ? compare(left, operator, right) : null;
         yield direct != null || mirrored == null ? direct : compare(right, mirrored, left);
       }
+      case Expr.Call(var function, var arguments) when function == ScalarFunction.WITHIN_BOX -> {
+        Position position = position(arguments.getFirst());
+        yield position != null && isApart(arguments.get(1)) && isApart(arguments.get(2))
+            ? new Constraint.Placed(
+                position, false, compile(arguments.get(1)), compile(arguments.get(2)))
+            : null;
+      }
       case Expr.Unary(var operator, var operand) when operator == UnaryOperator.IS_NOT_NULL -> {
         Load load = load(operand);
         yield load == null ? null : new Constraint.Present(load);
@@ -67,6 +81,49 @@ final class Constraints {
         : null;
   }
 
+  /** What is known of an expression that is the distance of this lookup's element from a centre. */
+  @Nullable Nearness nearness(Expr expr) {
+    if (expr instanceof Expr.Call(var function, var ends) && function == ScalarFunction.DISTANCE) {
+      for (int own = 0; own < 2; own++) {
+        Position position = position(ends.get(own));
+        if (position != null && isApart(ends.get(1 - own))) {
+          return new Nearness(lookup, position, compile(ends.get(1 - own)));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A property, or a point that is made of two and nothing else. */
+  private @Nullable Position position(Expr expr) {
+    if (!(expr instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.POINT
+        && arguments.getFirst() instanceof Expr.MapOf(var keys, var values))) {
+      return position(expr, Axis.X, expr, Axis.Y);
+    }
+    if (keys.size() == 2 && keys.containsAll(Set.of("longitude", "latitude"))) {
+      int x = keys.indexOf("longitude");
+      return position(values.get(x), Axis.LONGITUDE, values.get(1 - x), Axis.LATITUDE);
+    }
+    if (keys.size() == 2 && keys.containsAll(Set.of("x", "y"))) {
+      int x = keys.indexOf("x");
+      return position(values.get(x), Axis.COORDINATE, values.get(1 - x), Axis.COORDINATE);
+    }
+    return null;
+  }
+
+  private @Nullable Position position(Expr x, Axis across, Expr y, Axis down) {
+    Load first = load(x);
+    Load second = load(y);
+    return first != null && second != null && first.canChange() && second.canChange()
+        ? new Position(new Measure(first, across), new Measure(second, down))
+        : null;
+  }
+
+  private Code compile(Expr expr) {
+    return new Expressions(flow).compile(expr).code();
+  }
+
   /** Whether an expression has nothing to do with this lookup's element. */
   boolean isApart(Expr expr) {
     return flow.draft
@@ -78,13 +135,18 @@ final class Constraints {
 
   /** An AND with a null operand is no rejection while another operand fails. */
   private boolean mayFail(Expr condition) {
-    return new Expressions(flow).compile(condition).code().canFail();
+    return compile(condition).canFail();
   }
 
   private @Nullable Constraint compare(Expr side, BinaryOperator operator, Expr value) {
+    boolean isUpper = operator == BinaryOperator.LESS || operator == BinaryOperator.LESS_OR_EQUAL;
+    Nearness near = isUpper && isApart(value) ? nearness(side) : null;
+    if (near != null) {
+      return new Constraint.Placed(near.position(), true, near.centre(), compile(value));
+    }
     Load load = load(side);
     return load != null && isApart(value)
-        ? new Constraint.Compare(load, operator, new Expressions(flow).compile(value).code())
+        ? new Constraint.Compare(load, operator, compile(value))
         : null;
   }
 }

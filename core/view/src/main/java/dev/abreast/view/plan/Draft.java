@@ -5,7 +5,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.operator.Plan;
-import dev.abreast.view.operator.Slope;
+import dev.abreast.view.operator.SortKey;
 import dev.abreast.view.operator.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class Draft {
   final Statistics statistics;
 
   /** What is known of the values in some slots. */
-  final Map<Integer, List<Slope>> slopes = new HashMap<>();
+  final Map<Integer, List<SortKey>> slopes = new HashMap<>();
 
   /** A plan that runs inside an expression has only reads, and no relay. */
   boolean canRelay = true;

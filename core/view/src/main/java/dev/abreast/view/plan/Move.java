@@ -16,7 +16,11 @@ sealed interface Move {
       implements Move {}
 
   /** The vertices whose property is within some bounds. */
-  record Range(Node node, String property, List<Expr> lower, List<Expr> upper) implements Move {}
+  record Range(Node node, String property, boolean hasLower, boolean hasUpper) implements Move {
+    Range and(Range other) {
+      return new Range(node, property, hasLower || other.hasLower, hasUpper || other.hasUpper);
+    }
+  }
 
   /** The ends of an edge that an earlier clause has bound. */
   record EndOf(Node node, Hop hop) implements Move {}

@@ -69,8 +69,9 @@ final class MoveOrder {
 
   private final boolean hasOwnAnchor;
 
+  /** A condition that limits a property from below, from above or both. */
   private record Bound(
-      Expr.Property side, Node node, Expr value, boolean isUpper, Set<Variable> needs) {}
+      Expr.Property side, Node node, boolean isLower, boolean isUpper, Set<Variable> needs) {}
 
   /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
   private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
@@ -109,9 +110,21 @@ final class MoveOrder {
         if (isLess
             || operator == BinaryOperator.GREATER
             || operator == BinaryOperator.GREATER_OR_EQUAL) {
-          addBound(left, right, isLess);
-          addBound(right, left, !isLess);
+          addBound(left, List.of(right), !isLess, isLess);
+          addBound(right, List.of(left), isLess, !isLess);
+          if ((isLess ? left : right) instanceof Expr.Call(var function, var ends)
+              && function == ScalarFunction.DISTANCE) {
+            addArea(ends.getFirst(), List.of(ends.getLast(), isLess ? right : left));
+            addArea(ends.getLast(), List.of(ends.getFirst(), isLess ? right : left));
+          }
         }
+        if (operator == BinaryOperator.STARTS_WITH) {
+          addBound(left, List.of(right), true, true);
+        }
+      }
+      if (condition instanceof Expr.Call(var function, var arguments)
+          && function == ScalarFunction.WITHIN_BOX) {
+        addArea(arguments.getFirst(), arguments.subList(1, arguments.size()));
       }
     }
     hasOwnAnchor =
@@ -173,14 +186,26 @@ final class MoveOrder {
     }
   }
 
-  private void addBound(Expr side, Expr bound, boolean isUpper) {
-    if (side instanceof Expr.Property(Variable owner, String property)
+  /** A point that is made of two properties goes by the first. */
+  private void addArea(Expr point, List<Expr> limits) {
+    Expr property =
+        point instanceof Expr.Call(var function, var arguments)
+                && function == ScalarFunction.POINT
+                && arguments.getFirst() instanceof Expr.MapOf(_, var values)
+                && values.size() == 2
+            ? values.getFirst()
+            : point;
+    addBound(property, limits, true, true);
+  }
+
+  private void addBound(Expr side, List<Expr> limits, boolean isLower, boolean isUpper) {
+    Expr all = new Expr.ListOf(limits);
+    if (side instanceof Expr.Property(Variable owner, _)
         && nodes.containsKey(owner)
         && node(owner).label() != null
-        && !property.equals(Entities.ID)
-        && Syntax.within(bound)
+        && Syntax.within(all)
             .noneMatch(part -> part instanceof Expr.Timestamp || part instanceof Expr.Subquery)) {
-      bounds.add(new Bound((Expr.Property) side, node(owner), bound, isUpper, variablesOf(bound)));
+      bounds.add(new Bound((Expr.Property) side, node(owner), isLower, isUpper, variablesOf(all)));
     }
   }
 
@@ -193,7 +218,7 @@ final class MoveOrder {
   }
 
   private double visits(Move.Range range) {
-    boolean isOpen = range.lower().isEmpty() || range.upper().isEmpty();
+    boolean isOpen = !range.hasLower() || !range.hasUpper();
     return statistics.vertices(range.node().label())
         * (isOpen ? OPEN_RANGE_SHARE : CLOSED_RANGE_SHARE);
   }
@@ -270,13 +295,10 @@ final class MoveOrder {
       Map<Expr, Move.Range> ranges = new LinkedHashMap<>();
       for (Bound bound : bounds) {
         if (unbound.contains(bound.node.variable()) && Collections.disjoint(bound.needs, unbound)) {
-          Move.Range range =
-              ranges.computeIfAbsent(
-                  bound.side,
-                  _ ->
-                      new Move.Range(
-                          bound.node, bound.side.name(), new ArrayList<>(), new ArrayList<>()));
-          (bound.isUpper ? range.upper() : range.lower()).add(bound.value);
+          ranges.merge(
+              bound.side,
+              new Move.Range(bound.node, bound.side.name(), bound.isLower, bound.isUpper),
+              Move.Range::and);
         }
       }
       return ranges.values();

@@ -165,20 +165,10 @@ final class Patterns {
 
   private void seek(Move.Range range) {
     Node node = range.node();
-    SeekStep step =
-        SeekStep.within(
-            requireNonNull(label(node)),
-            range.property(),
-            compile(range.lower()),
-            compile(range.upper()));
-    find(node, step, "seek " + Text.of(node) + " by a range of " + range.property());
-  }
-
-  private List<Code> compile(List<Expr> bounds) {
-    return bounds.stream()
-        .map(bound -> expressions.compile(bound).code())
-        .filter(code -> !code.tracked())
-        .toList();
+    find(
+        node,
+        SeekStep.scan(label(node)),
+        "seek " + Text.of(node) + " by a range of " + range.property());
   }
 
   private void endOf(Node node, Hop hop) {

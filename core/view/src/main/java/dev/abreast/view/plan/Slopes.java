@@ -6,12 +6,16 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Slope;
+import dev.abreast.view.operator.SortKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** Recognises the sort keys that rise or fall with one property of one element. */
+/**
+ * Recognises the sort keys that rise or fall with one property of one element, or are its distance.
+ */
 final class Slopes {
   private static final Set<BinaryOperator> LINEAR =
       EnumSet.of(BinaryOperator.ADD, BinaryOperator.SUBTRACT, BinaryOperator.MULTIPLY);
@@ -19,7 +23,10 @@ final class Slopes {
   private Slopes() {}
 
   /** The ways in which an expression that has just been compiled does. */
-  static List<Slope> of(Expr value, Flow flow) {
+  static List<SortKey> of(Expr value, Flow flow) {
+    if (value instanceof Expr.Call(var function, _) && function == ScalarFunction.DISTANCE) {
+      return distances(value, flow);
+    }
     Expr inner = value;
     Code digits = null;
     if (value instanceof Expr.Call(var function, var arguments)
@@ -29,7 +36,7 @@ final class Slopes {
       inner = arguments.getFirst();
       digits = new Expressions(flow).compile(places).code();
     }
-    List<Slope> slopes = new ArrayList<>();
+    List<SortKey> slopes = new ArrayList<>();
     if (inner instanceof Expr.Binary(var operator, var left, var right)
         && LINEAR.contains(operator)) {
       for (boolean isLeft : new boolean[] {true, false}) {
@@ -44,5 +51,20 @@ final class Slopes {
       }
     }
     return slopes;
+  }
+
+  private static List<SortKey> distances(Expr value, Flow flow) {
+    if (!Clock.isFixed(value, flow)) {
+      return List.of();
+    }
+    return flow.draft
+        .within(value)
+        .<SortKey>flatMap(part ->
+            Stream.ofNullable(
+                part instanceof Expr.Property(Variable subject, _)
+                        && flow.binding(subject) instanceof Binding.Found found
+                    ? new Constraints(found.step(), flow).nearness(value)
+                    : null))
+        .toList();
   }
 }

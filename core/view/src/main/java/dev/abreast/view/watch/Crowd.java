@@ -123,13 +123,16 @@ final class Crowd {
   /** Lists of up to two spans each, which together cover a region. */
   private static List<List<Region.Span>> boxes(Region region) {
     return switch (region) {
-      case Region.Span span -> List.of(List.of(span));
-      case Region.All(var parts) when !parts.isEmpty() && parts.getFirst() instanceof Region.Any ->
+      case Region.Span span -> List.of(List.of(span.sharpened()));
+      case Region.Area(var x, var y) -> List.of(List.of(x, y));
+      case Region.All(var parts)
+          when !parts.isEmpty() && !(parts.getFirst() instanceof Region.Span) ->
           boxes(parts.getFirst());
       case Region.All(var parts) ->
           List.of(
               parts.stream()
-                  .flatMap(part -> part instanceof Region.Span span ? Stream.of(span) : Stream.of())
+                  .flatMap(part ->
+                      part instanceof Region.Span span ? Stream.of(span.sharpened()) : Stream.of())
                   .limit(2)
                   .sorted(BY_NAME)
                   .toList());

@@ -1,39 +1,49 @@
 package dev.abreast.view.watch;
 
-import dev.abreast.graph.Keys;
+import dev.abreast.graph.Axis;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.TextRanks;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
-/** One value of an element as a number, by which an index can find it. */
-public record Measure(Load load, Kind kind) {
-  /** The {@link Kind#NUMBER} of a value that no span may rule out. */
-  public static final long ODD = Long.MIN_VALUE;
+/**
+ * One value of an element as a number, by which an index can find it.
+ *
+ * @param stem if not 0, it ranks the strings that agree in so many characters by what follows
+ */
+public record Measure(Load load, Axis axis, int stem) {
+  /** How much of what follows a stem counts. The higher bits are a hash of the stem. */
+  private static final int TAIL_BITS = 40;
 
-  /** Arithmetic on numbers below this neither overflows nor rounds by a whole unit. */
-  public static final double TAME = 0x1p52;
+  private static final int STEM_BITS = 22;
 
-  /** How a value becomes a number. */
-  public enum Kind {
-    /** By {@link Ranks}, for comparisons. */
-    RANK,
-    /** Equal for values that are equal in Cypher. */
-    HASH,
-    /** As a rank for a {@linkplain #TAME tame} number, and else {@link #ODD}. */
-    NUMBER
+  public Measure(Load load, Axis axis) {
+    this(load, axis, 0);
   }
 
   public long of(@Nullable Object value) {
-    return switch (kind) {
-      case RANK -> Ranks.of(value);
-      case HASH -> value == null ? Ranks.NULL : Keys.hashOfValue(value);
-      case NUMBER ->
-          value instanceof Number number && Math.abs(number.doubleValue()) < TAME
-              ? Ranks.of(value)
-              : ODD;
-    };
+    if (stem == 0) {
+      return axis.of(value);
+    }
+    return value instanceof String text && text.length() >= stem ? ofText(text, 0) : Ranks.NULL;
   }
 
   public boolean isOdd(long measured) {
-    return measured == ODD && kind == Kind.NUMBER;
+    return measured == Axis.ODD && axis.hasOddValues();
+  }
+
+  /** For a load of a vertex's property or id. */
+  public IndexDefinition.Field field() {
+    return new IndexDefinition.Field(load.name(), axis);
+  }
+
+  long ofText(String text, int filler) {
+    long hash = 0;
+    for (int i = 0; i < stem; i++) {
+      hash = 131 * hash + text.charAt(i);
+    }
+    long tail = TextRanks.bytesFrom(text, stem, filler) >> (2 * Byte.SIZE);
+    return ((HashCommon.mix(hash) >>> (Long.SIZE - STEM_BITS)) << TAIL_BITS) | tail;
   }
 }

@@ -1,6 +1,10 @@
 package dev.abreast.view.watch;
 
+import dev.abreast.cypher.value.Order;
+import dev.abreast.graph.Axis;
+import dev.abreast.graph.Interval;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.TextRanks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +17,7 @@ public sealed interface Region {
 
   /** A guess at how much of the graph a region takes in, least first. */
   enum Width {
+    AREA,
     BETWEEN_BOUNDS,
     ONE_VALUE,
     SOME_VALUES,
@@ -21,30 +26,59 @@ public sealed interface Region {
   }
 
   /**
-   * The elements whose measure is from {@code low} up to and with {@code high}.
+   * The elements whose measure is in an interval.
    *
    * @param quiet aspects whose change doesn't matter while the measure stays strictly inside
    */
-  record Span(Measure measure, long low, long high, Width width, long quiet) implements Region {
+  record Span(Measure measure, Interval interval, Width width, long quiet) implements Region {
+    /** Stems come in steps of this length, so that strings of all lengths need few measures. */
+    private static final int STEM_STEP = 3;
+
+    public Span(Measure measure, long low, long high, Width width, long quiet) {
+      this(measure, new Interval(low, high), width, quiet);
+    }
+
+    public long low() {
+      return interval.low();
+    }
+
+    public long high() {
+      return interval.high();
+    }
+
+    /** For strings that share a long start: a span that tells them apart. Otherwise this one. */
+    Span sharpened() {
+      String first = interval.first();
+      String last = interval.last();
+      int shared = first == null || last == null ? 0 : TextRanks.shared(first, last);
+      if (first == null || last == null || shared < 2 * STEM_STEP) {
+        return this;
+      }
+      var stemmed = new Measure(measure.load(), measure.axis(), shared - shared % STEM_STEP);
+      return new Span(stemmed, stemmed.ofText(first, 0), stemmed.ofText(last, 0xFF), width, 0);
+    }
+
     /** Whether an element that lacks the property is outside. */
     public boolean needsValue() {
-      return high < Ranks.NULL && measure.kind() != Measure.Kind.NUMBER;
+      return high() < Ranks.NULL && measure.axis() != Axis.NUMBER;
     }
 
     private Span and(Span other) {
       boolean closes =
           width == Width.BEYOND_A_BOUND
               && other.width == width
-              && (low < other.low) == (high < other.high);
+              && (low() < other.low()) == (high() < other.high());
       Width least = width.compareTo(other.width) < 0 ? width : other.width;
       return new Span(
           measure,
-          Math.max(low, other.low),
-          Math.min(high, other.high),
+          interval.and(other.interval, Order::strings),
           closes ? Width.BETWEEN_BOUNDS : least,
           quiet & other.quiet);
     }
   }
+
+  /** The elements that are in both spans, or that are odd by either's measure. */
+  record Area(Span x, Span y) implements Region {}
 
   /** The elements that are in all the parts, which come narrowest first. */
   record All(List<Region> parts) implements Region {
@@ -59,6 +93,7 @@ public sealed interface Region {
   default Width width() {
     return switch (this) {
       case Span span -> span.width;
+      case Area _ -> Width.AREA;
       case All(var parts) -> parts.isEmpty() ? Width.FLAG : parts.getFirst().width();
       case Any(var parts) ->
           parts.stream()
@@ -67,11 +102,16 @@ public sealed interface Region {
     };
   }
 
+  /** The parts of an {@link All}, or else the region itself. */
+  default List<Region> conjuncts() {
+    return this instanceof All all ? all.parts : List.of(this);
+  }
+
   /** Spans on one measure become one. */
   static Region all(List<Region> regions) {
     List<Region> parts = new ArrayList<>(regions.size());
     for (Region region : regions) {
-      for (Region part : region instanceof All all ? all.parts : List.of(region)) {
+      for (Region part : region.conjuncts()) {
         if (part.equals(Any.NOWHERE)) {
           return Any.NOWHERE;
         }
@@ -110,7 +150,7 @@ public sealed interface Region {
     }
     if (this instanceof Span span) {
       long at = span.measure.of(element.read(span.measure.load()));
-      return (span.low <= at && at <= span.high) || span.measure.isOdd(at);
+      return (span.low() <= at && at <= span.high()) || span.measure.isOdd(at);
     }
     List<Region> parts = ((All) this).parts;
     return parts.isEmpty() || parts.getFirst().mayHold(element);

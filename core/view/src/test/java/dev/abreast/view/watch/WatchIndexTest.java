@@ -2,6 +2,7 @@ package dev.abreast.view.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.Axis;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
@@ -27,8 +28,7 @@ class WatchIndexTest {
   private static final Name LABEL = Name.of("P");
   private static final List<Measure> AXES =
       Stream.of("x", "y")
-          .map(name ->
-              new Measure(new Load(Load.Kind.VERTEX_PROPERTY, Name.of(name)), Measure.Kind.RANK))
+          .map(name -> new Measure(new Load(Load.Kind.VERTEX_PROPERTY, Name.of(name)), Axis.RANK))
           .toList();
   private static final Sieve.Test PASSES_ALL =
       new Sieve.Test() {

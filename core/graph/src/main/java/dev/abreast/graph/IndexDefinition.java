@@ -1,0 +1,34 @@
+package dev.abreast.graph;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an index files the vertices of a label by. One field on {@link Axis#HASH} finds equal
+ * values. One on {@link Axis#RANK} has every vertex in order, with those that lack the property
+ * last. Two fields find the vertices in a box.
+ */
+public record IndexDefinition(Name label, List<Field> fields) {
+  /** A property, or the id if that is null. */
+  public record Field(@Nullable Name property, Axis axis) {
+    public @Nullable Object read(Snapshot graph, int vertex) {
+      return property == null ? graph.id(vertex) : graph.vertexProperty(vertex, property);
+    }
+  }
+
+  public static IndexDefinition ofValues(Name label, Name property) {
+    return new IndexDefinition(label, List.of(new Field(property, Axis.HASH)));
+  }
+
+  public static IndexDefinition ofOrder(Name label, @Nullable Name property) {
+    return new IndexDefinition(label, List.of(new Field(property, Axis.RANK)));
+  }
+
+  public boolean isOfValues() {
+    return fields.getFirst().axis == Axis.HASH;
+  }
+
+  public boolean isOfBoxes() {
+    return fields.size() == 2;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.abreast.graph.index;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Interval;
+import dev.abreast.graph.store.StoreSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks part of an index as of one snapshot. It holds the vertices of one leaf, and goes down from
+ * the root again for the next.
+ */
+public final class IndexWalk {
+  private final Page page = new Page();
+  private final IntArrayList vertices = new IntArrayList();
+  private int taken;
+  private @Nullable PropertyIndex index;
+  private boolean descends;
+  private long @Nullable [] corners;
+
+  /** The ends of what is left, which are both included. */
+  private final Entry first = new Entry();
+
+  private final Entry last = new Entry();
+  private final Entry fence = new Entry();
+  private boolean hasMore;
+
+  /** Those whose value has the same hash as this one. */
+  public void openValue(PropertyIndex of, Object value) {
+    of.filing.file(value, null, 0, first);
+    last.set(first).vertex = Integer.MAX_VALUE;
+    open(of, false, null);
+  }
+
+  public void openInterval(PropertyIndex of, Interval interval, boolean backwards) {
+    Filing.InOrder.first(interval, first);
+    Filing.InOrder.last(interval, last);
+    open(of, backwards, null);
+  }
+
+  public void openBoxes(PropertyIndex of, List<Interval.Box> boxes) {
+    ZOrder.at(0, first);
+    ZOrder.at(ZOrder.END - 1, last).vertex = Integer.MAX_VALUE;
+    open(of, false, ((ZOrder) of.filing).corners(boxes));
+  }
+
+  private void open(PropertyIndex of, boolean backwards, long @Nullable [] boxes) {
+    index = of;
+    descends = backwards;
+    corners = boxes;
+    hasMore = first.compareTo(last) <= 0;
+    vertices.clear();
+    taken = 0;
+  }
+
+  /** The next vertex, or {@link StoreSnapshot#NONE}. */
+  public int next(StoreSnapshot snapshot, boolean prefetches) {
+    while (taken == vertices.size()) {
+      if (!hasMore) {
+        return StoreSnapshot.NONE;
+      }
+      takeLeaf(snapshot);
+      if (prefetches && vertices.size() > 1) {
+        snapshot.prefetch(vertices.size(), vertices::getInt);
+      }
+    }
+    return vertices.getInt(taken++);
+  }
+
+  /** Passes over the rest of the leaf, and returns how many vertices that was. */
+  public int skipLeaf() {
+    int skipped = vertices.size() - taken;
+    taken = vertices.size();
+    return skipped;
+  }
+
+  private void takeLeaf(StoreSnapshot snapshot) {
+    PropertyIndex own = requireNonNull(index);
+    Entry start = descends ? last : first;
+    hasMore = false;
+    for (own.read(own.root, snapshot, page); page.isInner(); ) {
+      int child = page.countUpTo(start) - 1;
+      int edge = descends ? child : child + 1;
+      if (edge > 0 && edge < page.count()) {
+        page.copy(edge, fence);
+        hasMore = true;
+      }
+      own.read(page.child(child), snapshot, page);
+    }
+    collect();
+    if (hasMore) {
+      start.set(fence).vertex -= descends ? 1 : 0;
+      hasMore = first.compareTo(last) <= 0 && (corners == null || skipToBox(corners));
+    }
+  }
+
+  private void collect() {
+    vertices.clear();
+    taken = 0;
+    int from = page.countUpTo(first);
+    from -= from > 0 && page.compare(first, from - 1) == 0 ? 1 : 0;
+    int to = page.countUpTo(last);
+    for (int i = from; i < to; i++) {
+      int at = descends ? to - 1 - (i - from) : i;
+      if (corners == null || ZOrder.holds(corners, page.number(at, ZOrder.KEY_BYTES))) {
+        vertices.add(page.vertex(at));
+      }
+    }
+  }
+
+  private boolean skipToBox(long[] boxes) {
+    long square = Entry.number(first.key.data, 0, first.key.length, ZOrder.KEY_BYTES);
+    long next = ZOrder.next(boxes, square);
+    if (next != square && next != ZOrder.END) {
+      ZOrder.at(next, first);
+    }
+    return next != ZOrder.END;
+  }
+}
