@@ -80,7 +80,7 @@ public final class LiveEngine {
   }
 
   /** Lists the views that have done the most work. {@code answer} must return at once. */
-  public void mostExpensive(int count, Consumer<List<ViewCost>> answer) {
+  public void mostExpensive(int count, Consumer<ViewCost.Ranking> answer) {
     coordinator.mostExpensive(count, answer);
   }
 

@@ -1,13 +1,24 @@
 package dev.abreast.live;
 
 import dev.abreast.model.Member;
+import java.util.List;
 
 /**
- * What one view has cost this node.
+ * What one view, or all the views of one shape, have cost this node.
  *
  * @param member the query and parameters of the first member that asked for it
- * @param groups how many groups share it now
- * @param work graph reads and rows since it was made, its first evaluation included
- * @param advances how many times it was brought to a newer revision
+ * @param isPart whether this is a part of that query, which views share
+ * @param views how many views this adds up
+ * @param groups how many groups share them now
+ * @param work graph reads and rows since they were made, first evaluations included
+ * @param advances how many times they were brought to a newer revision
+ * @param wastedAdvances those of the advances that left the rows as they were
  */
-public record ViewCost(Member member, int groups, long work, long advances, long memoryBytes) {}
+public record ViewCost(Member member, boolean isPart, int views, int groups, long work, long advances, long wastedAdvances, long memoryBytes) {
+  /** The views and the shapes that have cost most, each with the most work first. */
+  public record Ranking(List<ViewCost> views, List<ViewCost> shapes) {}
+
+  public ViewCost plus(ViewCost other) {
+    return new ViewCost(member, isPart, views + other.views, groups + other.groups, work + other.work, advances + other.advances, wastedAdvances + other.wastedAdvances, memoryBytes + other.memoryBytes);
+  }
+}

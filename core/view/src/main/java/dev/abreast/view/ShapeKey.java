@@ -30,7 +30,9 @@ final class ShapeKey implements ViewKey {
   }
 
   @Override
-  public boolean readsClock() {
+  public Object shape() { return shape; }
+
+  @Override public boolean readsClock() {
     return shape.readsClock();
   }
 

@@ -6,6 +6,9 @@ import java.util.List;
 public interface ViewKey {
   List<String> columns();
 
+  /** Equal for the keys that differ only in their parameters, constants and column names. */
+  Object shape();
+
   /** Whether the query calls {@code timestamp()}. */
   boolean readsClock();
 }

@@ -6,17 +6,18 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "views",
-    description = "Lists the views that have cost one node the most work.",
+    description = "Lists the query shapes and the views that have cost one node the most work.",
     footer = "  abreast views --url http://127.0.0.1:7403 --top 5")
 final class ViewsCommand implements Callable<Integer> {
   @Option(
       names = "--top",
       paramLabel = "N",
       defaultValue = "20",
-      description = "How many rows the table has, up to 100 (default: ${DEFAULT-VALUE}).")
+      description = "How many rows each table has, up to 100 (default: ${DEFAULT-VALUE}).")
   private int top;
 
   @Mixin private Format format;
@@ -29,21 +30,22 @@ final class ViewsCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--top must be 0 or more, not " + top);
     }
     byte[] body = connection.get("/v1/views");
-    Table table = new Table(List.of("work", "advances", "bytes", "groups", "params", "query"));
-    Json.MAPPER
-        .readTree(body)
-        .path("views")
-        .valueStream()
-        .limit(top)
-        .forEach(view ->
-            table.add(
-                view.path("work"),
-                view.path("advances"),
-                view.path("memory_bytes"),
-                view.path("groups"),
-                view.path("params"),
-                view.path("query").asString().replaceAll("\\s+", " ")));
-    format.print(() -> body, table::toString);
+    JsonNode costs = Json.MAPPER.readTree(body);
+    format.print(() -> body, () -> "Shapes\n" + table(costs.path("shapes"), "views") + "\nViews\n" + table(costs.path("views"), "params"));
     return Exit.OK;
+  }
+
+  private Table table(JsonNode costs, String detail) {
+    Table table = new Table(List.of("work", "advances", "wasted", "bytes", "groups", detail, "query"));
+    costs.valueStream().limit(top).forEach(cost ->
+            table.add(
+                cost.path("work"),
+                cost.path("advances"),
+                cost.path("wasted_advances"),
+                cost.path("memory_bytes"),
+                cost.path("groups"),
+                cost.path(detail),
+                (cost.path("part").asBoolean() ? "a shared part of " : "") + cost.path("query").asString().replaceAll("\\s+", " ")));
+    return table;
   }
 }

@@ -102,8 +102,9 @@ public final class Coordinator {
     });
   }
 
-  public void mostExpensive(int count, Consumer<List<ViewCost>> answer) {
-    submit(() -> answer.accept(views.mostExpensive(count)));
+  /** It is answered in the next turn, however many groups wait to start. */
+  public void mostExpensive(int count, Consumer<ViewCost.Ranking> answer) {
+    context.host.coordinator().execute(() -> answer.accept(views.mostExpensive(count)));
   }
 
   private void submit(Runnable command) {

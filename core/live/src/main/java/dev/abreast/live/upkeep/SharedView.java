@@ -229,6 +229,10 @@ public final class SharedView {
     requireNonNull(byConcern).forEachConcerned(before.result, after.result, visitor);
   }
 
+  ViewCost cost() {
+    return new ViewCost(member, isPart(), 1, groups.size(), totalWork, advances, wastedAdvances, memoryBytes);
+  }
+
   boolean isUsed() {
     return !groups.isEmpty() || !dependents().isEmpty();
   }

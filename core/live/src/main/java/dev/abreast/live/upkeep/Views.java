@@ -105,19 +105,21 @@ public final class Views {
     }
   }
 
-  List<ViewCost> mostExpensive(int count) {
-    Comparator<SharedView> byWork = Comparator.comparingLong(view -> view.totalWork);
+  ViewCost.Ranking mostExpensive(int count) {
+    Map<Object, ViewCost> byShape = new HashMap<>();
+    all().forEach(view -> byShape.merge(view.key.shape(), view.cost(), ViewCost::plus));
+    return new ViewCost.Ranking(top(all().map(SharedView::cost), count), top(byShape.values().stream(), count));
+  }
+
+  private static List<ViewCost> top(Stream<ViewCost> costs, int count) {
+    Comparator<ViewCost> byWork = Comparator.comparingLong(ViewCost::work);
     var top = new PriorityQueue<>(byWork);
-    all()
-        .forEach(view -> {
-          top.add(view);
+    costs.forEach(cost -> {
+          top.add(cost);
           if (top.size() > count) {
             top.remove();
           }
         });
-    return top.stream()
-        .sorted(byWork.reversed())
-        .map(v -> new ViewCost(v.member, v.groups.size(), v.totalWork, v.advances, v.memoryBytes))
-        .toList();
+    return top.stream().sorted(byWork.reversed()).toList();
   }
 }
