@@ -30,7 +30,7 @@ Only the last was built. Five choices make it small:
 
 One thread replayed a quarter of the freight workload's consoles (20M edges, 40,000 consoles: 61,492 views)
 against the real graph, ten commits a batch, with no sockets. A seventh of the views were checked against fresh
-reads at the end. That harness was not kept, and `scripts/replay-benchmark` replaces it. The machine, a 32-core AMD EPYC, was shared and at a load of 15 to
+reads at the end. That harness was not kept, and `scripts/cliffs` replaces it. The machine, a 32-core AMD EPYC, was shared and at a load of 15 to
 90, so times are good to about a third. Heap is measured, with compact headers, and leaves out the watch index.
 
 | Panel | First evaluation | Heap | Watches | One advance |

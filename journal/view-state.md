@@ -16,7 +16,7 @@ times cheaper. **Only the heap came close.**
 
 ## Figures
 
-`scripts/replay-benchmark` on one thread of a 32-core AMD EPYC at a load of 15 to 25, by the thread's CPU time.
+A replay, which `scripts/cliffs` has since replaced, on one thread of a 32-core AMD EPYC at a load of 15 to 25, by the thread's CPU time.
 Reading that clock adds up to 1 µs to each advance. The old code (`25e6cec`) and the new (`00d13cb`) ran side by
 side, and again with their cores swapped. A cell gives both runs. One run alone can differ from the next by a factor
 of two on this machine.

@@ -1,0 +1,49 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Entities;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Says where a hop should leave its far vertex's properties to a later visit. If the edges alone
+ * decide which rows go on, only the vertices of those rows are then read and watched, and the hop
+ * can hold back the changes of all other edges.
+ */
+final class LateReads {
+  static final LateReads NONE = new LateReads(List.of());
+
+  /** The variables that have a stored property read. */
+  private final Set<Variable> read = new HashSet<>();
+
+  /** The variables that the first key of the first ranking comes from. */
+  private final Set<Variable> ranked = new HashSet<>();
+
+  LateReads(List<Clause> clauses) {
+    Syntax.within(clauses).forEach(each -> {
+      if (each instanceof Expr.Property(Variable subject, String name) && !name.equals(Entities.ID)) {
+        read.add(subject);
+      }
+    });
+    for (Clause clause : clauses.reversed()) {
+      if (clause instanceof Clause.Slice slice && slice.limit() != null && !slice.order().isEmpty()) {
+        ranked.clear();
+        ranked.add(slice.order().getFirst().variable());
+      } else if (clause instanceof Clause.Let let) {
+        for (Clause.Binding binding : let.bindings().reversed()) {
+          if (ranked.contains(binding.variable())) {
+            ranked.addAll(Syntax.variables(Syntax.within(binding.value())));
+          }
+        }
+      }
+    }
+  }
+
+  /** Whether it pays, for a hop that does or does not test its edges. */
+  boolean pay(Variable edge, Variable far, boolean testsEdge) {
+    return read.contains(far) && !ranked.contains(far) && (testsEdge || ranked.contains(edge));
+  }
+}

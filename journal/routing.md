@@ -1,0 +1,50 @@
+# Waking a view only when it will change
+
+In 0.2.0 a watch was a key and a mask of properties. Any write to a watched property woke the view, which then found that
+nothing had changed. Two hundred such writes could cause 200,000 advances, and generated workloads made 0.7 to 91 advances for
+each changed result. With every 50th console of a game's workload, pushes were 9.5 s late at the median.
+
+## What was considered
+
+| Option | Verdict |
+| --- | --- |
+| An index for each kind of wasted wake: ranges, thresholds, viewports, rankings | not built. Each needs its own proof, and the next workload has a kind that is missing |
+| Run each woken view's operators on the routing thread, and drop the wake if nothing comes out | not built. That is an advance under another name |
+| **Give each watch the lookup's own tests as a sieve, and file it by the region that those tests imply** (`6ce0691`) | built |
+
+A sieve binds the element before and after the change with the same code that the lookup runs, so it cannot disagree with the view.
+The region only narrows the candidates, and may be too wide without harm. Views with equal sieves share one entry and one verdict.
+A sieve that rarely holds anything back is asked only now and then.
+
+Three things follow from that one mechanism.
+
+- A ranking's cut-off is one more test at the lookup that settles its first key. The bound is fixed when the view starts, so
+  watches don't move with every change of the ranking. The view starts over when too few or too many rows lie within it.
+- A calculation that reads one element is done at its lookup, so a write that leaves `toInteger(p.x / 100)` alone wakes nobody.
+- A write to a vertex with few edges is reported along those edges, so a hop out of a hub needs no watch for each neighbour.
+
+## One coordinator or shards
+
+A large batch is routed by all cores at once, into one index with many locks, and advances go to as many workers as there are
+cores. Cutting stays on one thread, since a group's members and a shared part's dependents may be anywhere. We did not build
+shards with a coordinator each, so we have no figure for them. They would have to keep a copy of each shared view in every shard.
+
+## Figures
+
+`scripts/cliffs` on one thread of a busy machine, at 20M edges with 10,000 consoles and 30 commits a batch, at `6ce0691`.
+
+| Workload | For each commit | Advances for each changed result | Views | First evaluations |
+| --- | ---: | ---: | ---: | ---: |
+| freight | 12.6 µs | 1.1 | 409 MiB | 9.3 s |
+| social | 3.7 µs | 1.4 | 924 MiB | 7.3 s |
+| a support desk | 1,011 µs | 2.1 | 2,229 MiB | 34.5 s |
+| a game | 94 µs | 17.8 | 508 MiB | 70 s |
+
+[sharing-by-key.md](sharing-by-key.md) deals with the support desk.
+
+## Wrong guesses
+
+- We took a low count of advances to mean a low cost. The support desk had 2.1, and each advance redid a whole queue.
+- A bound at first also narrowed the watches of a visit. To a visit, a deleted vertex is all nulls, which rank first in a
+  descending order. The random test against the naive evaluator found it.
+- Copies of hubs kept edge handles beyond history, where a handle can come to stand for another edge.

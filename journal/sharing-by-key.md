@@ -1,0 +1,32 @@
+# Sharing sub-results by key
+
+Consoles of one team reach the same queue, guild or depot through their own user, and then count or rank all that lies behind it.
+Their parameters differ, so 0.2.0 kept and advanced that work once for each console.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep every view private, and rely on routing (`6ce0691`) | built. It cannot help where each view really changes, or keeps the same rows |
+| Share every operator's state, as a dataflow system does | not built. Each view would copy the rows of what it shares, and state shared across revisions would tie slow groups to fast ones |
+| **Cut the query at a vertex, and make what follows a view of its own for each vertex** (`f5abe76`) | built |
+
+A part is an ordinary view with no group, so routing, limits, the slow lane and cuts needed no second mechanism. Only what reduces
+is shared: all the rest of the query where each view comes to one vertex, and otherwise the first aggregation, which each view adds
+up. Sums stay exact, since a part hands on its exact sum and not a rounded one. A view that comes to a part which it wasn't given
+publishes nothing until it has it. One that comes to more than 256 parts goes back to a private plan.
+
+## Figures
+
+`scripts/cliffs` on one thread of a busy machine, on a support desk with 20M edges and 10,000 consoles. These are single runs.
+
+| Design | For each commit | Advances for each changed result | Views |
+| --- | ---: | ---: | ---: |
+| Private | 1,011 µs | 2.1 | 2,229 MiB |
+| Shared by key | 102 µs | 2.3 | 2,267 MiB |
+
+We expected memory to fall too. It didn't, because that workload's memory is in lists that belong to one console each.
+The gain came from somewhere else: a property of the queue that every commit raises was carried on each row of a count, and the
+cut moves it behind the count. So a query is now cut for that reason alone, even where nothing is shared.
+
+A part first sought its vertex by label and id, which also finds a vertex that has that label as its second. The random test found it.
