@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The cliff finder at a small size: every console's rows are right, and the counts are bounded. */
 class CliffsTest {
-  private static final double MAX_ADVANCES_PER_CHANGE = 40;
+  private static final double MAX_ADVANCES_PER_CHANGE = 3;
   private static final int CONSOLES = 100;
   private static final int COMMITS = 2000;
 

@@ -1,5 +1,6 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.live.ViewCost;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.live.Context;
