@@ -14,11 +14,27 @@ import java.util.List;
  * @param advances how many times they were brought to a newer revision
  * @param wastedAdvances those of the advances that left the rows as they were
  */
-public record ViewCost(Member member, boolean isPart, int views, int groups, long work, long advances, long wastedAdvances, long memoryBytes) {
+public record ViewCost(
+    Member member,
+    boolean isPart,
+    int views,
+    int groups,
+    long work,
+    long advances,
+    long wastedAdvances,
+    long memoryBytes) {
   /** The views and the shapes that have cost most, each with the most work first. */
   public record Ranking(List<ViewCost> views, List<ViewCost> shapes) {}
 
   public ViewCost plus(ViewCost other) {
-    return new ViewCost(member, isPart, views + other.views, groups + other.groups, work + other.work, advances + other.advances, wastedAdvances + other.wastedAdvances, memoryBytes + other.memoryBytes);
+    return new ViewCost(
+        member,
+        isPart,
+        views + other.views,
+        groups + other.groups,
+        work + other.work,
+        advances + other.advances,
+        wastedAdvances + other.wastedAdvances,
+        memoryBytes + other.memoryBytes);
   }
 }

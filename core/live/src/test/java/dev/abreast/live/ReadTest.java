@@ -131,16 +131,22 @@ final class ReadTest {
   @Test
   void theMostExpensiveViewIsListedFirst() {
     node.commit(Freight.loads(0, 50, 1));
-    screen.subscribe(1, Map.of("a", fuelOf(1), "b", Freight.PAIRS, "c", TRUCKS, "d", fuelOf(2))); node.settle(); var costs = new ArrayList<ViewCost>();
+    screen.subscribe(1, Map.of("a", fuelOf(1), "b", Freight.PAIRS, "c", TRUCKS, "d", fuelOf(2)));
+    node.settle();
+    var costs = new ArrayList<ViewCost>();
 
     var shapes = new ArrayList<ViewCost>();
- node.engine.mostExpensive(2, ranking -> costs.addAll(ranking.views()));
- node.engine.mostExpensive(9, ranking -> shapes.addAll(ranking.shapes()));
+    node.engine.mostExpensive(2, ranking -> costs.addAll(ranking.views()));
+    node.engine.mostExpensive(9, ranking -> shapes.addAll(ranking.shapes()));
     node.settle();
 
     assertThat(costs).hasSize(2);
     assertThat(costs.getFirst().member()).isEqualTo(Freight.PAIRS);
- assertThat(shapes).filteredOn(shape -> shape.member().query().equals(fuelOf(1).query())).extracting(ViewCost::views).containsExactly(2); }
+    assertThat(shapes)
+        .filteredOn(shape -> shape.member().query().equals(fuelOf(1).query()))
+        .extracting(ViewCost::views)
+        .containsExactly(2);
+  }
 
   private void read(Member member, Freshness freshness) {
     screen.send(new Request.Query(1, Map.of("m", member), freshness, 2000));

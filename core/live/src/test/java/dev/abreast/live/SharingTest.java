@@ -24,8 +24,13 @@ final class SharingTest {
       List<Screen> screens = IntStream.range(0, DRIVERS).mapToObj(me -> watch(node, me)).toList();
       node.commit(load(0, 1000, 1));
 
-      assertThat(screens).allSatisfy(screen -> assertThat(screen.rows(1, "m")).containsExactly(List.of(1000L + 499 * 500 / 2)));
-      assertThat(shapes(node)).filteredOn(ViewCost::isPart).extracting(ViewCost::views).containsExactly(1);
+      assertThat(screens)
+          .allSatisfy(screen ->
+              assertThat(screen.rows(1, "m")).containsExactly(List.of(1000L + 499 * 500 / 2)));
+      assertThat(shapes(node))
+          .filteredOn(ViewCost::isPart)
+          .extracting(ViewCost::views)
+          .containsExactly(1);
 
       screens.forEach(Screen::close);
       node.pass(31_000);
@@ -71,7 +76,10 @@ final class SharingTest {
     node.commit(truck(1, 0), truck(2, 0));
     node.commit(loads(0, 500, 1));
     node.commit(loads(500, 1000, 2));
-    node.commit(IntStream.range(0, DRIVERS).mapToObj(me -> "{'put':['Driver',%d]},".formatted(me) + drives(me, 1)).toArray(String[]::new));
+    node.commit(
+        IntStream.range(0, DRIVERS)
+            .mapToObj(me -> "{'put':['Driver',%d]},".formatted(me) + drives(me, 1))
+            .toArray(String[]::new));
   }
 
   private static String drives(int driver, int truck) {

@@ -30,9 +30,12 @@ final class ShapeKey implements ViewKey {
   }
 
   @Override
-  public Object shape() { return shape; }
+  public Object shape() {
+    return shape;
+  }
 
-  @Override public boolean readsClock() {
+  @Override
+  public boolean readsClock() {
     return shape.readsClock();
   }
 

@@ -136,13 +136,17 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> views() {
-    CompletableFuture<List<ViewCost>> costs = new CompletableFuture<>();
+    CompletableFuture<ViewCost.Ranking> costs = new CompletableFuture<>();
     backend.engine().mostExpensive(LISTED_VIEWS, costs::complete);
     return costs.thenApplyAsync(
-        views ->
+        ranking ->
             Reply.json(
                 ValueJson.encode(
-                    Map.of("views", views.stream().map(Endpoints::describe).toList()))),
+                    Map.of(
+                        "views",
+                        ranking.views().stream().map(Endpoints::describe).toList(),
+                        "shapes",
+                        ranking.shapes().stream().map(Endpoints::describe).toList()))),
         backend.background());
   }
 
@@ -150,9 +154,12 @@ final class Endpoints {
     return Map.of(
         "query", view.member().query(),
         "params", view.member().params(),
+        "part", view.isPart(),
+        "views", (long) view.views(),
         "groups", (long) view.groups(),
         "work", view.work(),
         "advances", view.advances(),
+        "wasted_advances", view.wastedAdvances(),
         "memory_bytes", view.memoryBytes());
   }
 

@@ -162,9 +162,16 @@ final class Metrics {
         counter("advances", "Times that a view was brought forward", live.advances()),
         counter("slow_advances", "Advances that moved to the slow lane", live.slowAdvances()),
         counter("routed_events", "Changes looked up in the watch index", live.routing().events()),
-        counter("routed_candidates", "Watches that those changes came to", live.routing().candidates()),
-        counter("sifts", "Times that a view's conditions ran to spare it an advance", live.routing().sifts()),
-        counter("relayed_edges", "Edges walked back from written vertices", live.routing().relayedEdges()),
+        counter(
+            "routed_candidates", "Watches that those changes came to", live.routing().candidates()),
+        counter(
+            "sifts",
+            "Times that a view's conditions ran to spare it an advance",
+            live.routing().sifts()),
+        counter(
+            "relayed_edges",
+            "Edges walked back from written vertices",
+            live.routing().relayedEdges()),
         counter("snapshots", "Snapshots sent", live.snapshots()),
         counter("deltas", "Deltas sent", live.deltas()),
         counter("pushed_bytes", "Size of snapshots and deltas", live.pushedBytes()),

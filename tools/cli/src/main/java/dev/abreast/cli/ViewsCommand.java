@@ -31,13 +31,23 @@ final class ViewsCommand implements Callable<Integer> {
     }
     byte[] body = connection.get("/v1/views");
     JsonNode costs = Json.MAPPER.readTree(body);
-    format.print(() -> body, () -> "Shapes\n" + table(costs.path("shapes"), "views") + "\nViews\n" + table(costs.path("views"), "params"));
+    format.print(
+        () -> body,
+        () ->
+            "Shapes\n"
+                + table(costs.path("shapes"), "views")
+                + "\nViews\n"
+                + table(costs.path("views"), "params"));
     return Exit.OK;
   }
 
   private Table table(JsonNode costs, String detail) {
-    Table table = new Table(List.of("work", "advances", "wasted", "bytes", "groups", detail, "query"));
-    costs.valueStream().limit(top).forEach(cost ->
+    Table table =
+        new Table(List.of("work", "advances", "wasted", "bytes", "groups", detail, "query"));
+    costs
+        .valueStream()
+        .limit(top)
+        .forEach(cost ->
             table.add(
                 cost.path("work"),
                 cost.path("advances"),
@@ -45,7 +55,8 @@ final class ViewsCommand implements Callable<Integer> {
                 cost.path("memory_bytes"),
                 cost.path("groups"),
                 cost.path(detail),
-                (cost.path("part").asBoolean() ? "a shared part of " : "") + cost.path("query").asString().replaceAll("\\s+", " ")));
+                (cost.path("part").asBoolean() ? "a shared part of " : "")
+                    + cost.path("query").asString().replaceAll("\\s+", " ")));
     return table;
   }
 }

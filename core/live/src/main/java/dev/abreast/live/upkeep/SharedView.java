@@ -1,9 +1,9 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.ViewCost;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.live.Context;
+import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
@@ -231,7 +231,8 @@ public final class SharedView {
   }
 
   ViewCost cost() {
-    return new ViewCost(member, isPart(), 1, groups.size(), totalWork, advances, wastedAdvances, memoryBytes);
+    return new ViewCost(
+        member, isPart(), 1, groups.size(), totalWork, advances, wastedAdvances, memoryBytes);
   }
 
   boolean isUsed() {

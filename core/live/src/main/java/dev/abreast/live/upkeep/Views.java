@@ -108,18 +108,19 @@ public final class Views {
   ViewCost.Ranking mostExpensive(int count) {
     Map<Object, ViewCost> byShape = new HashMap<>();
     all().forEach(view -> byShape.merge(view.key.shape(), view.cost(), ViewCost::plus));
-    return new ViewCost.Ranking(top(all().map(SharedView::cost), count), top(byShape.values().stream(), count));
+    return new ViewCost.Ranking(
+        top(all().map(SharedView::cost), count), top(byShape.values().stream(), count));
   }
 
   private static List<ViewCost> top(Stream<ViewCost> costs, int count) {
     Comparator<ViewCost> byWork = Comparator.comparingLong(ViewCost::work);
     var top = new PriorityQueue<>(byWork);
     costs.forEach(cost -> {
-          top.add(cost);
-          if (top.size() > count) {
-            top.remove();
-          }
-        });
+      top.add(cost);
+      if (top.size() > count) {
+        top.remove();
+      }
+    });
     return top.stream().sorted(byWork.reversed()).toList();
   }
 }

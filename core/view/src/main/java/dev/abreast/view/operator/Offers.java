@@ -43,6 +43,11 @@ public final class Offers {
     return value.slot;
   }
 
+  /** Whether any load of a kind has been asked for so far. */
+  public boolean has(Load.Kind kind) {
+    return slots.keySet().stream().anyMatch(load -> load.kind() == kind);
+  }
+
   @Nullable Load load(int slot) {
     return loads.get(slot);
   }

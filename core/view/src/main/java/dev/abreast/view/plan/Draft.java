@@ -38,6 +38,8 @@ final class Draft {
   /** A plan that runs inside an expression has only reads, and no relay. */
   boolean canRelay = true;
 
+  LateReads lateReads = LateReads.NONE;
+
   private final List<Line> lines = new ArrayList<>();
   private final Map<String, String> meanings;
   private int slots;

@@ -23,13 +23,17 @@ final class LateReads {
   private final Set<Variable> ranked = new HashSet<>();
 
   LateReads(List<Clause> clauses) {
-    Syntax.within(clauses).forEach(each -> {
-      if (each instanceof Expr.Property(Variable subject, String name) && !name.equals(Entities.ID)) {
-        read.add(subject);
-      }
-    });
+    Syntax.within(clauses)
+        .forEach(each -> {
+          if (each instanceof Expr.Property(Variable subject, String name)
+              && !name.equals(Entities.ID)) {
+            read.add(subject);
+          }
+        });
     for (Clause clause : clauses.reversed()) {
-      if (clause instanceof Clause.Slice slice && slice.limit() != null && !slice.order().isEmpty()) {
+      if (clause instanceof Clause.Slice slice
+          && slice.limit() != null
+          && !slice.order().isEmpty()) {
         ranked.clear();
         ranked.add(slice.order().getFirst().variable());
       } else if (clause instanceof Clause.Let let) {

@@ -16,6 +16,7 @@ import dev.abreast.view.operator.LookupStep;
 import dev.abreast.view.operator.SeekStep;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.UnwindStep;
+import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -192,7 +193,9 @@ final class Patterns {
             : HopStep.from(handle(move.near()), edges(move), label(move.far()));
     putOnSpine(step);
     List<Relay> relays = edges(move).relays(label(move.far()));
-    if (!move.closes() && flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays)) {
+    boolean isRelayed =
+        !move.closes() && flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays);
+    if (isRelayed) {
       step.relay(relays);
     }
     Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
@@ -208,6 +211,20 @@ final class Patterns {
       filters.bind(move.far().variable(), new Binding.Found(step, Kind.VERTEX, flow));
     }
     filters.append(step, (move.closes() ? "close " : "expand ") + describe(move), tests);
+    if (!move.closes() && !isRelayed && readsLate(move, step)) {
+      int vertex = new Binding.Found(step, Kind.VERTEX, flow).value();
+      flow.bind(move.far().variable(), new Binding.Stored(vertex, Kind.VERTEX));
+    }
+  }
+
+  private boolean readsLate(Move.Follow move, HopStep step) {
+    Statistics statistics = flow.draft.statistics;
+    return flow.isOutermost()
+        && !step.offers.has(Load.Kind.VERTEX_PROPERTY)
+        && flow.draft.lateReads.pay(
+            move.hop().edge(), move.far().variable(), step.offers.has(Load.Kind.EDGE_PROPERTY))
+        && statistics.typicalDegree(move.near().label(), move.hop().types(), move.directions())
+            >= statistics.tuning.sharedEdges();
   }
 
   /** A hop of variable length: a chain of hops, with a way out after each that is far enough. */

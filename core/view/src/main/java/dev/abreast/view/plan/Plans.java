@@ -35,6 +35,7 @@ public final class Plans {
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
   public static Planned ofPart(Block part, Statistics statistics) {
     Plans plans = new Plans(statistics);
+    plans.flow.draft.lateReads = new LateReads(part.clauses());
     new Clauses(plans.flow).plan(part.clauses());
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
   }
@@ -82,6 +83,7 @@ public final class Plans {
   /** The query's last slice and the row limit are one step, which mostly holds the result too. */
   private Planned finish(Block query, int rowLimit) {
     List<Clause> clauses = query.clauses();
+    flow.draft.lateReads = new LateReads(clauses);
     Clause.Slice slice = new Clause.Slice(0, query.order(), null, null);
     if (!clauses.isEmpty()
         && clauses.getLast() instanceof Clause.Slice last
