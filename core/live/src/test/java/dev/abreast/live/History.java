@@ -1,5 +1,7 @@
 package dev.abreast.live;
 
+import dev.abreast.oracle.RandomQueries;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Commit;
@@ -39,7 +41,7 @@ final class History {
     state
         .members()
         .forEach((name, member) -> {
-          if (!member.query().contains("timestamp(")) {
+          if (!RandomQueries.readsClock(member)) {
             check(member, revision, state, name);
           }
         });

@@ -1,5 +1,7 @@
 package dev.abreast.oracle;
 
+import java.util.stream.Stream;
+
 import dev.abreast.model.Member;
 
 /**
@@ -20,6 +22,11 @@ public final class RandomQueries {
     // Not the sequence that RandomCommits draws from the same seed.
     this.dice = new Dice(~seed);
     this.mayUseClock = mayUseClock;
+  }
+
+  /** Whether time alone can change its rows, for the ways in which these queries read the clock. */
+  public static boolean readsClock(Member member) {
+    return Stream.of("timestamp()", "datetime()", "datetime({timezone:").anyMatch(member.query()::contains);
   }
 
   public Member next() {

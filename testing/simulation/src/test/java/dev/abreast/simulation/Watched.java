@@ -1,5 +1,7 @@
 package dev.abreast.simulation;
 
+import dev.abreast.oracle.RandomQueries;
+
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.AbreastException;
@@ -159,7 +161,7 @@ final class Watched {
     boolean inSpan = push.first() > before && push.first() <= push.revision();
     if (cluster.verdict.check(Promise.FIRST_IS_TRUE, inSpan, evidence)) {
       members.forEach((panel, member) -> {
-        if (!member.query().contains("timestamp(")) {
+        if (!RandomQueries.readsClock(member)) {
           cluster.history.checkMember(
               Promise.FIRST_IS_TRUE, panel, member, shown.members().get(panel), push.first() - 1);
         }

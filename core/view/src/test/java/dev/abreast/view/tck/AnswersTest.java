@@ -70,6 +70,7 @@ final class AnswersTest {
           MATCH (n) WHERE elementId(n) IN ['Boat:2', 'Crew:x', 7] RETURN n.knots @ [9]
           MATCH (n:`a:b`) WITH elementId(n) AS e MATCH (m) WHERE elementId(m) = e RETURN e @ ['`a:b`:\\'it\\'\\'s\\'']
           MATCH (:Crew {id: 1})-[r]->() RETURN left(elementId(r), 22) @ ['Crew:1-SAILS->Boat:1#\\'']
+          MATCH (b:Boat {id: 1}) RETURN [x IN [b] WHERE x:Crew|Boat AND (x.id = 1) | x:Crew|Boat] @ [[true]]
           MATCH (b:Boat {id: 1}) RETURN id(b) @ [8942963052055364914]
           MATCH (n) OPTIONAL MATCH (n)-[r]->() RETURN [count(DISTINCT id(n)), count(DISTINCT id(r))] @ [[6, 5]]
           WITH timestamp() AS now MATCH (b:Boat) CALL (b, now) { MATCH (b)<--(c) WITH c, now LIMIT 9 RETURN [count(c), now] AS n } RETURN n @ [[2, 1000], [3, 1000]]
