@@ -1,7 +1,5 @@
 package dev.abreast.live;
 
-import dev.abreast.oracle.RandomQueries;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Commit;
@@ -12,6 +10,7 @@ import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.RandomQueries;
 import java.util.HashMap;
 import java.util.Map;
 

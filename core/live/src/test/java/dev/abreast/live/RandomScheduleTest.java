@@ -44,7 +44,10 @@ final class RandomScheduleTest {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     var history = new GraphOptions(random.nextInt(4) == 0 ? 500 : 60_000, 1 << 30);
     try (var node = new TestNode(random, tinyBudgets(random), history)) {
-      var commits = seed % 3 == 0 ? new RandomCommits(seed, true).withSeveralLabels() : new RandomCommits(seed);
+      var commits =
+          seed % 3 == 0
+              ? new RandomCommits(seed, true).withSeveralLabels()
+              : new RandomCommits(seed);
       var clients = new RandomClients(seed, node::connect);
       node.apply(commits.population(node.wallMillis));
       int pace = 1 << random.nextInt(1, 7);

@@ -1,8 +1,7 @@
 package dev.abreast.oracle;
 
-import java.util.stream.Stream;
-
 import dev.abreast.model.Member;
+import java.util.stream.Stream;
 
 /**
  * Seeded queries over the graphs of {@link RandomCommits}. Between them they use every clause and
@@ -26,7 +25,8 @@ public final class RandomQueries {
 
   /** Whether time alone can change its rows, for the ways in which these queries read the clock. */
   public static boolean readsClock(Member member) {
-    return Stream.of("timestamp()", "datetime()", "datetime({timezone:").anyMatch(member.query()::contains);
+    return Stream.of("timestamp()", "datetime()", "datetime({timezone:")
+        .anyMatch(member.query()::contains);
   }
 
   public Member next() {

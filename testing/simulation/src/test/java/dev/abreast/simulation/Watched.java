@@ -1,7 +1,5 @@
 package dev.abreast.simulation;
 
-import dev.abreast.oracle.RandomQueries;
-
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.AbreastException;
@@ -9,6 +7,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.RandomQueries;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.util.LinkedHashMap;

@@ -62,13 +62,13 @@ final class Tokens {
   /** For an opening bracket, the index of the one that closes it; else the token's own index. */
   private final int[] ends;
 
- /** The reverse, for a closing bracket. */
- private final int[] starts;
+  /** The reverse, for a closing bracket. */
+  private final int[] starts;
 
   private Tokens(List<CommonToken> tokens) {
     this.tokens = tokens;
     this.ends = new int[tokens.size()];
- this.starts = new int[tokens.size()];
+    this.starts = new int[tokens.size()];
   }
 
   /** The tokens of a text, with the end of input last. */
@@ -178,13 +178,13 @@ final class Tokens {
     Deque<Integer> open = new ArrayDeque<>();
     for (int i = 0; i < tokens.size(); i++) {
       ends[i] = i;
- starts[i] = i;
+      starts[i] = i;
       switch (type(i)) {
         case OPEN, OPEN_BRACKET, OPEN_BRACE -> open.push(i);
         case CLOSE, CLOSE_BRACKET, CLOSE_BRACE -> {
           if (!open.isEmpty()) {
             starts[i] = open.pop();
- ends[starts[i]] = i;
+            ends[starts[i]] = i;
           }
         }
         default -> {}
@@ -243,15 +243,20 @@ final class Tokens {
         bar = next;
       }
     }
-    if (bar >= 0) { tokens.get(bar).setType(MAPS_TO);
+    if (bar >= 0) {
+      tokens.get(bar).setType(MAPS_TO);
     }
   }
 
   /** Whether a label, or labels in parentheses, come directly before a bar. */
   private boolean followsLabel(int bar) {
     int last = bar - 1;
- int before = type(starts[last] - 1);
-    return (type(last) == CLOSE || NAME.contains(type(last))) && (before == COLON || before == BAR || before == CypherParser.AMPERSAND || before == CypherParser.BANG);
+    int before = type(starts[last] - 1);
+    return (type(last) == CLOSE || NAME.contains(type(last)))
+        && (before == COLON
+            || before == BAR
+            || before == CypherParser.AMPERSAND
+            || before == CypherParser.BANG);
   }
 
   /** The first token of a type in a range and outside any inner bracket, or -1. */

@@ -68,6 +68,10 @@ final class Hub {
   final Long2LongOpenHashMap changed = new Long2LongOpenHashMap(0);
 
   long since;
+
+  /** At {@link #since}. Once it has left history, a changed edge's handle may be another's. */
+  Snapshot oldest;
+
   long usedMillis;
 
   private @Nullable Cursor unlisted;
@@ -84,6 +88,7 @@ final class Hub {
     this.vertex = vertex;
     this.graph = graph;
     since = graph.revision();
+    oldest = graph;
     unlisted = graph.edges(vertex, family.type, family.direction, new Cursor());
   }
 

@@ -147,7 +147,7 @@ public final class Hubs {
     }
     for (Map.Entry<Key, Hub> each : List.copyOf(hubs.entrySet())) {
       Hub hub = each.getValue();
-      if (millis - hub.usedMillis > KEEP_MILLIS || !hub.graph.isReadable()) {
+      if (millis - hub.usedMillis > KEEP_MILLIS || !hub.oldest.isReadable()) {
         drop(each.getKey());
       }
     }
@@ -157,6 +157,10 @@ public final class Hubs {
   private synchronized @Nullable Hub find(Key key, Snapshot graph) {
     follow(graph);
     Hub hub = hubs.get(key);
+    if (hub != null && !hub.oldest.isReadable()) {
+      drop(key);
+      hub = null;
+    }
     Snapshot newest = requireNonNull(followed);
     if (hub == null) {
       if (asked.size() == MOST_ASKED) {
@@ -177,6 +181,7 @@ public final class Hubs {
       var alone = new Int2ObjectOpenHashMap<Hub>(new int[] {hub.vertex}, new Hub[] {hub});
       note(graph.revision(), newest.at(hub.since), Map.of(key.family, alone));
       hub.since = graph.revision();
+      hub.oldest = graph;
     }
     return hub;
   }
