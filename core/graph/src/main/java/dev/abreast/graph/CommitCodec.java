@@ -155,6 +155,11 @@ public final class CommitCodec {
     return (commit[start(commit) + 1] & HAS_QUERIES) != 0;
   }
 
+  /** Whether the log keeps an encoded commit in order among its writer's. */
+  public static boolean hasFollows(byte[] commit) {
+    return (commit[start(commit) + 1] & HAS_FOLLOWS) != 0;
+  }
+
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
   public static boolean hasRetryKey(byte[] commit) {
     return (commit[start(commit) + 1] & HAS_RETRY_KEY) != 0;

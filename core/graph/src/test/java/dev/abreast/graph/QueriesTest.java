@@ -227,7 +227,7 @@ final class QueriesTest {
   void longQueriesGetOnlyAShareOfTheLogAndShortOnesPass() throws IOException {
     Commit runaway = Commit.of(cypher(RUNAWAY));
     Commit medium =
-        guarded(new Guard.Some(new Member("UNWIND range(1, 4000) AS a RETURN a")))
+        Commit.of(cypher("UNWIND range(1, 4000) AS a RETURN count(a)"))
             .withRetryKey(new RetryKey("w", 1));
     assertThat(code(apply(runaway))).isEqualTo(ErrorCode.TOO_EXPENSIVE);
     restart();

@@ -251,7 +251,7 @@ final class Queries {
     } catch (Refusal refusal) {
       throw refusal;
     } catch (Budget.Exhausted _) {
-      if (isAtGuards && !isHeldBack) {
+      if (isAtGuards) {
         throw new Refusal(Verdicts.NEEDED.code(), Verdicts.NEEDED.message());
       }
       throw isHeldBack

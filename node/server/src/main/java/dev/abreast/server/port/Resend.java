@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -20,14 +21,14 @@ final class Resend {
   private final Backend backend;
   private final byte[] commit;
   private final Executor thread;
-  private final BooleanSupplier isLatest;
+  private final BooleanSupplier isInOrder;
   private final Consumer<Outcome> answer;
   private final long sinceNanos = System.nanoTime();
 
   /**
    * All runs on {@code thread}.
    *
-   * @param isLatest whether its connection has sent no commit since, which it must not land after
+   * @param isLatest whether its connection has sent no commit since, which it must not land after. With {@code follows}, the log sees to that
    */
   Resend(
       Backend backend,
@@ -38,7 +39,7 @@ final class Resend {
     this.backend = backend;
     this.commit = commit;
     this.thread = thread;
-    this.isLatest = isLatest;
+    this.isInOrder = CommitCodec.hasFollows(commit) ? () -> true : isLatest;
     this.answer = answer;
   }
 
@@ -51,13 +52,13 @@ final class Resend {
     if (outcome instanceof Failure failure
         && failure.code() == ErrorCode.OVERLOADED
         && waitedNanos < PATIENCE_NANOS
-        && isLatest.getAsBoolean()) {
+        && isInOrder.getAsBoolean()) {
       long pauseMillis =
           Math.max(failure.retryAfterMillis(), TimeUnit.NANOSECONDS.toMillis(waitedNanos) / 4);
       CompletableFuture.delayedExecutor(
               Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), TimeUnit.MILLISECONDS, thread)
           .execute(() -> {
-            if (isLatest.getAsBoolean()) {
+            if (isInOrder.getAsBoolean()) {
               send();
             } else {
               answer.accept(outcome);
