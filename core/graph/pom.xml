@@ -45,6 +45,7 @@
             <configuration>
               <includes>
                 <include>ModelTest</include>
+                <include>QueriesTest</include>
                 <include>IncrementTest</include>
                 <include>RaceTest</include>
                 <include>IndexTest</include>

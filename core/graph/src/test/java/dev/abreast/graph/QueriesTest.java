@@ -5,6 +5,7 @@ import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -286,7 +287,7 @@ final class QueriesTest {
   @Test
   void aLookUpByPropertyCostsItsMatchesAndSeesEveryEarlierWrite() throws IOException {
     List<Change> fleet = new ArrayList<>();
-    for (long id = 0; id < 210_000; id++) {
+    for (long id = 0; id < Scale.of(210_000, 30); id++) {
       fleet.add(put(truck(id), "plate", id));
     }
     apply(new Commit(List.of(), fleet));

@@ -28,7 +28,8 @@ final class Resend {
   /**
    * All runs on {@code thread}.
    *
-   * @param isLatest whether its connection has sent no commit since, which it must not land after. With {@code follows}, the log sees to that
+   * @param isLatest whether its connection has sent no commit since, which it must not land after.
+   *     With {@code follows}, the log sees to that
    */
   Resend(
       Backend backend,
