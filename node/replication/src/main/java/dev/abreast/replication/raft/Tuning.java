@@ -36,7 +36,7 @@ final class Tuning {
     raft.setMaxElectionDelayMs(300);
     raft.setDisruptorBufferSize(4096);
     // Each may be one commit of the largest size, held in memory until the follower answers.
-    raft.setMaxReplicatorInflightMsgs(4);
+    raft.setMaxReplicatorInflightMsgs(8);
     // A follower with this much to flush or apply takes no more, except as Steering says.
     raft.setMaxLogsInMemoryBytes(96 << 20);
   }

@@ -35,6 +35,15 @@ final class Batcher {
    */
   private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
 
+  /**
+   * Where a majority is far away, a commit would wait up to a round trip for a place in flight. So
+   * there are this many times as many places, which are filled evenly over a trip of some length.
+   */
+  private static final int DISTANT_FACTOR = 4;
+
+  private static final long DISTANT_TRIP_NANOS = MILLISECONDS.toNanos(32);
+  private static final int MAX_DISTANT_BYTES = 2 << 20;
+
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "commits arrive faster than the leader can log them")
           .retryAfter(100);
@@ -42,11 +51,13 @@ final class Batcher {
   private final RaftNode raft;
   private final Rules rules;
   private final int maxEntriesInFlight;
+  private final int maxDistantEntries;
   private final Queue<Submission> queue = new ArrayDeque<>();
   private int queuedCommits;
   private long queuedBytes;
   private long overloadedCommits;
   private int entriesInFlight;
+  private long bytesInFlight;
   private long lastEntryNanos = System.nanoTime();
   private boolean lastEntryHadOne = true;
   private boolean timerSet;
@@ -61,8 +72,10 @@ final class Batcher {
   final class Batch implements Proposal {
     private final List<Submission> submissions;
     private final Entry entry;
+    private final long bytes;
 
-    private Batch(List<Submission> submissions, Entry entry) {
+    private Batch(List<Submission> submissions, Entry entry, long bytes) {
+      this.bytes = bytes;
       this.submissions = submissions;
       this.entry = entry;
     }
@@ -73,7 +86,7 @@ final class Batcher {
 
     @Override
     public void onCommitted() {
-      leaveFlight();
+      leaveFlight(bytes);
     }
 
     void answer(List<Outcome> outcomes) {
@@ -88,7 +101,7 @@ final class Batcher {
     @Override
     public void onFailed(Failure failure) {
       submissions.forEach(submission -> submission.fail(failure));
-      leaveFlight();
+      leaveFlight(bytes);
     }
   }
 
@@ -96,6 +109,7 @@ final class Batcher {
     this.raft = raft;
     this.rules = rules;
     this.maxEntriesInFlight = maxEntriesInFlight;
+    maxDistantEntries = DISTANT_FACTOR * maxEntriesInFlight;
   }
 
   void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
@@ -126,9 +140,10 @@ final class Batcher {
     return true;
   }
 
-  private void leaveFlight() {
+  private void leaveFlight(long bytes) {
     synchronized (this) {
       entriesInFlight--;
+      bytesInFlight -= bytes;
     }
     flush();
   }
@@ -137,10 +152,11 @@ final class Batcher {
   private void flush() {
     List<Submission> refused = new ArrayList<>();
     synchronized (this) {
-      while (!queue.isEmpty() && entriesInFlight < maxEntriesInFlight && isDue()) {
+      while (!queue.isEmpty() && hasRoomInFlight() && isDue()) {
         Batch batch = takeBatch();
         if (raft.propose(batch.entry.encode(), batch)) {
           entriesInFlight++;
+          bytesInFlight += batch.bytes;
         } else {
           refused.addAll(batch.submissions);
         }
@@ -149,9 +165,16 @@ final class Batcher {
     refused.forEach(submission -> submission.fail(RaftNode.NOT_LEADER));
   }
 
+  private boolean hasRoomInFlight() {
+    return entriesInFlight < maxEntriesInFlight
+        || (entriesInFlight < maxDistantEntries && bytesInFlight < MAX_DISTANT_BYTES);
+  }
+
   /** Whether to send the next entry now. If not, a timer will ask again. */
   private boolean isDue() {
-    long waitNanos = lastEntryNanos + GAP_NANOS - System.nanoTime();
+    boolean distant = entriesInFlight >= maxEntriesInFlight;
+    long gapNanos = distant ? DISTANT_TRIP_NANOS / maxDistantEntries : GAP_NANOS;
+    long waitNanos = lastEntryNanos + gapNanos - System.nanoTime();
     boolean quiet = entriesInFlight == 0 && lastEntryHadOne && queue.size() == 1;
     if (rules.isUndecided()) {
       waitNanos = GAP_NANOS;
@@ -160,7 +183,8 @@ final class Batcher {
     }
     if (!timerSet) {
       timerSet = true;
-      raft.schedule(waitNanos, this::onTimer);
+      // A place may come free meanwhile, after which the shorter gap holds.
+      raft.schedule(Math.min(waitNanos, GAP_NANOS), this::onTimer);
     }
     return false;
   }
@@ -186,6 +210,6 @@ final class Batcher {
     queuedBytes -= bytes;
     lastEntryNanos = System.nanoTime();
     lastEntryHadOne = submissions.size() == 1;
-    return new Batch(submissions, new Entry(rules.stamp(), commits));
+    return new Batch(submissions, new Entry(rules.stamp(), commits), bytes);
   }
 }
