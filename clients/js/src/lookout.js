@@ -14,6 +14,7 @@ const PROOF_MS = 200;
 
 const SCOUT_MS = 1500;
 const FIRST_REST_MS = 1000;
+const MOVE_REST_FACTOR = 16;
 const LONGEST_REST_MS = 32_000;
 
 /**
@@ -89,8 +90,8 @@ export class Lookout {
     const isSure = isAiling && (this.#wasAiling || !isQuiet);
     this.#wasAiling = isAiling;
     if (this.#scout && isAiling && now - this.#wellSince >= PROOF_MS) {
-      // If the load that made the node lag moves with its clients, they must not go round.
-      this.#rest(isQuiet ? this.#restMs : LONGEST_REST_MS);
+      // If the load that made the node ail moves with its clients, they must not go round.
+      this.#rest(this.#restMs * MOVE_REST_FACTOR);
       const trouble = isQuiet ? `was quiet for ${quietMs} ms` : `lagged by ${this.#lagMs} ms`;
       this.#follow(this.#scout.node, `${trouble}, while another node was well`, isQuiet);
       return;

@@ -23,6 +23,7 @@ public final class Lookout {
 
   private static final long SCOUT_MILLIS = 1500;
   private static final long FIRST_REST_MILLIS = 1000;
+  private static final int MOVE_REST_FACTOR = 16;
   private static final long LONGEST_REST_MILLIS = 32_000;
 
   /** What a lookout asks of its client. */
@@ -103,8 +104,8 @@ public final class Lookout {
     Scout out = scout;
     if (out != null && isAiling && now - PROOF_MILLIS >= wellSinceMillis) {
       recall();
-      // If the load that made the node lag moves with its clients, they must not go round.
-      rest(now, isQuiet ? restMillis : LONGEST_REST_MILLIS);
+      // If the load that made the node ail moves with its clients, they must not go round.
+      rest(now, restMillis * MOVE_REST_FACTOR);
       String trouble =
           isQuiet ? "was quiet for " + quietMillis + " ms" : "lagged by " + lagMillis + " ms";
       out.follow(trouble + ", while another node was well", isQuiet);
