@@ -60,8 +60,8 @@ export class Link {
   #silences = 0;
   #rejections = 0;
   #lookout = new Lookout(
-    (besides) => this.#scout(besides),
-    (to, reason, wasQuiet) => this.#move(reason, { to, loss: wasQuiet ? this.#loss : undefined }),
+    () => this.#scout(),
+    (to, reason) => this.#move(reason, { to }),
   );
 
   /**
@@ -164,7 +164,8 @@ export class Link {
       },
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;
-        if (connection === this.#current) this.#move(reason, { loss: this.#loss });
+        const loss = { name: this.nodeName, heardAt: connection.heardAt };
+        if (connection === this.#current) this.#move(reason, { loss });
         else if (connection === this.#spare) this.#spare = undefined;
       },
     });
@@ -172,9 +173,8 @@ export class Link {
     connection.watchSilence(helloMs);
   }
 
-  /** @param {string} besides */
-  #scout(besides) {
-    const node = this.#nodes.besides(besides);
+  #scout() {
+    const node = this.#nodes.besides(this.node);
     if (node === undefined) return undefined;
     /** @type {Connection} */
     const scout = new Connection(node, this.#openSocket, {
@@ -199,11 +199,6 @@ export class Link {
     return scout;
   }
 
-  /** What is lost if the connection in use ends now. */
-  get #loss() {
-    return this.#current && { name: this.nodeName, heardAt: this.#current.heardAt };
-  }
-
   #present(connection = this.#current) {
     const token = this.#tokens?.current;
     if (token !== undefined && connection?.send(encode({ op: "auth", token }))) {
@@ -224,7 +219,7 @@ export class Link {
 
   /**
    * @param {string} reason
-   * @param {{ leastWaitMs?: number, to?: string, loss?: Loss | undefined, isRejection?: boolean }} how
+   * @param {{ leastWaitMs?: number, to?: string, loss?: Loss, isRejection?: boolean }} how
    */
   #move(reason, { leastWaitMs = 0, to, loss, isRejection }) {
     const left = this.#current;
@@ -342,7 +337,6 @@ export class Link {
   #settle(connection, hello) {
     this.#spare = undefined;
     this.#current = connection;
-    this.#lookout.watch(connection);
     this.#listener.onConnected(hello);
     this.#enter("connected");
   }

@@ -4,9 +4,6 @@
 /** A node that lags by this much says so. */
 const LATE_MS = 1500;
 
-/** A node breaks a silence within a second. */
-const QUIET_MS = 1100;
-
 const TICK_MS = 50;
 
 /** After an election, all nodes recover at about the same time, so none is better. */
@@ -18,18 +15,14 @@ const MOVE_REST_FACTOR = 16;
 const LONGEST_REST_MS = 32_000;
 
 /**
- * Decides when a client should leave a node that has not failed outright: one that has gone quiet,
- * or says that it lags. A move costs a first evaluation of every group, and is no use if the whole
- * cluster is slow. So a scout, which is a connection with no requests, first finds a node that is
- * well.
+ * Decides when a client should leave a node that says it lags. A move costs a first evaluation of
+ * every group, and is no use if the whole cluster is slow. So a scout, which is a connection with no
+ * requests, first finds a node that is well.
  */
 export class Lookout {
   #dial;
   #follow;
-  /** @type {Connection | undefined} */
-  #watched;
   #lagMs = 0;
-  #wasAiling = false;
   /** @type {Connection | undefined} */
   #scout;
   #scoutedAt = 0;
@@ -40,25 +33,17 @@ export class Lookout {
   #timer;
 
   /**
-   * @param {(besides: string) => Connection | undefined} dial opens a scout, if there is a node for it
-   * @param {(node: string, reason: string, wasQuiet: boolean) => void} follow moves the client
+   * @param {() => Connection | undefined} dial opens a scout, if there is a node for it
+   * @param {(node: string, reason: string) => void} follow moves the client
    */
   constructor(dial, follow) {
     this.#dial = dial;
     this.#follow = follow;
   }
 
-  /** @param {Connection} connection where the client has settled */
-  watch(connection) {
-    this.#watched = connection;
-    this.#wasAiling = false;
-    this.onLag(0);
-  }
-
+  /** The client has left its node. */
   stop() {
-    this.#watched = undefined;
-    clearTimeout(this.#timer);
-    this.recall();
+    this.onLag(0);
   }
 
   /** @param {number} ms how far the node in use says that it lags */
@@ -81,30 +66,22 @@ export class Lookout {
 
   #review() {
     clearTimeout(this.#timer);
-    if (!this.#watched) return;
+    if (this.#lagMs < LATE_MS) return this.recall();
     const now = performance.now();
-    const quietMs = Math.floor(now - this.#watched.heardAt);
-    const isQuiet = quietMs >= QUIET_MS;
-    const isAiling = isQuiet || this.#lagMs >= LATE_MS;
-    // A busy program may have messages waiting unread, so quiet must be seen twice.
-    const isSure = isAiling && (this.#wasAiling || !isQuiet);
-    this.#wasAiling = isAiling;
-    if (this.#scout && isAiling && now - this.#wellSince >= PROOF_MS) {
-      // If the load that made the node ail moves with its clients, they must not go round.
+    if (this.#scout && now - this.#wellSince >= PROOF_MS) {
+      // If the load that made the node lag moves with its clients, they must not go round.
       this.#rest(this.#restMs * MOVE_REST_FACTOR);
-      const trouble = isQuiet ? `was quiet for ${quietMs} ms` : `lagged by ${this.#lagMs} ms`;
-      this.#follow(this.#scout.node, `${trouble}, while another node was well`, isQuiet);
+      this.#follow(this.#scout.node, `lagged by ${this.#lagMs} ms, while another node was well`);
       return;
     }
-    if (!isAiling || now - this.#scoutedAt >= SCOUT_MS) this.recall();
-    if (isSure && !this.#scout && now >= this.#restUntil) {
+    if (now - this.#scoutedAt >= SCOUT_MS) this.recall();
+    if (!this.#scout && now >= this.#restUntil) {
       const isNewTrouble = now - this.#restUntil >= LONGEST_REST_MS;
       this.#rest(isNewTrouble ? FIRST_REST_MS : this.#restMs * 2);
       this.#scoutedAt = now;
-      this.#scout = this.#dial(this.#watched.node);
+      this.#scout = this.#dial();
     }
-    const ailingMs = isSure && !this.#scout ? this.#restUntil - now : TICK_MS;
-    this.#timer = setTimeout(() => this.#review(), isAiling ? ailingMs : QUIET_MS - quietMs);
+    this.#timer = setTimeout(() => this.#review(), this.#scout ? TICK_MS : this.#restUntil - now);
   }
 
   /** @param {number} ms */

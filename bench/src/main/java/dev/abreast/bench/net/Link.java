@@ -148,14 +148,12 @@ public final class Link {
   private void receive(byte[] json, long readNanos) {
     try {
       Response response = ResponseJson.decode(json, 0, json.length);
-      scouting.heardNanos = readNanos;
       if (response instanceof Response.NodeLag(long millis)) {
         scouting.lookout.onLag(millis);
         return;
       }
       if (response instanceof Response.Hello) {
         up = true;
-        scouting.lookout.start();
         owner.onUp();
         return;
       }
@@ -172,7 +170,6 @@ public final class Link {
   /** Looks for a better node, as the client libraries do. */
   private final class Scouting implements Lookout.Client {
     private final Lookout lookout = new Lookout(this, new SplittableRandom());
-    private long heardNanos;
     private @Nullable Future<?> review;
 
     void stop() {
@@ -189,11 +186,6 @@ public final class Link {
     @Override
     public long monotonicMillis() {
       return TimeUnit.NANOSECONDS.toMillis(Clock.nanos());
-    }
-
-    @Override
-    public long heardAtMillis() {
-      return narrow ? monotonicMillis() : TimeUnit.NANOSECONDS.toMillis(heardNanos);
     }
 
     @Override

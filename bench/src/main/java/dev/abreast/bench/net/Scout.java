@@ -44,7 +44,7 @@ final class Scout implements Lookout.Scout, Socket.Listener {
   }
 
   @Override
-  public void follow(String reason, boolean wasQuiet) {
+  public void follow(String reason) {
     move.accept("the node " + reason);
   }
 

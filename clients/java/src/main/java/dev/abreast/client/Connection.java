@@ -39,11 +39,6 @@ final class Connection implements Environment.SocketListener {
     }
   }
 
-  /** What is lost if it ends now. */
-  Link.@Nullable Loss loss() {
-    return hello == null ? null : new Link.Loss(hello.node(), heardAtMillis);
-  }
-
   void close() {
     watchdog.cancel();
     socket.close();

@@ -148,9 +148,9 @@ final class Link {
     return to != null;
   }
 
-  /** Leaves an ailing node for one that a scout has found well. */
-  void moveTo(URI node, String reason, boolean wasQuiet) {
-    move(reason, 0, node, wasQuiet && current != null ? current.loss() : null, false);
+  /** Leaves a node that lags for one that a scout has found well. */
+  void moveTo(URI node, String reason) {
+    move(reason, 0, node, null, false);
   }
 
   private static String describe(Failure refusal) {
@@ -328,7 +328,7 @@ final class Link {
   private void settle(Connection connection, Response.Hello hello) {
     spare = null;
     current = connection;
-    scouting.watch(connection);
+    scouting.watch(connection.node);
     enter(new ConnectionState(Status.CONNECTED, connection.node, state.cause()));
     listener.onConnected(hello);
   }
@@ -378,7 +378,9 @@ final class Link {
 
   void onEnd(Connection connection, String reason) {
     if (connection == current) {
-      move(reason, 0, null, connection.loss(), false);
+      Response.Hello hello = connection.hello;
+      Loss loss = hello == null ? null : new Loss(hello.node(), connection.heardAtMillis);
+      move(reason, 0, null, loss, false);
     } else if (connection == spare) {
       dropSpare();
     }

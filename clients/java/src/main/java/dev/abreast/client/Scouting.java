@@ -14,7 +14,7 @@ final class Scouting implements Lookout.Client {
   private final Link link;
   private final Lookout lookout;
   private Environment.Timer review = Environment.Timer.NONE;
-  private @Nullable Connection watched;
+  private @Nullable URI watched;
 
   Scouting(Environment environment, NodeDirectory nodes, Link link) {
     this.environment = environment;
@@ -23,9 +23,8 @@ final class Scouting implements Lookout.Client {
     lookout = new Lookout(this, environment.random());
   }
 
-  void watch(Connection connection) {
-    watched = connection;
-    lookout.start();
+  void watch(URI node) {
+    watched = node;
   }
 
   void stop() {
@@ -35,19 +34,12 @@ final class Scouting implements Lookout.Client {
   }
 
   void onLag(long millis) {
-    if (watched != null) {
-      lookout.onLag(millis);
-    }
+    lookout.onLag(millis);
   }
 
   @Override
   public long monotonicMillis() {
     return environment.monotonicMillis();
-  }
-
-  @Override
-  public long heardAtMillis() {
-    return watched == null ? monotonicMillis() : watched.heardAtMillis;
   }
 
   @Override
@@ -58,7 +50,7 @@ final class Scouting implements Lookout.Client {
 
   @Override
   public Lookout.@Nullable Scout scout() {
-    return watched == null ? null : nodes.besides(watched.node).map(Scout::new).orElse(null);
+    return watched == null ? null : nodes.besides(watched).map(Scout::new).orElse(null);
   }
 
   private final class Scout implements Lookout.Scout, Environment.SocketListener {
@@ -120,8 +112,8 @@ final class Scouting implements Lookout.Client {
     }
 
     @Override
-    public void follow(String reason, boolean wasQuiet) {
-      link.moveTo(node, reason, wasQuiet);
+    public void follow(String reason) {
+      link.moveTo(node, reason);
     }
   }
 }

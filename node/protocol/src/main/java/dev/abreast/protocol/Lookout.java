@@ -4,17 +4,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a client should leave a node that has not failed outright: one that has gone quiet,
- * or says that it lags. A move costs a first evaluation of every group, and is no use if the whole
- * cluster is slow. So a scout, which is a connection with no requests, first finds a node that is
- * well. The thread that owns the connection owns its lookout.
+ * Decides when a client should leave a node that says it lags. A move costs a first evaluation of
+ * every group, and is no use if the whole cluster is slow. So a scout, which is a connection with
+ * no requests, first finds a node that is well. The thread that owns the connection owns its
+ * lookout.
  */
 public final class Lookout {
   /** A node that lags by this much says so, and its clients look for another. */
   public static final long LATE_MILLIS = 1500;
-
-  /** A node breaks a silence within a second. */
-  private static final long QUIET_MILLIS = 1100;
 
   private static final long TICK_MILLIS = 50;
 
@@ -30,9 +27,6 @@ public final class Lookout {
   public interface Client {
     long monotonicMillis();
 
-    /** When the node in use last gave a sign of life. */
-    long heardAtMillis();
-
     /** Calls {@link Lookout#review} after this long, in place of any call that is still to come. */
     void reviewIn(long millis);
 
@@ -46,13 +40,12 @@ public final class Lookout {
     void close();
 
     /** Has the client move to the scout's node. */
-    void follow(String reason, boolean wasQuiet);
+    void follow(String reason);
   }
 
   private final Client client;
   private final RandomGenerator random;
   private long lagMillis;
-  private boolean wasAiling;
   private @Nullable Scout scout;
   private long scoutedAtMillis;
   private long wellSinceMillis = Long.MAX_VALUE;
@@ -64,15 +57,9 @@ public final class Lookout {
     this.random = random;
   }
 
-  /** The client has settled at a node. */
-  public void start() {
-    lagMillis = 0;
-    wasAiling = false;
-    review();
-  }
-
   /** The client has left its node, and cancels the next review. */
   public void stop() {
+    lagMillis = 0;
     recall();
   }
 
@@ -95,36 +82,28 @@ public final class Lookout {
   /** Looks at the node in use, and at the scout's. */
   public void review() {
     long now = client.monotonicMillis();
-    long quietMillis = now - client.heardAtMillis();
-    boolean isQuiet = quietMillis >= QUIET_MILLIS;
-    boolean isAiling = isQuiet || lagMillis >= LATE_MILLIS;
-    // A busy client may have messages waiting unread, so quiet must be seen twice.
-    boolean isSure = isAiling && (wasAiling || !isQuiet);
-    wasAiling = isAiling;
-    Scout out = scout;
-    if (out != null && isAiling && now - PROOF_MILLIS >= wellSinceMillis) {
+    if (lagMillis < LATE_MILLIS) {
       recall();
-      // If the load that made the node ail moves with its clients, they must not go round.
-      rest(now, restMillis * MOVE_REST_FACTOR);
-      String trouble =
-          isQuiet ? "was quiet for " + quietMillis + " ms" : "lagged by " + lagMillis + " ms";
-      out.follow(trouble + ", while another node was well", isQuiet);
       return;
     }
-    if (!isAiling || now - scoutedAtMillis >= SCOUT_MILLIS) {
+    Scout out = scout;
+    if (out != null && now - PROOF_MILLIS >= wellSinceMillis) {
+      recall();
+      // If the load that made the node lag moves with its clients, they must not go round.
+      rest(now, restMillis * MOVE_REST_FACTOR);
+      out.follow("lagged by " + lagMillis + " ms, while another node was well");
+      return;
+    }
+    if (now - scoutedAtMillis >= SCOUT_MILLIS) {
       recall();
     }
-    if (isSure && scout == null && now >= restUntilMillis) {
+    if (scout == null && now >= restUntilMillis) {
       boolean isNewTrouble = now - LONGEST_REST_MILLIS >= restUntilMillis;
       rest(now, isNewTrouble ? FIRST_REST_MILLIS : restMillis * 2);
       scoutedAtMillis = now;
       scout = client.scout();
     }
-    if (!isAiling) {
-      client.reviewIn(QUIET_MILLIS - quietMillis);
-    } else {
-      client.reviewIn(isSure && scout == null ? restUntilMillis - now : TICK_MILLIS);
-    }
+    client.reviewIn(scout == null ? restUntilMillis - now : TICK_MILLIS);
   }
 
   private void rest(long now, long millis) {

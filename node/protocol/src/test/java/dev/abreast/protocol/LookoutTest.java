@@ -13,7 +13,6 @@ class LookoutTest {
 
   @Test
   void aWellNodeIsNeverCompared() {
-    lookout.start();
     lookout.onLag(Lookout.LATE_MILLIS - 1);
     pass(60_000);
     assertThat(client.scouts).isZero();
@@ -21,7 +20,6 @@ class LookoutTest {
 
   @Test
   void nobodyMovesIfBothNodesRecoverTogether() {
-    lookout.start();
     lookout.onLag(1600);
     lookout.onScoutLag(1600);
     pass(500);
@@ -35,7 +33,6 @@ class LookoutTest {
 
   @Test
   void anOverloadedClusterGetsFewScoutsAndNoMoves() {
-    lookout.start();
     lookout.onLag(1600);
     pass(300_000);
     assertThat(client.scouts).isBetween(10, 25);
@@ -44,7 +41,6 @@ class LookoutTest {
 
   @Test
   void laterTroubleIsLookedIntoAtOnce() {
-    lookout.start();
     lookout.onLag(1600);
     pass(100_000);
     lookout.onLag(0);
@@ -66,7 +62,6 @@ class LookoutTest {
     client.now = end;
   }
 
-  /** A client whose node never falls quiet. */
   private static final class FakeClient implements Lookout.Client, Lookout.Scout {
     final List<String> moves = new ArrayList<>();
     long now;
@@ -76,11 +71,6 @@ class LookoutTest {
 
     @Override
     public long monotonicMillis() {
-      return now;
-    }
-
-    @Override
-    public long heardAtMillis() {
       return now;
     }
 
@@ -103,7 +93,7 @@ class LookoutTest {
     }
 
     @Override
-    public void follow(String reason, boolean wasQuiet) {
+    public void follow(String reason) {
       moves.add(reason);
     }
   }
