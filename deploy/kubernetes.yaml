@@ -1,6 +1,7 @@
 # Three voters and two replicas. Untried: it has not been run on Kubernetes.
-# Make the secret first:
-#   openssl rand -hex 32 > secret && kubectl create secret generic abreast --from-file=secret
+# Make the secret first, with a certificate for the names by which clients reach the nodes:
+#   openssl rand -hex 32 > secret && kubectl create secret generic abreast --from-file=secret \
+#     --from-file=chain.pem --from-file=key.pem
 apiVersion: v1
 kind: Service
 metadata:
@@ -58,8 +59,10 @@ spec:
             - --advertise=$(POD).nodes:7400
             - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
             - --secret-file=/secret/secret
+            - --tls-cert=/secret/chain.pem
+            - --tls-key=/secret/key.pem
           readinessProbe:
-            httpGet: {path: /readyz, port: 7400}
+            httpGet: {path: /readyz, port: 7400, scheme: HTTPS}
             periodSeconds: 2
           resources:
             requests: {cpu: "2", memory: 8Gi}
@@ -105,8 +108,10 @@ spec:
             - --advertise=$(POD).nodes:7400
             - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
             - --secret-file=/secret/secret
+            - --tls-cert=/secret/chain.pem
+            - --tls-key=/secret/key.pem
           readinessProbe:
-            httpGet: {path: /readyz, port: 7400}
+            httpGet: {path: /readyz, port: 7400, scheme: HTTPS}
             periodSeconds: 2
           resources:
             requests: {cpu: "2", memory: 8Gi}

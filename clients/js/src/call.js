@@ -11,13 +11,16 @@ const PATIENCE_MS = 1500;
 /** For each further node, once the trouble has outlasted an election. */
 const LATER_PATIENCE_MS = 300;
 
-/** These come from the log, which looks up `writer` and `seq` first, so they settle every attempt. */
+/**
+ * These come from the log, which looks up `writer` and `seq` first, so they settle every attempt.
+ * `seq_reused` doesn't: the same commit gets it if its claims have changed since the first attempt.
+ */
 const SETTLING = [
   "guard_failed",
   "missing_vertex",
   "bad_value",
   "expired",
-  "seq_reused",
+
   "too_large",
   "graph_full",
 ];

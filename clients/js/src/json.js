@@ -82,7 +82,11 @@ function write(value, path) {
  * @param {(string | number)[]} path
  */
 function isData([field, , part]) {
-  return part === "params" || (field === "do" && (part === "set" || part === "add"));
+  return (
+    field === "params" ||
+    part === "params" ||
+    (field === "do" && (part === "set" || part === "add"))
+  );
 }
 
 /**

@@ -81,13 +81,14 @@ export function useGroup(...given) {
 /**
  * Watches one query as part of the provider's group, and gives its rows as objects.
  * @template {object} [Row=Record<string, Value>]
- * @param {string} query
+ * @param {string | { name: string }} query its text, or the name of a defined query
  * @param {Member["params"]} [params]
  * @param {WatchOptions} [options]
  */
 export function useQuery(query, params, options) {
   const shared = useShared(undefined);
-  const { state, error } = useMembers(shared, { rows: { query, params } }, options);
+  const member = typeof query === "string" ? { query, params } : { name: query.name, params };
+  const { state, error } = useMembers(shared, { rows: member }, options);
   const result = state?.members.rows;
   const revision = state?.revision ?? -1;
   /** @typedef {(rows: readonly Readonly<Row>[]) => readonly Readonly<Row>[]} Edit */

@@ -59,17 +59,25 @@ export type Change =
   | { unlink: EdgePattern }
   | { cypher: string; params?: Record<string, Value> };
 
+/** A query's text, or the name of one that the cluster has. */
+export type Query = string | { name: string };
+
 export type Guard =
   | { exists: VertexId | EdgePattern; with?: Record<string, Property | null> }
   | { absent: VertexId | EdgePattern }
-  | { none: string; params?: Record<string, Value> }
-  | { some: string; params?: Record<string, Value> }
-  | { unchanged: string; params?: Record<string, Value>; member: string; digest: string };
+  | { none: Query; params?: Record<string, Value> }
+  | { some: Query; params?: Record<string, Value> }
+  | { unchanged: Query; params?: Record<string, Value>; member: string; digest: string };
 
-/** The client gives a commit its own `writer` and `seq` unless it has them. */
-export interface Commit {
+/** Changes, or the call of a named write. The client gives it its own `writer` and `seq` unless it has them. */
+export type Commit = CommitOptions &
+  (
+    | { do: readonly Change[]; name?: never }
+    | { name: string; params?: Record<string, Value>; do?: never }
+  );
+
+interface CommitOptions {
   if?: readonly Guard[];
-  do: readonly Change[];
   writer?: string;
   seq?: number;
   /** Unix milliseconds after which the commit is refused. */
@@ -111,10 +119,10 @@ export interface ConnectionState {
   readonly cause: string | null;
 }
 
-export interface Member {
-  query: string;
+/** A query's text, or the name of one that the cluster has, with its parameters. */
+export type Member = ({ query: string; name?: never } | { name: string; query?: never }) & {
   params?: Record<string, Value>;
-}
+};
 
 export type Members<Name extends string = string> = Readonly<Record<Name, Member>>;
 export type Row = readonly Value[];

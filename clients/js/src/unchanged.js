@@ -44,8 +44,9 @@ export function unchanged(shown, ...names) {
       throw new AbreastError({ code: "bad_request", message });
     }
     if (result.error) throw new AbreastError(result.error);
-    const { query, ...rest } = source;
-    return { unchanged: query, ...rest, member, digest: digest(result.rows) };
+    const query = source.name === undefined ? source.query : { name: source.name };
+    const params = source.params && { params: source.params };
+    return { unchanged: query, ...params, member, digest: digest(result.rows) };
   });
 }
 

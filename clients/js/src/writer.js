@@ -61,7 +61,8 @@ export class Turn {
 
 /** Names a client's commits, and keeps the line of those that are open. */
 export class Writer {
-  name = `w-${[...crypto.getRandomValues(new Uint32Array(3))].map((n) => n.toString(36)).join("-")}`;
+  /** Nodes know a name of this form as one that nobody can guess. */
+  name = `w-${[...crypto.getRandomValues(new Uint32Array(3))].map((n) => n.toString(16).padStart(8, "0")).join("")}`;
   attempts = 0;
   /** @type {Turn | undefined} */
   last;

@@ -113,16 +113,11 @@ final class Call<T extends Response> extends Operation {
     inFlight = false;
     lastRefusal = failure;
     // These come from the log, which looks up the retry key first, so they settle every attempt.
+    // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
     inDoubt &=
         switch (failure.code()) {
-          case GUARD_FAILED,
-              MISSING_VERTEX,
-              BAD_VALUE,
-              EXPIRED,
-              SEQ_REUSED,
-              TOO_LARGE,
-              GRAPH_FULL ->
-              false;
+          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED, TOO_LARGE, GRAPH_FULL -> false;
+
           default -> true;
         };
   }

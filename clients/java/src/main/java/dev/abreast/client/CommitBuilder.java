@@ -103,6 +103,11 @@ public final class CommitBuilder {
     return then(new Change.Cypher(member(statement, params)));
   }
 
+  /** Calls a named write, which must be the commit's only change. Guards may go with it. */
+  public CommitBuilder named(String name, Map<String, ? extends @Nullable Object> params) {
+    return then(new Change.Cypher(Member.named(name, member("", params).params())));
+  }
+
   /** Creates a vertex if it is absent. */
   public CommitBuilder put(VertexId vertex) {
     return put(vertex, UnaryOperator.identity());

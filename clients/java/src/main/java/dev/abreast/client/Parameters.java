@@ -18,7 +18,7 @@ final class Parameters {
   }
 
   static Member detach(Member member) {
-    return new Member(member.query(), copy(member.params()));
+    return member.withParams(copy(member.params()));
   }
 
   private static Map<String, @Nullable Object> copy(Map<?, ? extends @Nullable Object> map) {

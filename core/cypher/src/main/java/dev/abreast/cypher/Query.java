@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A checked query. Immutable, and safe to share between threads. */
 public interface Query {
+  /**
+   * The parameter that holds a token's claims. {@code $auth.x} is a parameter of its own, {@code
+   * auth.x}.
+   */
+  String AUTH = "auth";
+
   /** The tree. Queries that differ only in layout, numbers and strings have equal shapes. */
   Block shape();
 
@@ -15,6 +21,9 @@ public interface Query {
 
   /** One more than the highest slot of any variable. */
   int slots();
+
+  /** The parameters that the text names. */
+  List<String> parameterNames();
 
   /**
    * The value of each of the shape's parameters: lifted literals, and those given here.

@@ -10,6 +10,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.CompoundType;
+import dev.abreast.model.Definition;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
@@ -23,6 +24,7 @@ import dev.abreast.model.Rows;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.StoredJson;
 import dev.abreast.transaction.Program;
 import java.util.Arrays;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * static methods, and one thread may reuse an instance.
  *
  * <pre>
- * commit  = [envelope] version flags [deadline] [writer seq hash] size body guards [statements] trailer
+ * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] size body guards [statements] trailer
  * body    = count name...  count (name id)...  count change...
  * guards  = count guard...
  * statements = count (changes-before query)...
@@ -62,6 +64,11 @@ public final class CommitCodec {
   public static final int HAS_ORIGIN = 16;
   public static final int HAS_QUERIES = 32;
   public static final int HAS_VERDICTS = 64;
+  public static final int USES_NAMES = 128;
+
+  // A body with no changes may end in one of these and a file of definitions.
+  private static final int ADDS_DEFINITIONS = 1;
+  public static final int REPLACES_ALL_DEFINITIONS = 2;
 
   private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
 
@@ -106,6 +113,12 @@ public final class CommitCodec {
   private int statementCount;
   private boolean hasQueries;
 
+  /** The revision of the definitions that stood in for the commit's names, or 0. */
+  private long definitionsRevision;
+
+  /** What a retry must repeat, if that is not the content. */
+  private byte @Nullable [] identity;
+
   /** The level that the commit needs. Whatever writes a newer feature raises it. */
   private FeatureLevel level = FeatureLevel.ONE;
 
@@ -128,6 +141,8 @@ public final class CommitCodec {
     statements.clear();
     statementCount = 0;
     hasQueries = false;
+    definitionsRevision = 0;
+    identity = null;
     level = FeatureLevel.ONE;
   }
 
@@ -158,6 +173,28 @@ public final class CommitCodec {
   /** Whether the log keeps an encoded commit in order among its writer's. */
   public static boolean hasFollows(byte[] commit) {
     return (commit[start(commit) + 1] & HAS_FOLLOWS) != 0;
+  }
+
+  /** A commit that sets or removes definitions, and with {@code replacesAll} removes all others. */
+  public static byte[] defining(
+      Map<String, @Nullable Definition> definitions, boolean replacesAll) {
+    byte[] json = DefinitionJson.encode(definitions);
+    Bytes body = new Bytes().write(new byte[3], 0, 3);
+    body.writeByte(replacesAll ? REPLACES_ALL_DEFINITIONS : ADDS_DEFINITIONS)
+        .write(json, 0, json.length);
+    Bytes commit = new Bytes().writeByte(VERSION).writeByte(0).writeSized(body.toArray());
+    return needing(FeatureLevel.TWO, commit.writeVarint(0).toArray());
+  }
+
+  /**
+   * Notes that these definitions gave parts of the commit. The log applies it only while they hold.
+   *
+   * @param request if given, a retry is the same commit when this is the same, whatever its content
+   */
+  public void expandedBy(Definitions definitions, byte @Nullable [] request) {
+    definitionsRevision = definitions.revision();
+    identity = request;
+    level = FeatureLevel.TWO;
   }
 
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
@@ -273,7 +310,13 @@ public final class CommitCodec {
     }
     if (key != null) {
       header.writeSized(utf8(key.writer(), "a writer", Limits.NAME_BYTES));
-      header.writeVarint(key.seq()).writeLong(content.hash());
+      header
+          .writeVarint(key.seq())
+          .writeLong((identity == null ? content : new Bytes(0).wrap(identity)).hash());
+    }
+    if (definitionsRevision != 0) {
+      header.data[1] |= (byte) USES_NAMES;
+      header.writeVarint(definitionsRevision);
     }
   }
 

@@ -8,8 +8,10 @@ import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.store.Effects;
 import dev.abreast.graph.store.Store;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import java.io.IOException;
@@ -147,6 +149,31 @@ public final class Graph implements AutoCloseable {
    */
   public Snapshot pin(long revision) {
     return store.history.pin(revision);
+  }
+
+  /** The named queries and writes at the newest revision that can be read. */
+  public Definitions definitions() {
+    Definitions newest;
+    do {
+      // Null only if many more were defined between the two reads.
+      newest = writer.definitions.at(revision());
+    } while (newest == null);
+    return newest;
+  }
+
+  /**
+   * The same at a revision up to {@link #revision}.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if they have changed too often
+   *     since
+   */
+  public Definitions definitionsAt(long revision) {
+    Definitions then = writer.definitions.at(revision);
+    if (then == null) {
+      throw new AbreastException(
+          ErrorCode.COMPACTED, "the definitions of revision " + revision + " are no longer kept");
+    }
+    return then;
   }
 
   /** The graph at its newest revision. */

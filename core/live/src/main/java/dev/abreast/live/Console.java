@@ -34,6 +34,7 @@ public final class Console {
   /** Groups with a cut that waits for the socket. They take turns, so that none starves. */
   private final ArrayDeque<Subscription> blocked = new ArrayDeque<>(0);
 
+  private volatile Caller caller = Caller.ANONYMOUS;
   private @Nullable ReadGate reads;
   private boolean noticeQueued;
   private boolean unflushed;
@@ -51,6 +52,22 @@ public final class Console {
   public void handle(Request request) {
     if (!closed) {
       lane.run(() -> dispatch(request));
+    }
+  }
+
+  /** Who asks now. Any thread may call it. */
+  public Caller caller() {
+    return caller;
+  }
+
+  /**
+   * Takes a new token's rights and claims. No push is made, and no read starts, by the old ones
+   * after this.
+   */
+  public void setCaller(Caller next) {
+    caller = next;
+    if (!closed && !groups.isEmpty()) {
+      lane.run(() -> List.copyOf(groups.values()).forEach(Subscription::checkBinding));
     }
   }
 
@@ -125,8 +142,10 @@ public final class Console {
                   "id: %d was another group's, which has now ended; give each its own"
                       .formatted(id)));
       case Request.Subscribe subscribe -> subscribe(subscribe);
-      case Request.Query query -> reads().start(id, (gate, to) -> node.query(query, gate, to));
-      case Request.Explain ask -> reads().start(id, (gate, to) -> node.explain(ask, gate, to));
+      case Request.Query query ->
+          reads().start(id, (gate, to) -> node.query(query, this::caller, gate, to));
+      case Request.Explain ask ->
+          reads().start(id, (gate, to) -> node.explain(ask, caller, gate, to));
       case Request.Auth _, Request.Commit _, Request.Changes _ ->
           throw new IllegalArgumentException("not a console's request: " + request);
     }

@@ -52,6 +52,7 @@ public final class Lane {
   private final AtomicBoolean turnAsked = new AtomicBoolean();
   private volatile boolean hasGroups;
   private long groupsAdded;
+  private long definitionsRevision;
   private int sweeps;
   private int deliveries;
   private long taskMillis;
@@ -191,6 +192,11 @@ public final class Lane {
       var all = groups.stream().flatMap(Set::stream).toList();
       all.forEach(group -> group.fail(Refusals.unavailable()));
       return;
+    }
+    long defined = engine.context.graph.definitions().revision();
+    if (defined != definitionsRevision) {
+      definitionsRevision = defined;
+      groups.stream().flatMap(Set::stream).toList().forEach(Subscription::checkBinding);
     }
     if (holds.isAnyOver(taskMillis)) {
       askForTurn();

@@ -75,8 +75,8 @@ public final class LiveEngine {
    * @param answer gets one {@link Response.Result} or {@link Response.Refused}, on any thread
    * @return what stops the read, when nobody waits for the answer any more
    */
-  public Runnable read(Request.Query query, Consumer<Response> answer) {
-    return reads.query(query, context.slowLane, answer)::end;
+  public Runnable read(Request.Query query, Caller caller, Consumer<Response> answer) {
+    return reads.query(query, () -> caller, context.slowLane, answer)::end;
   }
 
   /** Lists the views that have done the most work. {@code answer} must return at once. */

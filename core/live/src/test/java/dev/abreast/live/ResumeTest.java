@@ -6,6 +6,7 @@ import static dev.abreast.live.Freight.truck;
 import static dev.abreast.protocol.Protocol.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.Definitions;
 import dev.abreast.live.Screen.State;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.ErrorCode;
@@ -129,6 +130,7 @@ final class ResumeTest {
     order.forEach(name -> params.put(name, value));
     var members = new LinkedHashMap<String, Member>();
     order.forEach(name -> members.put(name, new Member("RETURN $a AS a, $b AS b", params)));
-    return Roster.of(node.engine.context.planner, members).fingerprint("test");
+    return Roster.of(node.engine.context.planner, members, Caller.ANONYMOUS, Definitions.NONE)
+        .fingerprint("test");
   }
 }

@@ -14,6 +14,9 @@ public sealed interface Change {
   /** Removes every edge that matches. */
   record Unlink(EdgePattern edges) implements Change {}
 
-  /** Runs a Cypher statement that writes. It sees the changes before it. */
+  /**
+   * Runs a Cypher statement that writes. It sees the changes before it. A {@linkplain Member#named
+   * name} in its place calls a named write, and must be the commit's only change.
+   */
   record Cypher(Member statement) implements Change {}
 }

@@ -21,6 +21,15 @@ public record Commit(
     return new Commit(List.of(), List.of(changes));
   }
 
+  /** The named write that this commit calls, if it is such a call. */
+  public @Nullable Member namedWrite() {
+    return changes.size() == 1
+            && changes.get(0) instanceof Change.Cypher call
+            && call.statement().name() != null
+        ? call.statement()
+        : null;
+  }
+
   public Commit withRetryKey(RetryKey key) {
     return new Commit(guards, changes, key, deadlineMillis);
   }

@@ -14,6 +14,14 @@ public sealed interface Guard {
   /** A condition on the rows of a query. */
   sealed interface ByQuery extends Guard {
     Member query();
+
+    /** The same condition on another query. */
+    default ByQuery on(Member other) {
+      if (this instanceof Unchanged unchanged) {
+        return new Unchanged(unchanged.name(), other, unchanged.digest());
+      }
+      return this instanceof None ? new None(other) : new Some(other);
+    }
   }
 
   /** The query gives no row. */

@@ -23,6 +23,9 @@ public final class Limits {
   /** The JSON of all that a commit's Cypher changes return. It is kept, for retries. */
   public static final int RESULT_BYTES_IN_COMMIT = 16_000;
 
+  /** The JSON of all named queries and writes together. */
+  public static final int DEFINITION_BYTES = 1 << 20;
+
   public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 

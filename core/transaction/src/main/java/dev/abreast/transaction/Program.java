@@ -52,6 +52,11 @@ public final class Program {
     of(member.query(), mayWrite).query.arguments(member.params());
   }
 
+  /** The checked text of a guard's query or a statement. It throws as {@link #check} does. */
+  public static Query parse(String text, boolean mayWrite) {
+    return of(text, mayWrite).query;
+  }
+
   static Program of(String text, boolean mayWrite) {
     Source source = new Source(text, mayWrite);
     Program program = recent.get(source);

@@ -1,10 +1,13 @@
 package dev.abreast.protocol;
 
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
@@ -35,7 +38,12 @@ final class CommitWriter {
       commit.guards().forEach(guard -> guard(out, guard));
       out.writeEndArray();
     }
-    changes(out, commit.changes());
+    Member call = commit.namedWrite();
+    if (call == null) {
+      changes(out, commit.changes());
+    } else {
+      QueryFields.writeMember(out, call);
+    }
   }
 
   private static void changes(JsonGenerator out, List<Change> changes) {
@@ -72,6 +80,10 @@ final class CommitWriter {
       target(out, "link", new EdgePattern(edge.from(), edge.type(), edge.to(), key));
       update(out, link.update());
     } else if (change instanceof Change.Cypher cypher) {
+      if (cypher.statement().name() != null) {
+        throw new AbreastException(
+            ErrorCode.BAD_REQUEST, "a named write must be its commit's only change");
+      }
       QueryFields.write(out, "cypher", cypher.statement());
     }
     out.writeEndObject();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonToken;
 
 /**
  * The fields by which a guard or a change holds a query. Every such query is read and written here.
@@ -17,6 +18,7 @@ final class QueryFields {
 
   private @Nullable String kind;
   private String text = "";
+  private @Nullable String defined;
   private @Nullable Map<String, @Nullable Object> params;
   private @Nullable String member;
   private @Nullable Long digest;
@@ -50,7 +52,20 @@ final class QueryFields {
       throw in.bad("is a second query; give each its own entry in the list");
     }
     kind = name;
-    text = in.string();
+    if (in.token() != JsonToken.START_OBJECT || name.equals("cypher")) {
+      text = in.string();
+      return;
+    }
+    for (String field; (field = in.nextField()) != null; ) {
+      if (!field.equals("name")) {
+        throw in.unknownField("name");
+      }
+      in.once(defined == null);
+      defined = in.name();
+    }
+    if (defined == null) {
+      throw in.bad("needs \"name\"");
+    }
   }
 
   void readParams(JsonInput in) {
@@ -84,7 +99,7 @@ final class QueryFields {
   }
 
   private Member query() {
-    return new Member(text, params == null ? Map.of() : params);
+    return new Member(text, params == null ? Map.of() : params, defined);
   }
 
   static void write(JsonGenerator out, Guard.ByQuery guard) {
@@ -98,7 +113,22 @@ final class QueryFields {
   }
 
   static void write(JsonGenerator out, String kind, Member query) {
-    out.writeStringProperty(kind, query.query());
+    if (query.name() == null) {
+      out.writeStringProperty(kind, query.query());
+    } else {
+      out.writeObjectPropertyStart(kind).writeStringProperty("name", query.name()).writeEndObject();
+    }
+    writeParams(out, query);
+  }
+
+  /** The fields of a member, or of a call of a named write. */
+  static void writeMember(JsonGenerator out, Member member) {
+    boolean isNamed = member.name() != null;
+    out.writeStringProperty(isNamed ? "name" : "query", isNamed ? member.name() : member.query());
+    writeParams(out, member);
+  }
+
+  private static void writeParams(JsonGenerator out, Member query) {
     if (!query.params().isEmpty()) {
       JsonOutput.field(out, "params", query.params());
     }

@@ -202,10 +202,7 @@ public final class RequestJson {
   private static void members(JsonGenerator out, String field, Map<String, Member> members) {
     out.writeObjectPropertyStart(field);
     members.forEach((name, member) -> {
-      out.writeObjectPropertyStart(name).writeStringProperty("query", member.query());
-      if (!member.params().isEmpty()) {
-        JsonOutput.field(out, "params", member.params());
-      }
+      QueryFields.writeMember(out.writeObjectPropertyStart(name), member);
       out.writeEndObject();
     });
     out.writeEndObject();

@@ -25,7 +25,7 @@ final class RequestReader {
       "commit, query, subscribe, sync, modify, unsubscribe, changes, explain and auth";
   private static final Map<String, List<String>> FIELDS =
       Map.of(
-          "commit", List.of("do", "if", "writer", "seq", "follows", "deadline"),
+          "commit", List.of("do", "name", "params", "if", "writer", "seq", "follows", "deadline"),
           "query", List.of("members", "min", "at", "wait_ms"),
           "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
@@ -45,6 +45,8 @@ final class RequestReader {
   private final List<Change> changes = new ArrayList<>(0);
   private @Nullable String writer;
   private long seq;
+  private @Nullable String namedWrite;
+  private Map<String, @Nullable Object> writeParams = Map.of();
   private long follows = RetryKey.UNORDERED;
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
@@ -114,6 +116,8 @@ final class RequestReader {
       case "cluster" -> cluster = in.string();
       case "if" -> guards = CommitReader.guards(in);
       case "do" -> CommitReader.changes(in, changeSink);
+      case "name" -> namedWrite = in.name();
+      case "params" -> writeParams = MemberJson.parameters(in);
       case "writer" -> writer = in.name();
       case "seq" -> seq = in.natural();
       case "follows" -> follows = in.natural();
@@ -182,7 +186,15 @@ final class RequestReader {
   }
 
   private Commit commit() {
-    if (guards.isEmpty()) {
+    if (given.contains("params")) {
+      require("name");
+    }
+    if (namedWrite != null) {
+      if (given.contains("do")) {
+        throw bad("\"name\" and \"do\" cannot both be given");
+      }
+      changeSink.accept(new Change.Cypher(Member.named(namedWrite, writeParams)));
+    } else if (guards.isEmpty()) {
       require("do");
     }
     if (writer != null || given.contains("seq") || given.contains("follows")) {
@@ -232,6 +244,7 @@ final class RequestReader {
   private static Member member(JsonInput in) {
     in.beginObject();
     String query = null;
+    String defined = null;
     Map<String, @Nullable Object> params = null;
     for (String name; (name = in.nextField()) != null; ) {
       switch (name) {
@@ -239,18 +252,22 @@ final class RequestReader {
           in.once(query == null);
           query = in.string();
         }
+        case "name" -> {
+          in.once(defined == null);
+          defined = in.name();
+        }
         case "params" -> {
           in.once(params == null);
           params = MemberJson.parameters(in);
         }
-        default -> throw in.unknownField("query and params");
+        default -> throw in.unknownField("query, name and params");
       }
     }
     in.checkName(in.fieldName());
-    if (query == null) {
-      throw in.bad("needs \"query\"");
+    if ((query == null) == (defined == null)) {
+      throw in.bad("needs \"query\" or \"name\", and not both");
     }
-    return new Member(query, params == null ? Map.of() : params);
+    return new Member(query == null ? "" : query, params == null ? Map.of() : params, defined);
   }
 
   private void require(String name) {

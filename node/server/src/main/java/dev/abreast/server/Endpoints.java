@@ -14,6 +14,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;
+import dev.abreast.model.Outcome;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
@@ -23,6 +24,7 @@ import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.CommitEncoder;
 import dev.abreast.server.port.Reply;
 import dev.abreast.server.port.Route;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
@@ -55,10 +58,18 @@ final class Endpoints {
 
   List<Route> routes() {
     Backup backup = new Backup(backend);
+    Definer definer = new Definer(backend, this::apply);
     return List.of(
-        new Route(POST, "/v1/commit", Role.WRITE, this::commit),
-        new Route(POST, "/v1/query", Role.READ, this::query),
-        new Route(GET, "/v1/status", Role.READ, _ -> aside(this::status)),
+        new Route(POST, "/v1/commit", Role.CONSOLE, this::commit),
+        new Route(POST, "/v1/query", Role.CONSOLE, this::query),
+        new Route(GET, "/v1/definitions", Role.ADMIN, _ -> definer.list()),
+        new Route(POST, "/v1/definitions", Role.ADMIN, body -> definer.define(body.bytes(), false)),
+        new Route(
+            POST,
+            "/v1/definitions/replace",
+            Role.ADMIN,
+            body -> definer.define(body.bytes(), true)),
+        new Route(GET, "/v1/status", Role.METRICS, _ -> aside(this::status)),
         new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
         new Route(
@@ -71,7 +82,7 @@ final class Endpoints {
             "/v1/voters/remove",
             Role.ADMIN,
             body -> changeVoters(body.bytes(), replication::removeVoter, Set::remove)),
-        new Route(GET, "/metrics", Role.READ, _ -> aside(metrics::scrape)),
+        new Route(GET, "/metrics", Role.METRICS, _ -> aside(metrics::scrape)),
         // Load balancers probe with any of these.
         new Route(GET, "/readyz", null, _ -> readiness()),
         new Route(HEAD, "/readyz", null, _ -> readiness()),
@@ -79,10 +90,12 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> commit(Route.Body body) {
-    var codec = new CommitCodec();
+    CommitEncoder encoder = backend.encoder(new CommitCodec(), body.grant());
     Commit rest =
-        RequestJson.decodeCommit(body.bytes(), replication.clusterId(), body.charge(), codec::add);
-    return apply(codec.finish(rest));
+        RequestJson.decodeCommit(
+            body.bytes(), replication.clusterId(), body.charge(), encoder::add);
+    encoder.finish(rest);
+    return replyTo(answer -> backend.commit(encoder, Runnable::run, () -> true, answer));
   }
 
   CompletableFuture<Reply> apply(Commit commit) {
@@ -90,14 +103,14 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> apply(byte[] commit) {
+    return replyTo(answer -> backend.commit(commit, answer));
+  }
+
+  private static CompletableFuture<Reply> replyTo(Consumer<Consumer<Outcome>> commit) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    backend.commit(
-        commit,
-        Runnable::run,
-        () -> true,
-        outcome -> {
-          reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome), MemoryCharge.NONE));
-        });
+    commit.accept(outcome -> {
+      reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome), MemoryCharge.NONE));
+    });
     return reply;
   }
 
@@ -108,9 +121,12 @@ final class Endpoints {
     CompletableFuture<Response> response = new CompletableFuture<>();
     // A result that is too large to encode fails the reply.
     CompletableFuture<Reply> reply =
-        response.thenApply(
-            result -> backend.engine().context.work.charged(charge -> Reply.of(result, charge)));
-    Runnable cancel = backend.engine().read(query, response::complete);
+        response.thenApply(result -> {
+          // A read may wait for a revision for longer than its token lasts.
+          body.grant().requireUnexpired(System.currentTimeMillis());
+          return backend.engine().context.work.charged(charge -> Reply.of(result, charge));
+        });
+    Runnable cancel = backend.engine().read(query, body.grant().caller(), response::complete);
     var _ =
         reply.whenComplete((_, _) -> {
           if (reply.isCancelled()) {

@@ -3,6 +3,7 @@ package dev.abreast.server;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Verdicts;
+import dev.abreast.live.Caller;
 import dev.abreast.live.Console;
 import dev.abreast.live.Lane;
 import dev.abreast.live.Outlet;
@@ -66,6 +67,7 @@ final class GuardConsole implements GuardViews, Outlet {
       members.put(name, guard.query());
     }
     console = lane.open(this);
+    console.setCaller(Caller.BOUND);
     console.handle(
         new Request.Subscribe(
             GROUP_ID, members, 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));

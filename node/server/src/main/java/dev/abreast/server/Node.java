@@ -9,12 +9,12 @@ import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.Provider;
 import dev.abreast.server.access.Secret;
 import dev.abreast.server.access.Tokens;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.ClientPort;
 import dev.abreast.server.port.Traffic;
-import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -45,20 +45,28 @@ public final class Node implements AutoCloseable {
 
   /** The same, with this time of day. Clients may set a {@link SettableClock}. */
   public Node(NodeConfig config, LongSupplier clockMillis) throws IOException {
-    Secret secret = config.secret();
+    NodeConfig.Security security = config.security();
+    Secret secret = security.secret();
     boolean isLocal = InetAddress.getByName(config.listen().host()).isLoopbackAddress();
     if (secret == null && !isLocal) {
       throw new IllegalArgumentException(
           config.listen()
               + " is not on loopback, so the node needs --secret-file; make one for the whole cluster with: openssl rand -hex 32 > secret");
     }
-    if (config.tls() == null && !isLocal) {
-      LOG.warn("Without --tls-cert and --tls-key, data and tokens cross the network in the clear");
+    if (security.tls() == null && !isLocal) {
+      if (!security.allowsPlaintext()) {
+        throw new IllegalArgumentException(
+            config.listen()
+                + " is not on loopback, so the node needs --tls-cert and --tls-key; on a network that you trust with data and tokens, give --allow-plaintext");
+      }
+      LOG.warn("With --allow-plaintext, data and tokens cross the network in the clear");
     }
     ClientPort.requireEpoll();
-    SslContext clientTls = config.tls() == null ? null : Certificates.load(config.tls());
+    Certificates certificates = security.tls() == null ? null : new Certificates(security.tls());
+    PeerSecurity peers = peerSecurity(security);
+    Gate gate = gate(security);
     PrometheusRegistry registry = new PrometheusRegistry();
-    traffic = new Traffic(maxConnections(), registry);
+    traffic = new Traffic(maxConnections(), security.subjectConnections(), registry);
 
     Heap heap = new Heap();
     LiveOptions limits =
@@ -77,7 +85,7 @@ public final class Node implements AutoCloseable {
                 config.listen(),
                 config.advertise(),
                 config.voters(),
-                peerSecurity(config),
+                peers,
                 config.history(),
                 clockMillis),
             coupling);
@@ -86,10 +94,9 @@ public final class Node implements AutoCloseable {
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     Capacity capacity = new Capacity();
     threads.every(Capacity.WATCH_MILLIS, () -> capacity.watch(replication.graph()));
-    Gate gate =
-        new Gate(
-            secret == null ? null : new Tokens(secret, InstantSource.system()),
-            config.allowedOrigins());
+    if (certificates != null) {
+      threads.every(Certificates.TIMER_MILLIS, () -> certificates.renew(peers));
+    }
     Backend backend =
         new Backend(
             config.name(),
@@ -104,7 +111,7 @@ public final class Node implements AutoCloseable {
     if (clockMillis instanceof SettableClock clock) {
       routes.add(new ClockEndpoint(endpoints, clock).route());
     }
-    port.listen(config.listen(), clientTls, routes);
+    port.listen(config.listen(), certificates == null ? null : certificates::current, routes);
     LOG.info(
         "{} serves clients at {}, with its data in {}",
         config.name(),
@@ -139,7 +146,19 @@ public final class Node implements AutoCloseable {
     LOG.info("Stopped");
   }
 
-  private static PeerSecurity peerSecurity(NodeConfig config) throws IOException {
+  private Gate gate(NodeConfig.Security security) throws IOException {
+    InstantSource clock = InstantSource.system();
+    Provider provider =
+        security.provider() == null ? null : new Provider(security.provider(), clock);
+    if (provider != null) {
+      threads.every(Provider.TIMER_MILLIS, provider::refresh);
+    }
+    Secret secret = security.secret();
+    return new Gate(
+        secret == null ? null : new Tokens(secret, provider, clock), security.allowedOrigins());
+  }
+
+  private static PeerSecurity peerSecurity(NodeConfig.Security config) throws IOException {
     Secret secret = config.secret();
     PeerSecurity security =
         secret == null

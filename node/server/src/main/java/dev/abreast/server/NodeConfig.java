@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.server.access.Provider;
 import dev.abreast.server.access.Secret;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param advertise the address that nodes and clients know it by; it votes if that is in {@code
  *     voters}
  * @param url where other nodes send clients, if not to {@code advertise}
- * @param secret with one, clients need tokens; without, the node must listen on loopback
- * @param allowedOrigins the pages that may connect to a node that has no secret
  */
 public record NodeConfig(
     String name,
@@ -24,17 +23,37 @@ public record NodeConfig(
     Address advertise,
     @Nullable String url,
     List<Address> voters,
-    @Nullable Secret secret,
-    @Nullable Tls tls,
-    Set<String> allowedOrigins,
+    Security security,
     int maxGroups,
     GraphOptions history) {
+
+  /**
+   * Who may connect, and how.
+   *
+   * @param secret with one, clients need tokens; without, the node must listen on loopback
+   * @param allowsPlaintext whether it may listen off loopback with no {@code tls}
+   * @param provider the identity provider whose tokens are accepted too
+   * @param allowedOrigins the pages that may connect to a node that has no secret
+   * @param subjectConnections how many connections one console's subject may have
+   */
+  public record Security(
+      @Nullable Secret secret,
+      @Nullable Tls tls,
+      boolean allowsPlaintext,
+      Provider.@Nullable Options provider,
+      Set<String> allowedOrigins,
+      int subjectConnections) {
+    /** For a node on loopback that asks for no token. */
+    public static Security open(Set<String> allowedOrigins) {
+      return new Security(null, null, false, null, allowedOrigins, Integer.MAX_VALUE);
+    }
+  }
 
   /** PEM files, used for clients and for peers. */
   public record Tls(Path certificateChain, Path privateKey) {}
 
   /** Where clients reach this node. */
   public String clientUrl() {
-    return url != null ? url : (tls == null ? "http://" : "https://") + advertise;
+    return url != null ? url : (security.tls() == null ? "http://" : "https://") + advertise;
   }
 }

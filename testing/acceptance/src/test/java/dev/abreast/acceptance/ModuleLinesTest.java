@@ -52,7 +52,7 @@ class ModuleLinesTest {
     "view, model graph cypher",
     "live, model graph cypher view protocol",
     "replication, model graph",
-    "server, model protocol graph live replication",
+    "server, model protocol cypher transaction graph live replication",
     "client, model protocol",
     "transfer, model protocol graph cypher client",
     "bench, model protocol client"

@@ -26,6 +26,55 @@ class SecurityTest extends InShell {
   }
 
   @Test
+  void aNodeOffLoopbackWillNotStartInTheClearUnlessToldTo() throws Exception {
+    String self = "127.0.0.1:" + port;
+    var node =
+        shell.abreast(
+            "node",
+            "--data",
+            "d",
+            "--listen",
+            "0.0.0.0:" + port,
+            "--advertise",
+            self,
+            "--voters",
+            self,
+            "--secret-file",
+            "secret");
+    assertThat(node.exitCode()).isEqualTo(2);
+    assertThat(node.err()).contains("--tls-cert", "--allow-plaintext");
+  }
+
+  @Test
+  void aRenewedCertificateIsServedWithoutARestart() throws Exception {
+    String make =
+        "for n in a b; do openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=$n -addext subjectAltName=IP:127.0.0.1 -keyout $n.key -out $n.pem; done; cp a.key key; cp a.pem cert";
+    shell.start("bash", "-ec", make).result();
+    String address = "127.0.0.1:" + port;
+    Shell.Program node =
+        shell.abreast(
+            "node",
+            "--data",
+            "d",
+            "--listen",
+            address,
+            "--voters",
+            address,
+            "--tls-cert",
+            "cert",
+            "--tls-key",
+            "key");
+    node.awaitOutput("serves clients");
+
+    shell.start("cp", "b.pem", "cert").result();
+    node.awaitOutput("The certificate stays as it was");
+    shell.abreast("query", "--url", address, "--ca-cert", "a.pem", "RETURN 1").result();
+    shell.start("cp", "b.key", "key").result();
+    node.awaitOutput("Loaded the renewed certificate");
+    shell.abreast("query", "--url", address, "--ca-cert", "b.pem", "RETURN 1").result();
+  }
+
+  @Test
   void everyRequestNeedsATokenWithTheRightRole() throws Exception {
     shell.cluster(port, "--voters", 1, "--", "--secret-file", "secret");
     String read = token("read");

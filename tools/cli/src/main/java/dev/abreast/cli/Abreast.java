@@ -34,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
       QueryCommand.class,
       WatchCommand.class,
       CommitCommand.class,
+      DefineCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       BackupCommand.class,

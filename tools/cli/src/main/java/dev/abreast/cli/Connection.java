@@ -119,6 +119,13 @@ final class Connection {
         exchange(HttpRequest.newBuilder().timeout(timeout), urls, path), timeout);
   }
 
+  /** Like {@link #get}, with a body that is safe to send twice. */
+  byte[] post(String path, byte[] body) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds));
+    return readAll(exchange(request.POST(BodyPublishers.ofByteArray(body)), urls, path));
+  }
+
   /** Like {@link #get}, but to one node, and for as long as that takes. */
   byte[] post(String url, String path, byte[] body) throws IOException, InterruptedException {
     return readAll(

@@ -25,7 +25,9 @@ import picocli.CommandLine.Parameters;
 final class Members {
   private static final Pattern NAMED = Pattern.compile("([\\p{L}\\p{N}_-]+)=(.*)", Pattern.DOTALL);
 
-  @Parameters(paramLabel = "[NAME=]QUERY", description = "A member of the group, in Cypher.")
+  @Parameters(
+      paramLabel = "[NAME=]QUERY",
+      description = "A member of the group: Cypher, or @ and the name of a defined query.")
   private List<String> queries = new ArrayList<>();
 
   @Option(
@@ -58,11 +60,14 @@ final class Members {
     for (String query : queries) {
       Matcher named = NAMED.matcher(query);
       boolean hasName = named.matches();
+      String text = hasName ? named.group(2) : query;
       String name =
           hasName
               ? named.group(1)
               : queries.size() == 1 ? "result" : "result" + (members.size() + 1);
-      if (members.put(name, new Member(hasName ? named.group(2) : query)) != null) {
+      if (members.put(
+              name, text.startsWith("@") ? Member.named(text.substring(1)) : new Member(text))
+          != null) {
         throw new IllegalArgumentException("two members are named " + name);
       }
     }
@@ -77,7 +82,7 @@ final class Members {
   private Member withParams(Member member) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>(member.params());
     params.forEach((name, text) -> values.put(name, value(text)));
-    return new Member(member.query(), values);
+    return member.withParams(values);
   }
 
   /** The value of a {@code --param}. */

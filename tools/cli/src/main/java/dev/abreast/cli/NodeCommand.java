@@ -8,19 +8,17 @@ import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.server.Capacity;
 import dev.abreast.server.Node;
 import dev.abreast.server.NodeConfig;
-import dev.abreast.server.access.Secret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -32,7 +30,8 @@ import picocli.CommandLine.Option;
     footer = {
       "  abreast node --data data --listen 127.0.0.1:7400 --voters 127.0.0.1:7400",
       "  abreast node --data /var/lib/abreast --listen 0.0.0.0:7400 --advertise a.internal:7400 \\",
-      "    --voters a.internal:7400,b.internal:7400,c.internal:7400 --secret-file secret"
+      "    --voters a.internal:7400,b.internal:7400,c.internal:7400 --secret-file secret \\",
+      "    --tls-cert chain.pem --tls-key key.pem"
     })
 final class NodeCommand implements Callable<Integer> {
   @Option(
@@ -63,14 +62,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "Every voter's advertised address.")
   private List<Address> voters;
 
-  @Option(
-      names = "--secret-file",
-      paramLabel = "FILE",
-      description = "The cluster's secret. Needed off loopback. With it, clients need tokens.")
-  private @Nullable Path secretFile;
-
-  @ArgGroup(exclusive = false)
-  private @Nullable TlsFiles tls;
+  @Mixin private SecurityOptions security;
 
   @Option(
       names = "--name",
@@ -84,12 +76,6 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "Where other nodes send clients, such as a load balancer (default: the advertised address).")
   private @Nullable String clientUrl;
-
-  @Option(
-      names = "--allow-origin",
-      paramLabel = "ORIGIN",
-      description = "A web page, such as http://localhost:8000, that may connect without a token.")
-  private Set<String> allowedOrigins = new HashSet<>();
 
   @Option(
       names = "--max-groups",
@@ -120,22 +106,6 @@ final class NodeCommand implements Callable<Integer> {
 
   private @Nullable Node node;
   private boolean stopped;
-
-  static final class TlsFiles {
-    @Option(
-        names = "--tls-cert",
-        required = true,
-        paramLabel = "FILE",
-        description = "A PEM certificate chain, for clients and peers.")
-    private Path certificateChain;
-
-    @Option(
-        names = "--tls-key",
-        required = true,
-        paramLabel = "FILE",
-        description = "Its PEM private key, in PKCS #8.")
-    private Path privateKey;
-  }
 
   @Override
   public Integer call() throws IOException {
@@ -172,7 +142,7 @@ final class NodeCommand implements Callable<Integer> {
 
   private NodeConfig config() throws IOException {
     if (advertise == null
-        && secretFile != null
+        && security.hasSecret()
         && InetAddress.getByName(listen.host()).isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "other nodes can't reach " + listen + "; add --advertise HOST:PORT");
@@ -198,9 +168,7 @@ final class NodeCommand implements Callable<Integer> {
         self,
         clientUrl,
         voters,
-        secretFile == null ? null : Secret.read(secretFile),
-        tls == null ? null : new NodeConfig.Tls(tls.certificateChain, tls.privateKey),
-        allowedOrigins,
+        security.read(),
         maxGroups,
         new GraphOptions(TimeUnit.SECONDS.toMillis(historySeconds), historyBytes, capacityBytes));
   }

@@ -87,9 +87,7 @@ final class SandboxCommand implements Callable<Integer> {
             address,
             null,
             List.of(address),
-            null,
-            null,
-            allowedOrigins,
+            NodeConfig.Security.open(allowedOrigins),
             MOST_GROUPS,
             new GraphOptions(usual.historyMillis(), usual.historyBytes(), capacityBytes));
     node = new Node(config, new SettableClock(time.toEpochMilli()));

@@ -7,7 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,7 +21,8 @@ import picocli.CommandLine.Option;
     description = "Prints a client token (a JWT), or the key with which a backend signs its own.",
     footer = {
       "  export ABREAST_TOKEN=$(abreast token --secret-file secret --role write)",
-      "  abreast token --secret-file secret --role read --signing-key > console.key"
+      "  abreast token --secret-file secret --role console --signing-key > console.key",
+      "  abreast token --secret-file secret --role console --subject ann --claim carrier=bolt"
     })
 final class TokenCommand implements Callable<Integer> {
   private static final long MAX_SECONDS = 1_000_000_000_000L;
@@ -32,7 +38,7 @@ final class TokenCommand implements Callable<Integer> {
       names = "--role",
       required = true,
       paramLabel = "ROLE",
-      description = "read, write or admin.")
+      description = "console, metrics, read, write or admin.")
   private Role role;
 
   @Option(
@@ -41,6 +47,12 @@ final class TokenCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "Whom the token is for.")
   private String subject;
+
+  @Option(
+      names = "--claim",
+      paramLabel = "NAME=VALUE",
+      description = "For queries to read as $$auth.NAME: JSON such as 17, or else plain text.")
+  private Map<String, String> claims = new LinkedHashMap<>();
 
   @Option(
       names = "--seconds",
@@ -60,11 +72,17 @@ final class TokenCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--seconds must be from 1 to " + MAX_SECONDS + ", not " + seconds);
     }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    claims.forEach((name, text) -> values.put(name, Members.value(text)));
+    if (!Collections.disjoint(values.keySet(), Set.of("role", "sub", "exp"))) {
+      throw new IllegalArgumentException(
+          "give role, sub and exp as --role, --subject and --seconds");
+    }
     Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
     System.out.println(
         signingKey
             ? tokens.signingKey(role)
-            : tokens.mint(role, subject, Duration.ofSeconds(seconds)));
+            : tokens.mint(role, subject, Duration.ofSeconds(seconds), values));
     Exit.requireWritten();
     return Exit.OK;
   }

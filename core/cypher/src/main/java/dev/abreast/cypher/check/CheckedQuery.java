@@ -11,6 +11,11 @@ record CheckedQuery(Block shape, List<String> columns, int slots, List<Parameter
     implements Query {
 
   @Override
+  public List<String> parameterNames() {
+    return Parameters.names(sources);
+  }
+
+  @Override
   public List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters) {
     return Parameters.bind(sources, parameters);
   }

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -9,6 +10,7 @@ import dev.abreast.cypher.grammar.CypherParser.ComparisonContext;
 import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
 import dev.abreast.cypher.grammar.CypherParser.LookupContext;
 import dev.abreast.cypher.grammar.CypherParser.NotContext;
+import dev.abreast.cypher.grammar.CypherParser.ParameterAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.PowerContext;
 import dev.abreast.cypher.grammar.CypherParser.PredicateContext;
 import dev.abreast.cypher.grammar.CypherParser.ProductContext;
@@ -285,13 +287,23 @@ final class Expressions {
         }
       }
     }
-    if (result == null) {
+    if (result == null && readsClaim(syntax)) {
+      String name = Query.AUTH + "." + Literals.name(lookups.get(done++).name());
+      result = checker.parameters.named(name, Position.of(syntax));
+    } else if (result == null) {
       result = checker.atoms.atom(syntax.atom(), scope);
     }
     for (LookupContext lookup : lookups.subList(done, lookups.size())) {
       result = lookup(result, lookup, scope);
     }
     return syntax.labels() == null ? result : labelTest(result, syntax);
+  }
+
+  private static boolean readsClaim(SignedContext syntax) {
+    return syntax.atom() instanceof ParameterAtomContext atom
+        && atom.getText().equals("$" + Query.AUTH)
+        && !syntax.lookup().isEmpty()
+        && syntax.lookup(0).name() != null;
   }
 
   private Expr labelTest(Expr subject, SignedContext syntax) {

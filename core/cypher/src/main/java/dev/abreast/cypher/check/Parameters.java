@@ -92,6 +92,16 @@ final class Parameters {
     return Collections.unmodifiableList(values);
   }
 
+  static List<String> names(List<Source> sources) {
+    List<String> names = new ArrayList<>();
+    for (Source source : sources) {
+      if (source instanceof Named parameter) {
+        names.add(parameter.name());
+      }
+    }
+    return names;
+  }
+
   static List<@Nullable Object> bind(List<Source> sources, Map<String, @Nullable Object> given) {
     List<@Nullable Object> values = new ArrayList<>(sources.size());
     RowCounts counts = new RowCounts(values);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * names and vertices, and leaves {@link #in} at the changes.
  */
 final class EncodedCommit {
+  static final long USES_NO_NAME = 0;
+
   /** For a vertex that has not been looked up. */
   static final int UNKNOWN = -2;
 
@@ -51,6 +53,9 @@ final class EncodedCommit {
   long numberAtOrigin;
 
   long contentHash;
+
+  /** The revision of the definitions that it was made from, or {@link #USES_NO_NAME}. */
+  long definitionsRevision;
 
   /** The cell that its writer had when it was rehearsed, or 0. That is only a guess. */
   int writerGuess;
@@ -108,6 +113,7 @@ final class EncodedCommit {
       seq = in.readVarlong();
       contentHash = in.readLong();
     }
+    definitionsRevision = (flags & CommitCodec.USES_NAMES) != 0 ? in.readVarlong() : USES_NO_NAME;
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
     readBody();
   }
@@ -143,7 +149,12 @@ final class EncodedCommit {
 
   /** Whether it is {@link CommitCodec#ownEmptyCommit}. */
   boolean isClustersOwn() {
-    return changeCount == 0 && changesAt < guardsAt;
+    return changeCount == 0 && changesAt + 1 == guardsAt;
+  }
+
+  /** Whether it came from {@link CommitCodec#defining}. */
+  boolean isDefinition() {
+    return changeCount == 0 && changesAt + 1 < guardsAt;
   }
 
   private void readBody() {

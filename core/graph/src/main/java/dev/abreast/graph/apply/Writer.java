@@ -33,6 +33,7 @@ public final class Writer {
 
   public final RetryTable retries;
   public final Limit limit;
+  public final DefinitionHistory definitions;
 
   private final Store store;
   private final Origins origins;
@@ -63,6 +64,7 @@ public final class Writer {
     digest = store.history.head().digest();
     limit = new Limit(store, retries.names);
     origins = new Origins(store.registers.get(Register.ORIGINS));
+    definitions = new DefinitionHistory(store);
     Finder finder = new Finder(store);
 
     prefetcher = new Prefetcher(store);
@@ -196,6 +198,10 @@ public final class Writer {
           ErrorCode.EXPIRED,
           "the deadline was " + commit.deadlineMillis + ", and the time is " + clockMillis);
     }
+    Failure outdated = definitions.checkExpansion(commit);
+    if (outdated != null) {
+      return outdated;
+    }
     if (!commit.hasQueries) {
       Failure failure = guards.check(commit, revision);
       return failure != null ? failure : record(commit);
@@ -216,7 +222,8 @@ public final class Writer {
 
   private Outcome change(EncodedCommit commit, @Nullable Limit within) {
     store.history.trimWithinBlock();
-    Failure failure = editor.apply(commit, revision, within);
+    Failure failure = commit.isDefinition() ? definitions.apply(commit, revision + 1) : null;
+    failure = failure != null ? failure : editor.apply(commit, revision, within);
     if (failure != null) {
       return failure;
     }

@@ -28,7 +28,10 @@ public final class Registers {
     /** The steps that queries have taken beyond their share. It is current only in a checkpoint. */
     QUERY_DEBT,
     /** The property indexes that commits' queries use, and how far each has been paid for. */
-    QUERY_INDEXES
+    QUERY_INDEXES,
+
+    /** The named queries and writes. */
+    DEFINITIONS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -1,11 +1,14 @@
 package dev.abreast.live.console;
 
+import dev.abreast.live.Caller;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Version;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
+import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.PushWriter;
 import java.util.function.Supplier;
@@ -114,6 +117,14 @@ final class Cursor {
     inStep = false;
   }
 
+  /** Takes the same members with another meaning. A snapshot is next, to give the fingerprint. */
+  void rebind(Roster next, String nextFingerprint) {
+    roster = next;
+    fingerprint = nextFingerprint;
+    versions = null;
+    inStep = false;
+  }
+
   /** Learns from a cut that is not newer what a resumed console holds. */
   void recognize(Cut cut) {
     if (inStep && cut.revision() == revision) {
@@ -218,7 +229,10 @@ final class Cursor {
 
   private static byte[] member(Roster roster, int slot, Version now, @Nullable Version held) {
     try {
-      return now.jsonFrom(held);
+      Failure failure = now.result.failure();
+      return failure != null && roster.panel(slot).isConfined()
+          ? MemberJson.encode(Caller.withoutCause(failure))
+          : now.jsonFrom(held);
     } catch (RuntimeException e) {
       throw new AbreastException(Refusals.inMember(roster.panel(slot).name(), Refusals.of(e)));
     }

@@ -86,6 +86,7 @@ final class Modifies {
     call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
     lane.engine.reads.plan(
         modify.set(),
+        subscription.console.caller(),
         call,
         set -> {
           Roster next = old.modified(set, modify.drop());

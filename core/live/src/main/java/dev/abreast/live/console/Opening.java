@@ -1,6 +1,7 @@
 package dev.abreast.live.console;
 
 import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Caller;
 import dev.abreast.live.Context;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
@@ -27,21 +28,28 @@ final class Opening {
   private final Context context;
   private final Reads reads;
   private final Request.Subscribe request;
+  private final Caller caller;
   private final Call call;
   private final Consumer<Cursor> opened;
 
   /** Makes an opening that calls {@code opened} on any thread, unless the call ends first. */
   Opening(
-      Context context, Reads reads, Request.Subscribe request, Call call, Consumer<Cursor> opened) {
+      Context context,
+      Reads reads,
+      Request.Subscribe request,
+      Caller caller,
+      Call call,
+      Consumer<Cursor> opened) {
     this.context = context;
     this.reads = reads;
     this.request = request;
+    this.caller = caller;
     this.call = call;
     this.opened = opened;
   }
 
   void start() {
-    reads.plan(request.members(), call, this::awaitFresh);
+    reads.plan(request.members(), caller, call, this::awaitFresh);
   }
 
   private void awaitFresh(Roster roster) {
@@ -62,7 +70,9 @@ final class Opening {
         recalled ->
             opened.accept(
                 new Cursor(request.id(), roster, fingerprint, request.after(), resumes, recalled));
-    if (resumes && context.counters.groupsStarting.get() <= MOST_STARTING_TO_RECALL) {
+    // A delta would tell a console about any past revision that it chose to name.
+    boolean mayRecall = resumes && !caller.isConfined();
+    if (mayRecall && context.counters.groupsStarting.get() <= MOST_STARTING_TO_RECALL) {
       context.slowLane.execute(() -> recall(roster, finish));
     } else {
       finish.accept(null);

@@ -1,7 +1,24 @@
 package dev.abreast.live.console;
 
+import dev.abreast.graph.Definitions;
+import dev.abreast.live.Caller;
 import dev.abreast.model.Member;
 import dev.abreast.view.ViewKey;
 
-/** A member with its name, and the view that serves it. */
-public record Panel(String name, Member member, ViewKey key) {}
+/**
+ * A member with its name, and the view that serves it.
+ *
+ * @param member the text and parameters that are run
+ * @param asked what the client sent
+ * @param definedAt the revision of the definition that gave the text, or 0
+ * @param isConfined whether it was resolved for a console
+ */
+public record Panel(
+    String name, Member member, ViewKey key, Member asked, long definedAt, boolean isConfined) {
+  /** Whether resolving it again would give the same. */
+  boolean isCurrent(Caller caller, Definitions definitions) {
+    return definedAt == definitions.revisionOf(asked.name())
+        && isConfined == caller.isConfined()
+        && caller.agreesWith(member);
+  }
+}

@@ -1,5 +1,7 @@
 package dev.abreast.live.console;
 
+import dev.abreast.graph.Definitions;
+import dev.abreast.live.Caller;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.model.AbreastException;
@@ -35,20 +37,36 @@ public record Roster(List<Panel> panels) {
   }
 
   /**
-   * Parses and checks members.
+   * Resolves, parses and checks members.
    *
    * @throws AbreastException that names the first faulty one
    */
-  public static Roster of(Planner planner, Map<String, Member> members) {
+  public static Roster of(
+      Planner planner, Map<String, Member> members, Caller caller, Definitions definitions) {
     var panels = new ArrayList<Panel>(members.size());
-    members.forEach((name, member) -> {
+    members.forEach((name, asked) -> {
       try {
-        panels.add(new Panel(name, member, planner.key(member)));
+        Member member = caller.resolve(asked, definitions);
+        long definedAt = definitions.revisionOf(asked.name());
+        panels.add(
+            new Panel(name, member, planner.key(member), asked, definedAt, caller.isConfined()));
       } catch (RuntimeException e) {
         throw new AbreastException(Refusals.inMember(name, Refusals.of(e)));
       }
     });
     return new Roster(List.copyOf(panels));
+  }
+
+  /** Whether each member still means what it did, for this caller and by these definitions. */
+  public boolean isCurrent(Caller caller, Definitions definitions) {
+    return panels.stream().allMatch(panel -> panel.isCurrent(caller, definitions));
+  }
+
+  /** The members as the client sent them. */
+  Map<String, Member> asked() {
+    var members = new LinkedHashMap<String, Member>();
+    panels.forEach(panel -> members.put(panel.name(), panel.asked()));
+    return members;
   }
 
   public int size() {
@@ -75,7 +93,7 @@ public record Roster(List<Panel> panels) {
   }
 
   long bytes() {
-    return RequestMemory.weigh(panels.stream().map(Panel::member).toList());
+    return RequestMemory.weigh(panels.stream().map(Panel::asked).toList());
   }
 
   public boolean readsClock() {

@@ -2,6 +2,8 @@ package dev.abreast.live.console;
 
 import static dev.abreast.live.console.Notices.LAGGING_MILLIS;
 
+import dev.abreast.graph.Definitions;
+import dev.abreast.live.Caller;
 import dev.abreast.live.Console;
 import dev.abreast.live.Context;
 import dev.abreast.live.Lane;
@@ -49,6 +51,12 @@ public final class Subscription {
   private @Nullable Syncs syncs;
   private @Nullable Notices notices;
   private Holds.@Nullable Hold hold;
+  private @Nullable Rebinding rebinding;
+
+  /** The caller and definitions by which the cursor's roster is known to be current. */
+  private @Nullable Caller checkedCaller;
+
+  private long checkedDefinitions;
 
   /** The least gap between pushes that the console asked for. */
   private long everyMillis;
@@ -83,7 +91,14 @@ public final class Subscription {
     }
     everyMillis = request.everyMillis();
     opening = new Call(failure -> onLane(() -> fail(Refusals.unlessCompacted(failure))), () -> {});
-    new Opening(context, lane.engine.reads, request, opening, c -> onLane(() -> opened(c))).start();
+    new Opening(
+            context,
+            lane.engine.reads,
+            request,
+            console.caller(),
+            opening,
+            c -> onLane(() -> opened(c)))
+        .start();
   }
 
   /** The group's lag counts from the {@code subscribe}. */
@@ -121,12 +136,62 @@ public final class Subscription {
   /** Leaves the old group for the one that a modify made, whose first cut this is. */
   void moveTo(Modifies.Trial trial, Cut first) {
     if (cursor != null && mailbox != null) {
-      owedSinceMillis = lane.nowMillis() - ownLagMillis(mailbox);
-      coordinator.close(mailbox);
+      leave(mailbox);
       mailbox = trial.mailbox();
       cursor.modify(trial.roster(), trial.fingerprint());
       encodeAside(first, cursor, mailbox);
     }
+  }
+
+  /**
+   * Whether the members still mean what they did when they were planned. If not, the group is
+   * planned again, and pushes nothing meanwhile. Each cut is checked after it was made, so none at
+   * or past a definition's revision goes out by the old one.
+   */
+  public boolean checkBinding() {
+    Caller caller = console.caller();
+    Definitions definitions = context.graph.definitions();
+    @SuppressWarnings("ReferenceEquality") // Each token makes a new caller.
+    boolean isChecked = caller == checkedCaller && definitions.revision() == checkedDefinitions;
+    if (isChecked || cursor == null || rebinding != null) {
+      return rebinding == null;
+    }
+    if (cursor.roster().isCurrent(caller, definitions)) {
+      checkedCaller = caller;
+      checkedDefinitions = definitions.revision();
+      return true;
+    }
+    owedSinceMillis = Math.min(owedSinceMillis, lane.nowMillis());
+    rebinding = new Rebinding(this);
+    rebinding.start(cursor.roster(), lane);
+    return false;
+  }
+
+  void rebound(Roster next, String fingerprint) {
+    if (cursor != null && mailbox != null) {
+      Mailbox old = mailbox;
+      mailbox = new Mailbox(lane, this, lane.nowMillis());
+      // Before the old group leaves, so that the views of unchanged members stay.
+      coordinator.open(next, mailbox);
+      leave(old);
+      cursor.rebind(next, fingerprint);
+    }
+  }
+
+  /** Gives up a group on the coordinator for one with another roster. */
+  private void leave(Mailbox old) {
+    owedSinceMillis = lane.nowMillis() - ownLagMillis(old);
+    coordinator.close(old);
+    longPush = null;
+    dropBinding();
+  }
+
+  private void dropBinding() {
+    if (rebinding != null) {
+      rebinding.cancel();
+    }
+    rebinding = null;
+    checkedCaller = null;
   }
 
   /** Reads from the objects that a push will use. The result means nothing. */
@@ -221,6 +286,9 @@ public final class Subscription {
   }
 
   private void send(Cut cut, byte[][] bodies, Cursor at, Mailbox from) {
+    if (!checkBinding()) {
+      return;
+    }
     // On a busy lane the sweep is late, and an old push must not arrive before its notice.
     tellOfLag(Math.max(console.lagMillis(), from.behindMillis(lane.nowMillis())));
     owedSinceMillis = NOT_OWED;
@@ -344,6 +412,7 @@ public final class Subscription {
     context.counters.groupsStarting.addAndGet(starting ? -1 : 0);
     noteBehind(false);
     dropHold();
+    dropBinding();
     release(reservedBytes);
     if (opening != null) {
       var _ = opening.end();

@@ -1,11 +1,16 @@
 package dev.abreast.live.read;
 
+import dev.abreast.graph.Definitions;
+import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Caller;
 import dev.abreast.live.Context;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.console.Panel;
 import dev.abreast.live.console.Roster;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
@@ -21,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,29 +53,34 @@ public final class Reads {
   /**
    * Answers a query.
    *
+   * @param caller is asked again when the read runs, which may be long after it came
    * @param gate passes its evaluation on to the slow lane, when the asker has room for the answer
    */
-  public Call query(Request.Query query, Executor gate, Consumer<Response> answer) {
+  public Call query(
+      Request.Query query, Supplier<Caller> caller, Executor gate, Consumer<Response> answer) {
     Call call = start(query.id(), query.members(), query.freshness(), answer);
     // A range index costs every later write, which one read doesn't repay.
     plan(
         query.members(),
+        caller.get(),
         index -> !index.isForRanges(),
         call,
         roster -> {
-          Runnable evaluate = () -> call.step(() -> evaluate(query, roster, call, answer));
+          Runnable evaluate =
+              () -> call.step(() -> evaluate(query, roster, caller.get(), call, answer));
           awaitFresh(
               query.freshness(), query.waitMillis(), roster, call, () -> gate.execute(evaluate));
         });
     return call;
   }
 
-  public Call explain(Request.Explain explain, Executor gate, Consumer<Response> answer) {
+  public Call explain(
+      Request.Explain explain, Caller caller, Executor gate, Consumer<Response> answer) {
     Call call = start(explain.id(), explain.members(), new Freshness.Latest(), answer);
     Runnable describe =
         () -> {
           var plans = new LinkedHashMap<String, @Nullable Object>();
-          for (Panel panel : Roster.of(context.planner, explain.members()).panels()) {
+          for (Panel panel : resolve(explain.members(), caller).panels()) {
             plans.put(
                 panel.name(),
                 context.planner.explain(panel.key(), context.readableGraph().pinNewest()));
@@ -83,18 +94,18 @@ public final class Reads {
   }
 
   /** Checks members, and builds the indexes that they want, on the slow lane. */
-  public void plan(Map<String, Member> members, Call call, Consumer<Roster> next) {
-    plan(members, _ -> true, call, next);
+  public void plan(Map<String, Member> members, Caller caller, Call call, Consumer<Roster> next) {
+    plan(members, caller, _ -> true, call, next);
   }
 
   private void plan(
       Map<String, Member> members,
+      Caller caller,
       Predicate<WantedIndex> isWorthIt,
       Call call,
       Consumer<Roster> next) {
-    Runnable plan =
-        () -> {
-          Roster roster = Roster.of(context.planner, members);
+    Consumer<Roster> plan =
+        roster -> {
           Snapshot newest = context.readableGraph().pinNewest();
           List<WantedIndex> wanted =
               roster.panels().stream()
@@ -104,7 +115,42 @@ public final class Reads {
                   .toList();
           indexes.ensure(wanted, call, () -> next.accept(roster));
         };
-    call.step(() -> context.slowLane.execute(() -> call.step(plan)));
+    onSlowLane(call, () -> resolveOrCatchUp(members, caller, call, plan));
+  }
+
+  /** A name is refused only by a node that has seen every definition acknowledged so far. */
+  private void resolveOrCatchUp(
+      Map<String, Member> members, Caller caller, Call call, Consumer<Roster> next) {
+    Roster roster;
+    try {
+      roster = resolve(members, caller);
+    } catch (AbreastException refused) {
+      if (!usesNames(members)) {
+        throw refused;
+      }
+      Runnable again = () -> onSlowLane(call, () -> next.accept(resolve(members, caller)));
+      awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again);
+      return;
+    }
+    next.accept(roster);
+  }
+
+  private static boolean usesNames(Map<String, Member> members) {
+    return members.values().stream().anyMatch(member -> member.name() != null);
+  }
+
+  private Roster resolve(Map<String, Member> members, Caller caller) {
+    return Roster.of(context.planner, members, caller, context.graph.definitions());
+  }
+
+  private void onSlowLane(Call call, Runnable step) {
+    call.step(() -> context.slowLane.execute(() -> call.step(step)));
+  }
+
+  /** Runs {@code next} once the graph has every commit acknowledged anywhere before this call. */
+  public void awaitLatest(long waitMillis, Call call, Runnable next) {
+    context.cluster.confirm(
+        waitMillis, revision -> waits.until(revision, waitMillis, call, next), call::fail);
   }
 
   /** Runs {@code next} once the graph has a revision that {@code freshness} accepts. */
@@ -116,8 +162,7 @@ public final class Reads {
       case Freshness.Latest() -> {
         long patience = Math.max(waitMillis, Freshness.DEFAULT_WAIT_MILLIS);
         Runnable then = roster.readsClock() ? () -> awaitClock(patience, call, next) : next;
-        context.cluster.confirm(
-            patience, revision -> waits.until(revision, patience, call, then), call::fail);
+        awaitLatest(patience, call, then);
       }
     }
   }
@@ -156,17 +201,31 @@ public final class Reads {
     return freshness instanceof Freshness.Exactly ? failure : Refusals.unlessCompacted(failure);
   }
 
-  private void evaluate(Request.Query query, Roster roster, Call call, Consumer<Response> answer) {
+  private void evaluate(
+      Request.Query query, Roster planned, Caller caller, Call call, Consumer<Response> answer) {
+    if (caller.isConfined() && query.freshness() instanceof Freshness.Exactly) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN, "at: a console cannot read at a past revision");
+    }
+    Graph graph = context.readableGraph();
     Snapshot snapshot =
         query.freshness() instanceof Freshness.Exactly(long revision)
-            ? context.readableGraph().pin(revision)
-            : context.readableGraph().pinNewest();
+            ? graph.pin(revision)
+            : graph.pinNewest();
+    Definitions definitions =
+        usesNames(query.members()) ? graph.definitionsAt(snapshot.revision()) : Definitions.NONE;
+    Roster roster =
+        planned.isCurrent(caller, definitions)
+            ? planned
+            : Roster.of(context.planner, query.members(), caller, definitions);
     Consumer<@Nullable Result[]> done =
         results -> {
           var members = new LinkedHashMap<String, MemberResult>();
           for (int slot = 0; slot < results.length; slot++) {
-            Result result = Objects.requireNonNull(results[slot]);
-            members.put(roster.panel(slot).name(), result.toMemberResult());
+            MemberResult result = Objects.requireNonNull(results[slot]).toMemberResult();
+            members.put(
+                roster.panel(slot).name(),
+                caller.isConfined() ? Caller.withoutCause(result) : result);
           }
           if (call.end()) {
             answer.accept(

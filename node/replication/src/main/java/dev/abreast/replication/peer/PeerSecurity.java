@@ -18,7 +18,7 @@ public final class PeerSecurity {
   private static final String MAC = "HmacSHA256";
 
   private final SecretKeySpec key;
-  private final @Nullable Tls tls;
+  private volatile @Nullable Tls tls;
 
   private record Tls(SslContext accepting, SslContext dialling) {}
 
@@ -58,6 +58,11 @@ public final class PeerSecurity {
             .protocols("TLSv1.3")
             .build();
     return new PeerSecurity(key, new Tls(accepting, dialling));
+  }
+
+  /** Has new links use the pair that these files now hold. It throws as {@link #withTls} does. */
+  public void renewTls(Path certificateChain, Path privateKey) throws IOException {
+    tls = withTls(certificateChain, privateKey).tls;
   }
 
   @Nullable SslHandler newTlsHandler(boolean dialling) {

@@ -40,6 +40,10 @@ public final class Gate {
         .map(value -> tokens.verify(value.substring(BEARER.length()).strip()));
   }
 
+  static boolean isLoopback(String hostAndPort) {
+    return LOOPBACK_HOST.matcher(hostAndPort).matches();
+  }
+
   /** The grant of a token sent in an {@code auth} message. */
   public Grant admit(String token) {
     return tokens == null ? Grant.UNRESTRICTED : tokens.verify(token);
@@ -58,7 +62,7 @@ public final class Gate {
    * too, or a page could point a name of its own at loopback.
    */
   public void requireLocal(@Nullable String host, @Nullable String origin) {
-    if (host != null && !LOOPBACK_HOST.matcher(host).matches()) {
+    if (host != null && !isLoopback(host)) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN,
           "a node without --secret-file answers only to localhost or a loopback address");

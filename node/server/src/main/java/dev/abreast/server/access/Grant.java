@@ -1,16 +1,47 @@
 package dev.abreast.server.access;
 
+import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** What one client may do, and until which Unix time. */
-public record Grant(Role role, long expiresMillis) {
+/**
+ * Who one client is, what it may do, and until which Unix time.
+ *
+ * @param subject the token's {@code sub}, after its issuer if it is an identity provider's
+ */
+public record Grant(Role role, String subject, Caller caller, long expiresMillis) {
+  public static final Failure EXPIRED =
+      new Failure(ErrorCode.UNAUTHORIZED, "the token has expired");
+
   /** Every client's grant on a node that has no secret. */
-  public static final Grant UNRESTRICTED = new Grant(Role.ADMIN, Long.MAX_VALUE);
+  public static final Grant UNRESTRICTED =
+      new Grant(Role.ADMIN, "", Caller.ANONYMOUS, Long.MAX_VALUE);
+
+  /** That of a request with no token, to a route that needs none. */
+  public static final Grant STRANGER = of(Role.METRICS, "", Map.of(), 0);
+
+  static Grant of(
+      Role role, String subject, Map<String, @Nullable Object> claims, long expiresMillis) {
+    return new Grant(role, subject, new Caller(claims, !role.includes(Role.READ)), expiresMillis);
+  }
+
+  /** Throws {@code unauthorized} once the token has expired. */
+  public void requireUnexpired(long nowMillis) {
+    if (expiresMillis < nowMillis) {
+      throw new AbreastException(EXPIRED);
+    }
+  }
+
+  public boolean allows(Role needed) {
+    return role.includes(needed);
+  }
 
   /** Throws {@code forbidden} unless this grant includes {@code needed}. */
   public void require(Role needed) {
-    if (!role.includes(needed)) {
+    if (!allows(needed)) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN,
           "this needs a token with the role " + needed.claim() + ", and yours has " + role.claim());

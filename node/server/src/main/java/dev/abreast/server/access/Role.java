@@ -1,14 +1,19 @@
 package dev.abreast.server.access;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** What a token allows. Each role includes those before it. */
+/** What a token allows. From {@link #READ} on, each role includes all those before it. */
 public enum Role {
-  /** Queries, groups, the change feed, status and metrics. */
+  /** Status and metrics, and no data. */
+  METRICS,
+  /** The named queries and writes that allow consoles. */
+  CONSOLE,
+  /** Any query or group, plans and the change feed. No commit, not even a named write. */
   READ,
   /** Commits. */
   WRITE,
-  /** Backups, other clients' views, and changes to the voters. */
+  /** Definitions, backups, other clients' views, and changes to the voters. */
   ADMIN;
 
   /** The role as a token's {@code role} claim spells it. */
@@ -16,7 +21,17 @@ public enum Role {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** The role that a claim spells, or null. */
+  static @Nullable Role of(@Nullable Object claim) {
+    for (Role role : values()) {
+      if (role.claim().equals(claim)) {
+        return role;
+      }
+    }
+    return null;
+  }
+
   boolean includes(Role other) {
-    return compareTo(other) >= 0;
+    return this == other || (compareTo(READ) >= 0 && compareTo(other) > 0);
   }
 }

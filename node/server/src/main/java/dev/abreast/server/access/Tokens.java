@@ -3,10 +3,12 @@ package dev.abreast.server.access;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -18,18 +20,22 @@ import java.security.Key;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Mints and checks client tokens: HS256 JWTs with {@code role}, {@code sub} and {@code exp}.
+ * Mints and checks client tokens. The cluster's own are HS256 JWTs with {@code role}, {@code sub}
+ * and {@code exp}. An identity provider's are signed with one of its keys.
  *
- * <p>Each role has its own signing key, so a backend that holds the key for {@code read} can make
- * no other token, and can't pose as a node. Safe for any thread.
+ * <p>Each role has its own signing key, so a backend that holds the key for {@code console} can
+ * make no other token, and can't pose as a node. Safe for any thread.
  */
 @SuppressWarnings("JavaUtilDate") // The JWT library speaks Date.
 public final class Tokens {
@@ -44,23 +50,36 @@ public final class Tokens {
   private static final int NOT_BEFORE_LEEWAY_SECONDS = 60;
 
   private final Secret secret;
+  private final @Nullable Provider provider;
   private final InstantSource clock;
-  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+  private final DefaultJWTProcessor<SecurityContext> own = new DefaultJWTProcessor<>();
+  private final DefaultJWTProcessor<SecurityContext> foreign = new DefaultJWTProcessor<>();
 
   public Tokens(Secret secret, InstantSource clock) {
+    this(secret, null, clock);
+  }
+
+  public Tokens(Secret secret, @Nullable Provider provider, InstantSource clock) {
     this.secret = secret;
+    this.provider = provider;
     this.clock = clock;
-    var claims =
-        new DefaultJWTClaimsVerifier<SecurityContext>(null, Set.of("role", "sub", "exp")) {
-          @Override
-          protected Date currentTime() {
-            return Date.from(clock.instant());
-          }
-        };
-    claims.setMaxClockSkew(NOT_BEFORE_LEEWAY_SECONDS);
-    processor.setJWSTypeVerifier((_, _) -> {});
-    processor.setJWTClaimsSetVerifier(claims);
-    processor.setJWTClaimsSetAwareJWSKeySelector((header, claimed, _) -> keysFor(header, claimed));
+    own.setJWSTypeVerifier((_, _) -> {});
+    own.setJWTClaimsSetVerifier(verifier(null, null, Set.of("role", "sub", "exp")));
+    own.setJWTClaimsSetAwareJWSKeySelector((header, claimed, _) -> keysFor(header, claimed));
+    if (provider != null) {
+      // A provider signs other things with the same keys, such as notices of a logout.
+      foreign.setJWSTypeVerifier(
+          new DefaultJOSEObjectTypeVerifier<>(
+              null,
+              JOSEObjectType.JWT,
+              new JOSEObjectType("at+jwt"),
+              new JOSEObjectType("application/at+jwt")));
+      JWTClaimsSet issued = new JWTClaimsSet.Builder().issuer(provider.options.issuer()).build();
+      foreign.setJWTClaimsSetVerifier(
+          verifier(
+              Collections.singleton(provider.options.audience()), issued, Set.of("sub", "exp")));
+      foreign.setJWSKeySelector((header, _) -> provider.keysFor(header));
+    }
   }
 
   /** The key for one role. Its text, as it stands, is the HS256 secret. */
@@ -68,14 +87,16 @@ public final class Tokens {
     return HexFormat.of().formatHex(secret.derive("abreast token 1 " + role.claim()));
   }
 
-  public String mint(Role role, String subject, Duration lifetime) {
-    JWTClaimsSet claims =
-        new JWTClaimsSet.Builder()
-            .claim("role", role.claim())
-            .subject(subject)
-            .expirationTime(Date.from(clock.instant().plus(lifetime)))
-            .build();
-    SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+  /** A token that has {@code others} besides the three claims that each needs. */
+  public String mint(
+      Role role, String subject, Duration lifetime, Map<String, @Nullable Object> others) {
+    var claims = new JWTClaimsSet.Builder();
+    others.forEach(claims::claim);
+    claims
+        .claim("role", role.claim())
+        .subject(subject)
+        .expirationTime(Date.from(clock.instant().plus(lifetime)));
+    SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
     try {
       token.sign(new MACSigner(signingKey(role)));
     } catch (JOSEException e) {
@@ -90,14 +111,46 @@ public final class Tokens {
       throw unauthorized("it is longer than " + MAX_TOKEN_CHARS + " characters");
     }
     try {
-      JWTClaimsSet claims = processor.process(SignedJWT.parse(token), null);
-      return new Grant(rolesIn(claims).getFirst(), expiresMillis(claims));
+      SignedJWT signed = SignedJWT.parse(token);
+      if (provider != null && Provider.ALGORITHMS.contains(signed.getHeader().getAlgorithm())) {
+        JWTClaimsSet claims = foreign.process(signed, null);
+        String roleClaim = provider.options.roleClaim();
+        Role role = roleClaim == null ? Role.CONSOLE : highestRole(claims.getClaim(roleClaim));
+        return grant(role, provider.options.issuer() + " " + claims.getSubject(), signed);
+      }
+      JWTClaimsSet claims = own.process(signed, null);
+      return grant(highestRole(claims.getClaim("role")), claims.getSubject(), signed);
     } catch (BadJOSEException | JOSEException e) {
       throw unauthorized(String.valueOf(e.getMessage()));
     } catch (ParseException | RuntimeException e) {
       // The library reports some malformed headers and claims by unchecked exceptions.
       throw unauthorized("it is not a signed JWT with role, sub and exp");
     }
+  }
+
+  private Grant grant(Role role, String subject, SignedJWT token)
+      throws BadJOSEException, ParseException {
+    if (token.getJWTClaimsSet().getSubject() == null) {
+      throw new BadJOSEException("its sub is null");
+    }
+    return Grant.of(
+        role,
+        subject,
+        Collections.<String, @Nullable Object>unmodifiableMap(token.getPayload().toJSONObject()),
+        expiresMillis(token.getJWTClaimsSet()));
+  }
+
+  private DefaultJWTClaimsVerifier<SecurityContext> verifier(
+      @Nullable Set<String> audience, @Nullable JWTClaimsSet exactly, Set<String> required) {
+    var verifier =
+        new DefaultJWTClaimsVerifier<SecurityContext>(audience, exactly, required, null) {
+          @Override
+          protected Date currentTime() {
+            return Date.from(clock.instant());
+          }
+        };
+    verifier.setMaxClockSkew(NOT_BEFORE_LEEWAY_SECONDS);
+    return verifier;
   }
 
   private long expiresMillis(JWTClaimsSet claims) throws BadJOSEException {
@@ -112,18 +165,21 @@ public final class Tokens {
   }
 
   private List<? extends Key> keysFor(JWSHeader header, JWTClaimsSet claimed) {
-    if (!JWSAlgorithm.HS256.equals(header.getAlgorithm())) {
-      return List.of();
-    }
-    return rolesIn(claimed).stream()
-        .map(role -> new SecretKeySpec(signingKey(role).getBytes(US_ASCII), "HmacSHA256"))
-        .toList();
+    Role role = Role.of(claimed.getClaim("role"));
+    return role != null && JWSAlgorithm.HS256.equals(header.getAlgorithm())
+        ? List.of(new SecretKeySpec(signingKey(role).getBytes(US_ASCII), "HmacSHA256"))
+        : List.of();
   }
 
-  private static List<Role> rolesIn(JWTClaimsSet claims) {
-    return Arrays.stream(Role.values())
-        .filter(role -> role.claim().equals(claims.getClaim("role")))
-        .toList();
+  /** Providers give one role or a list, and most of those mean nothing here. */
+  private static Role highestRole(@Nullable Object claim) {
+    Role highest = null;
+    for (Object name :
+        claim instanceof Collection<?> names ? names : Collections.singleton(claim)) {
+      Role role = Role.of(name);
+      highest = role != null && (highest == null || role.compareTo(highest) > 0) ? role : highest;
+    }
+    return highest == null ? Role.CONSOLE : highest;
   }
 
   private static AbreastException unauthorized(String reason) {

@@ -1,14 +1,18 @@
 package dev.abreast.server.port;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Definitions;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.WorkMemory;
+import dev.abreast.live.read.Call;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
 import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.Grant;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +53,11 @@ public record Backend(
     }
   }
 
+  /** Starts on a client's commit. */
+  public CommitEncoder encoder(CommitCodec codec, Grant grant) {
+    return new CommitEncoder(codec, grant, engine.context.graph.definitions());
+  }
+
   /**
    * Sends an encoded commit to the leader. Its memory is charged until {@code answer} gets its
    * outcome, on any thread.
@@ -72,17 +81,36 @@ public record Backend(
   }
 
   /**
-   * The same, and waits out what holds up its queries. The answer comes on {@code thread}.
+   * The same for a client's commit, which waits out what holds up its queries. Its outcome comes on
+   * {@code thread}, as that client may see it.
    *
    * @param isLatest whether its connection has sent no commit since
    */
   public void commit(
-      byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
-    if (CommitCodec.hasQueries(commit)) {
-      new Resend(this, commit, thread, isLatest, answer).send();
+      CommitEncoder finished, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+    Consumer<Outcome> disclose = outcome -> answer.accept(finished.disclose(outcome));
+    Failure refusal = finished.refusal();
+    if (refusal != null) {
+      refuseIfCurrent(
+          refusal,
+          finished.definitionsRevision(),
+          failure -> thread.execute(() -> answer.accept(failure)));
+    } else if (CommitCodec.hasQueries(finished.bytes())) {
+      new Resend(this, finished.bytes(), thread, isLatest, disclose).send();
     } else {
-      commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
+      commit(finished.bytes(), outcome -> thread.execute(() -> disclose.accept(outcome)));
     }
+  }
+
+  /** A name is refused only by a node that has seen every definition acknowledged so far. */
+  private void refuseIfCurrent(
+      Failure refusal, long definitionsRevision, Consumer<Failure> answer) {
+    Runnable caughtUp =
+        () -> {
+          boolean isCurrent = engine.context.graph.definitions().revision() == definitionsRevision;
+          answer.accept(isCurrent ? refusal : Definitions.OUTDATED);
+        };
+    engine.reads.awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, new Call(answer, () -> {}), caughtUp);
   }
 
   Failure notReady() {

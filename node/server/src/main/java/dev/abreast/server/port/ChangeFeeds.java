@@ -14,6 +14,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -114,6 +115,10 @@ final class ChangeFeeds {
             .replication()
             .confirm(Freshness.DEFAULT_WAIT_MILLIS)
             .thenAcceptAsync(check::accept, thread);
+  }
+
+  void endAll(Failure failure) {
+    List.copyOf(feeds.values()).forEach(feed -> end(feed, failure));
   }
 
   void close() {

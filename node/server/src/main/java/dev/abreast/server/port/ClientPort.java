@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for clients, and owns the socket threads. */
@@ -68,7 +69,7 @@ public final class ClientPort implements AutoCloseable {
   }
 
   /** Returns once clients can connect. */
-  public void listen(Address address, @Nullable SslContext tls, List<Route> routes)
+  public void listen(Address address, @Nullable Supplier<SslContext> tls, List<Route> routes)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -94,13 +95,14 @@ public final class ClientPort implements AutoCloseable {
     }
   }
 
-  private void accept(SocketChannel channel, @Nullable SslContext tls, List<Route> routes) {
+  private void accept(
+      SocketChannel channel, @Nullable Supplier<SslContext> tls, List<Route> routes) {
     backend.traffic().seats.add(channel, SPARE_CONNECTIONS);
     if (!channel.isOpen()) {
       return;
     }
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
     Intake intake = new Intake(channel, backend.traffic().requests, thread);

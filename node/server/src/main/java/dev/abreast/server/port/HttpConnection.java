@@ -41,7 +41,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Intake intake;
   private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
   private @Nullable CompletableFuture<Reply> running;
-  private boolean admitted;
 
   HttpConnection(Backend backend, List<Route> routes, SocketThread thread, Intake intake) {
     this.backend = backend;
@@ -128,7 +127,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private CompletableFuture<Reply> answer(Channel channel, FullHttpRequest request) {
     Throwable unreadable = request.decoderResult().cause();
     if (unreadable instanceof TooLongHttpContentException) {
-      require(backend.gate().admit(request.headers()), Role.READ);
+      require(backend.gate().admit(request.headers()), Role.CONSOLE);
       throw new AbreastException(BodyAggregator.TOO_LARGE);
     } else if (unreadable instanceof TooLongHttpHeaderException) {
       return refuse(431, "the headers, with any cookies, are past " + HEADER_BYTES + " bytes");
@@ -136,10 +135,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return refuse(400, "this is not a well-formed HTTP request");
     }
     Optional<Grant> grant = backend.gate().admit(request.headers());
-    if (grant.isPresent() && !admitted) {
-      admitted = true;
-      backend.traffic().seats.admit(channel);
-    }
+    grant.ifPresent(granted -> backend.traffic().seats.admit(channel, granted));
     if (isPreflight(request)) {
       return CompletableFuture.completedFuture(
           new Reply(204, "text/plain", new byte[0])
@@ -158,15 +154,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (role != null) {
       require(grant, role);
     }
+    Grant sender = grant.orElse(Grant.STRANGER);
     byte[] body = ByteBufUtil.getBytes(request.content());
     if (body.length < Backend.LARGE_REQUEST_BYTES) {
-      return route.endpoint().answer(new Route.Body(body, MemoryCharge.NONE));
+      return route.endpoint().answer(new Route.Body(body, MemoryCharge.NONE, sender));
     }
     var started = new CompletableFuture<CompletableFuture<Reply>>();
     backend
         .background()
         .decode(
-            charge -> route.endpoint().answer(new Route.Body(body, charge)),
+            charge -> route.endpoint().answer(new Route.Body(body, charge, sender)),
             Runnable::run,
             (reply, problem) -> {
               var _ =

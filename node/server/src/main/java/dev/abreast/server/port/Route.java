@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.MemoryCharge;
+import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +23,9 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
   }
 
   /**
-   * What a request carries. An endpoint that uses the charge must do nothing else before it has
-   * decoded the bytes, since the charge may stop it and have it called again.
+   * What a request carries, and who sent it. An endpoint that uses the charge must do nothing else
+   * before it has decoded the bytes, since the charge may stop it and have it called again.
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Body(byte[] bytes, MemoryCharge charge) {}
+  public record Body(byte[] bytes, MemoryCharge charge, Grant grant) {}
 }

@@ -42,15 +42,18 @@ final class Session {
     /** Flushes after the thread's other queued tasks, so that a run of answers is one write. */
     void flushSoon();
 
-    /** The client has a new grant: it may send long requests, and its timer must see the expiry. */
-    void trust();
+    /**
+     * The client has a new grant: it may send long requests, and its timer must see the expiry.
+     *
+     * @throws AbreastException if its subject has no room for another connection
+     */
+    void trust(Grant grant);
 
     void close(WebSocketCloseStatus status);
   }
 
   /** A request, with the log's form of it if it is a commit. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Decoded(Request request, byte @Nullable [] commit) {}
+  record Decoded(Request request, @Nullable CommitEncoder commit) {}
 
   private final Socket socket;
   private final Outlet outlet;
@@ -61,7 +64,7 @@ final class Session {
   private final ChangeFeeds feeds;
   private final Consumer<byte[]> news = this::send;
   private final long openedNanos = System.nanoTime();
-  private @Nullable Grant grant;
+  private volatile @Nullable Grant grant;
   private long toldEpoch;
   private long commitsSeen;
   private int openCommits;
@@ -81,11 +84,15 @@ final class Session {
 
   /** Any thread may call this, with a codec that no other is using. */
   Decoded decode(byte[] json, int length, MemoryCharge charge, CommitCodec codec) {
-    codec.reset();
-    Request request = RequestJson.decode(json, 0, length, cluster, charge, codec::add);
+    Grant allowed = grant;
+    if (allowed == null) {
+      return new Decoded(RequestJson.decode(json, 0, length, cluster, charge, _ -> {}), null);
+    }
+    CommitEncoder encoder = backend.encoder(codec, allowed);
+    Request request = RequestJson.decode(json, 0, length, cluster, charge, encoder::add);
     try {
       return new Decoded(
-          request, request instanceof Request.Commit c ? codec.finish(c.commit()) : null);
+          request, request instanceof Request.Commit c ? encoder.finish(c.commit()) : null);
     } catch (AbreastException e) {
       return new Decoded(new Request.Invalid(request.id(), null, e.failure()), null);
     }
@@ -114,11 +121,13 @@ final class Session {
 
   private void dispatch(Decoded decoded, Grant allowed) {
     Request request = decoded.request();
-    byte[] commit = decoded.commit();
+    CommitEncoder commit = decoded.commit();
     if (commit != null) {
-      allowed.require(Role.WRITE);
       commit(request.id(), commit);
       return;
+    }
+    if (request instanceof Request.Changes || request instanceof Request.Explain) {
+      allowed.require(Role.READ);
     }
     if (request instanceof Request.Changes && console.hasGroup(request.id())) {
       throw new AbreastException(
@@ -133,8 +142,8 @@ final class Session {
     console.handle(request);
   }
 
-  private void commit(long id, byte[] commit) {
-    int bytes = commit.length;
+  private void commit(long id, CommitEncoder commit) {
+    int bytes = commit.bytes().length;
     openCommits++;
     openCommitBytes += bytes;
     long number = ++commitsSeen;
@@ -166,9 +175,24 @@ final class Session {
 
   /** Takes the grant of a handshake or of a token. The first is answered by the greeting. */
   void accept(Grant accepted) {
+    try {
+      accepted.require(Role.CONSOLE);
+      socket.trust(accepted);
+    } catch (AbreastException e) {
+      fail(
+          e.failure(),
+          e.code().isTransient()
+              ? WebSocketCloseStatus.TRY_AGAIN_LATER
+              : WebSocketCloseStatus.POLICY_VIOLATION);
+      return;
+    }
     boolean greeted = grant != null;
     grant = accepted;
-    socket.trust();
+    console.setCaller(accepted.caller());
+    if (!accepted.allows(Role.READ)) {
+      feeds.endAll(
+          new Failure(ErrorCode.FORBIDDEN, "the new token does not allow the change feed"));
+    }
     if (greeted) {
       return;
     }
@@ -229,10 +253,7 @@ final class Session {
   private boolean endIfExpired(long id) {
     boolean expired = grant != null && grant.expiresMillis() < System.currentTimeMillis();
     if (expired) {
-      refuseAndClose(
-          id,
-          new Failure(ErrorCode.UNAUTHORIZED, "the token has expired"),
-          WebSocketCloseStatus.POLICY_VIOLATION);
+      refuseAndClose(id, Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION);
     }
     return expired;
   }

@@ -239,10 +239,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   @Override
-  public void trust() {
+  public void trust(Grant grant) {
+    backend.traffic().seats.admit(channel, grant);
     intake.onLongRequest(null);
     thread.silences().visitSoon(timerSlot);
-    backend.traffic().seats.admit(channel);
   }
 
   @Override

@@ -27,8 +27,8 @@ public final class Traffic {
   private final Counter pauses;
   private volatile boolean draining;
 
-  public Traffic(int maxConnections, PrometheusRegistry registry) {
-    seats = new Seats(maxConnections);
+  public Traffic(int maxConnections, int subjectConnections, PrometheusRegistry registry) {
+    seats = new Seats(maxConnections, subjectConnections);
     commitSeconds =
         Histogram.builder()
             .name("abreast_commit_seconds")

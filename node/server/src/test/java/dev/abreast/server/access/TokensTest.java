@@ -32,8 +32,14 @@ class TokensTest {
 
   @Test
   void aTokenGivesItsRoleUntilItExpires() {
-    String token = tokens.mint(Role.WRITE, "backend", Duration.ofSeconds(60));
-    assertThat(tokens.verify(token)).isEqualTo(new Grant(Role.WRITE, 1_060_000));
+    String token = tokens.mint(Role.WRITE, "backend", Duration.ofSeconds(60), Map.of("depot", 7L));
+    assertThat(tokens.verify(token))
+        .isEqualTo(
+            Grant.of(
+                Role.WRITE,
+                "backend",
+                Map.of("depot", 7L, "role", "write", "sub", "backend", "exp", 1060L),
+                1_060_000));
     now = now.plusSeconds(61);
     assertRefused(token);
   }
@@ -84,7 +90,8 @@ class TokensTest {
     assertRefused(
         new PlainJWT(JWTClaimsSet.parse(Map.of("role", "read", "sub", "ann", "exp", 2000)))
             .serialize());
-    assertRefused(tokensFor("another cluster's secret").mint(Role.READ, "ann", Duration.ofDays(1)));
+    assertRefused(
+        tokensFor("another cluster's secret").mint(Role.READ, "ann", Duration.ofDays(1), Map.of()));
     assertRefused("");
     assertRefused("bnVsbA.bnVsbA.bnVsbA");
   }

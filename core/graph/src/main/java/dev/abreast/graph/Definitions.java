@@ -1,0 +1,46 @@
+package dev.abreast.graph;
+
+import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The named queries and writes in force from one revision on. Nobody changes the map.
+ *
+ * @param revision the one that last changed any of them, or 0
+ */
+public record Definitions(long revision, SortedMap<String, Entry> byName) {
+  public static final Definitions NONE = new Definitions(0, Collections.emptySortedMap());
+
+  /** The outcome of a commit that a node made from definitions that have since changed. */
+  public static final Failure OUTDATED =
+      new Failure(
+          ErrorCode.BEHIND,
+          "this node has yet to see a change to the definitions; nothing was applied");
+
+  /** A definition, and the revision that last changed it. */
+  public record Entry(Definition definition, long revision) {}
+
+  public @Nullable Definition find(String name) {
+    Entry entry = byName.get(name);
+    return entry == null ? null : entry.definition;
+  }
+
+  /** The revision that last changed a name, or 0 if there is no such name. */
+  public long revisionOf(@Nullable String name) {
+    Entry entry = name == null ? null : byName.get(name);
+    return entry == null ? 0 : entry.revision;
+  }
+
+  /** As a file of definitions has them. */
+  public Map<String, Definition> all() {
+    var all = new LinkedHashMap<String, Definition>();
+    byName.forEach((name, entry) -> all.put(name, entry.definition));
+    return all;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.abreast.live;
+
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Query;
+import dev.abreast.graph.Definitions;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who asks. It turns what a client sent into the text and parameters that are run, and every query
+ * passes through it. A query is given only the claims that it reads, so callers who agree on those
+ * share its view.
+ *
+ * @param claims those of the caller's token, which queries read as {@code $auth}
+ * @param isConfined whether it may use only the names that allow consoles
+ */
+@SuppressWarnings("ReferenceEquality") // BOUND equals ANONYMOUS.
+public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
+  /** A client of a node that asks for no token. */
+  public static final Caller ANONYMOUS = new Caller(Map.of(), false);
+
+  /** The node itself, when it runs a query of a commit, which has its client's claims already. */
+  public static final Caller BOUND = new Caller(Map.of(), false);
+
+  private static final String CLAIM_PREFIX = Query.AUTH + ".";
+
+  /**
+   * What a member or a guard runs.
+   *
+   * @throws AbreastException if this caller may not use it, or its text is faulty
+   */
+  public Member resolve(Member asked, Definitions definitions) {
+    String name = asked.name();
+    if (name == null) {
+      return bindText(asked, Cypher::parse);
+    }
+    Member defined = find(name, Definition.Query.class, definitions).member();
+    return bind(defined, Cypher.parse(defined.query()), asked.params());
+  }
+
+  /** The definition of this name and kind, if this caller may use it. */
+  public <T extends Definition> T find(String name, Class<T> kind, Definitions definitions) {
+    Definition found = definitions.find(name);
+    if (found != null && kind.isInstance(found) && (!isConfined || found.allowsConsoles())) {
+      return kind.cast(found);
+    }
+    String missing =
+        "there is no %s named \"%s\""
+            .formatted(kind == Definition.Query.class ? "query" : "write", name);
+    throw isConfined
+        ? new AbreastException(ErrorCode.FORBIDDEN, missing + " that allows consoles")
+        : new AbreastException(ErrorCode.BAD_REQUEST, missing + "; see 'abreast define'");
+  }
+
+  /** Gives the caller's own text the claims that it reads. */
+  public Member bindText(Member asked, Function<String, Query> parser) {
+    if (isConfined) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN, "a console sends no query text; give the \"name\" of a query");
+    }
+    if (this == BOUND) {
+      return asked;
+    }
+    refuseClaimsIn(asked.params());
+    return asked.query().contains(Query.AUTH)
+        ? bind(asked, parser.apply(asked.query()), Map.of())
+        : asked;
+  }
+
+  /** Adds what a query reads and has no value for: claims, and parameters out of {@code given}. */
+  public Member bind(Member member, Query query, Map<String, @Nullable Object> given) {
+    refuseClaimsIn(given);
+    Map<String, @Nullable Object> params = new LinkedHashMap<>(member.params());
+    for (String name : query.parameterNames()) {
+      if (isClaim(name)) {
+        params.put(name, claim(name));
+      } else if (given.containsKey(name) && !params.containsKey(name)) {
+        params.put(name, given.get(name));
+      }
+    }
+    return member.withParams(params);
+  }
+
+  /** Whether the claims that a resolved member was given are also this caller's. */
+  public boolean agreesWith(Member resolved) {
+    return this == BOUND
+        || resolved.params().entrySet().stream()
+            .allMatch(given ->
+                !isClaim(given.getKey())
+                    || Objects.equals(given.getValue(), claim(given.getKey())));
+  }
+
+  /**
+   * A member's result as a console sees it. A query's error may quote a value that it doesn't
+   * return.
+   */
+  public static MemberResult withoutCause(MemberResult result) {
+    return result instanceof Failure failure && failure.code() == ErrorCode.QUERY_FAILED
+        ? new Failure(
+            failure.code(), "the query fails on the data; a token with the role read is told why")
+        : result;
+  }
+
+  /** Throws if parameters that a client or a definition gives would pose as claims. */
+  public static void refuseClaimsIn(Map<String, @Nullable Object> params) {
+    for (String name : params.keySet()) {
+      if (isClaim(name)) {
+        throw new AbreastException(
+            ErrorCode.BAD_REQUEST, "params: $auth holds the token's claims, and cannot be given");
+      }
+    }
+  }
+
+  /** Whether a parameter stands for all claims, or for one. */
+  public static boolean isClaim(String parameter) {
+    return parameter.equals(Query.AUTH) || parameter.startsWith(CLAIM_PREFIX);
+  }
+
+  private @Nullable Object claim(String parameter) {
+    return parameter.equals(Query.AUTH)
+        ? claims
+        : claims.get(parameter.substring(CLAIM_PREFIX.length()));
+  }
+}

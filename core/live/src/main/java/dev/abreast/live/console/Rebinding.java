@@ -1,0 +1,45 @@
+package dev.abreast.live.console;
+
+import dev.abreast.live.Lane;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.read.Call;
+
+/**
+ * Plans a group again, because a definition or a claim that it uses has changed. The group ends if
+ * its members no longer resolve. Its lane's thread owns it.
+ */
+final class Rebinding {
+  private final Subscription group;
+  private final Call call;
+  private boolean cancelled;
+
+  Rebinding(Subscription group) {
+    this.group = group;
+    call =
+        new Call(failure -> onLane(() -> group.fail(Refusals.unlessCompacted(failure))), () -> {});
+  }
+
+  void start(Roster old, Lane lane) {
+    lane.engine.reads.plan(
+        old.asked(),
+        group.console.caller(),
+        call,
+        next -> {
+          String fingerprint = next.fingerprint(lane.engine.context.cluster.clusterId());
+          onLane(() -> group.rebound(next, fingerprint));
+        });
+  }
+
+  void cancel() {
+    cancelled = true;
+    var _ = call.end();
+  }
+
+  private void onLane(Runnable step) {
+    group.onLane(() -> {
+      if (!cancelled) {
+        step.run();
+      }
+    });
+  }
+}

@@ -1,0 +1,87 @@
+package dev.abreast.protocol;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
+/**
+ * A file of definitions, which is also how the log and checkpoints hold them. Null removes a name.
+ */
+public final class DefinitionJson {
+  private DefinitionJson() {}
+
+  /**
+   * Reads definitions, in the order written. It doesn't look into their Cypher.
+   *
+   * @throws dev.abreast.model.AbreastException that names the faulty field
+   */
+  public static Map<String, @Nullable Definition> decode(byte[] json, int from, int to) {
+    return JsonInput.read(
+        JsonInput.REQUESTS,
+        json,
+        from,
+        to - from,
+        in -> in.<@Nullable Definition>map(DefinitionJson::read));
+  }
+
+  public static byte[] encode(Map<String, ? extends @Nullable Definition> definitions) {
+    return JsonOutput.write(out -> {
+      out.writeStartObject();
+      definitions.forEach((name, definition) -> {
+        if (definition == null) {
+          out.writeNullProperty(name);
+          return;
+        }
+        out.writeObjectPropertyStart(name);
+        if (definition instanceof Definition.Query query) {
+          QueryFields.write(out, "query", query.member());
+        } else if (definition instanceof Definition.Write write) {
+          CommitWriter.fields(out, write.commit());
+        }
+        out.writeBooleanProperty("console", definition.allowsConsoles()).writeEndObject();
+      });
+      out.writeEndObject();
+    });
+  }
+
+  private static @Nullable Definition read(JsonInput in) {
+    if (in.token() == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    in.beginObject();
+    Set<String> given = new HashSet<>();
+    String query = null;
+    Map<String, @Nullable Object> params = Map.of();
+    List<Guard> guards = List.of();
+    List<Change> changes = new ArrayList<>();
+    Boolean console = null;
+    for (String name; (name = in.nextField()) != null; ) {
+      in.once(given.add(name));
+      switch (name) {
+        case "query" -> query = in.string();
+        case "params" -> params = MemberJson.parameters(in);
+        case "if" -> guards = CommitReader.guards(in);
+        case "do" -> CommitReader.changes(in, changes::add);
+        case "console" -> console = in.bool();
+        default -> throw in.unknownField("query, params, if, do and console");
+      }
+    }
+    in.checkName(in.fieldName());
+    if (query != null && !given.contains("if") && !given.contains("do")) {
+      return new Definition.Query(new Member(query, params), console == null || console);
+    }
+    if (query != null || given.contains("params") || !given.contains("do")) {
+      throw in.bad("needs either \"query\", with any \"params\", or \"do\", with any \"if\"");
+    }
+    return new Definition.Write(new Commit(guards, changes), console != null && console);
+  }
+}

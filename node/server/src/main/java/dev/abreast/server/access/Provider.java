@@ -1,0 +1,116 @@
+package dev.abreast.server.access;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyConverter;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.Key;
+import java.text.ParseException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The public keys of an identity provider. One thread calls {@link #refresh}, so that checking a
+ * token, which any thread may do, never waits for the provider.
+ */
+public final class Provider {
+  /** How often {@link #refresh} should be called. */
+  public static final long TIMER_MILLIS = 250;
+
+  static final Set<JWSAlgorithm> ALGORITHMS = Set.of(JWSAlgorithm.RS256, JWSAlgorithm.ES256);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Provider.class);
+  private static final Pattern URL = Pattern.compile("(?i)https?://.*");
+  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int MOST_BYTES = 1 << 20;
+  private static final long FETCH_EVERY_MILLIS = 60_000;
+
+  /** Anyone can name an unknown key, so that must not turn into a flood of fetches. */
+  private static final long FETCH_GAP_MILLIS = 2000;
+
+  /**
+   * Which tokens to accept.
+   *
+   * @param keys the file or URL of a JSON Web Key Set
+   * @param roleClaim the claim that holds a role, or null if every token is a console's
+   */
+  public record Options(String keys, String issuer, String audience, @Nullable String roleClaim) {}
+
+  final Options options;
+  private final InstantSource clock;
+  private final @Nullable URI url;
+  private volatile JWKSet keys = new JWKSet();
+  private volatile boolean isWanted = true;
+  private long fetchedMillis = Long.MIN_VALUE / 2;
+  private @Nullable String lastProblem;
+
+  /**
+   * Reads a file at once. A URL is left to {@link #refresh}, so a node starts while its provider is
+   * down.
+   */
+  public Provider(Options options, InstantSource clock) throws IOException {
+    this.options = options;
+    this.clock = clock;
+    url = URL.matcher(options.keys).matches() ? URI.create(options.keys) : null;
+    if (url == null) {
+      keys = load();
+    } else if (!url.getScheme().equalsIgnoreCase("https")
+        && !Gate.isLoopback(String.valueOf(url.getAuthority()))) {
+      throw new IllegalArgumentException(
+          "--jwks needs an https:// URL, or whoever is on the way could add keys");
+    }
+  }
+
+  /** Loads the keys again if that is due. If it fails, the last ones stay. */
+  public void refresh() {
+    long ageMillis = Math.abs(clock.millis() - fetchedMillis);
+    if (url != null && ageMillis < (isWanted ? FETCH_GAP_MILLIS : FETCH_EVERY_MILLIS)) {
+      return;
+    }
+    fetchedMillis = clock.millis();
+    try {
+      keys = load();
+      isWanted = false;
+      lastProblem = null;
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).equals(lastProblem)) {
+        lastProblem = String.valueOf(e.getMessage());
+        LOG.warn("The identity provider's keys stay as they were: {}", lastProblem);
+      }
+    }
+  }
+
+  /** The keys that may have signed a token. If there is none, they are fetched again soon. */
+  List<Key> keysFor(JWSHeader header) {
+    List<JWK> found = new JWKSelector(JWKMatcher.forJWSHeader(header)).select(keys);
+    if (found.isEmpty()) {
+      isWanted = true;
+    }
+    return KeyConverter.toJavaKeys(found);
+  }
+
+  private JWKSet load() throws IOException {
+    try {
+      JWKSet set =
+          url == null
+              ? JWKSet.parse(Files.readString(Path.of(options.keys)))
+              : JWKSet.load(url.toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_BYTES);
+      return set.toPublicJWKSet();
+    } catch (IOException | ParseException | RuntimeException e) {
+      // The library reports some malformed keys by unchecked exceptions.
+      throw new IOException("cannot read a JSON Web Key Set from " + options.keys + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.abreast.server.port;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Definitions;
+import dev.abreast.live.Caller;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.StoredJson;
+import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
+import dev.abreast.transaction.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one client's commit into the log's form. It checks that the client may make it, and puts in
+ * what its names and {@code $auth} stand for. Every client's commit passes through here.
+ */
+public final class CommitEncoder {
+  /** The names that the client libraries draw, which no other client can guess. */
+  private static final Pattern RANDOM_WRITER = Pattern.compile("w-[0-9a-f]{24,}");
+
+  private final CommitCodec codec;
+  private final Grant grant;
+  private final Caller caller;
+  private final Definitions definitions;
+  private final Map<String, @Nullable Object> claimsUsed = new HashMap<>(0);
+
+  /** The call of a named write, which is then the only change. */
+  private @Nullable Member call;
+
+  private boolean usesNames;
+  private List<Guard> ownGuards = List.of();
+  private byte[] bytes = {};
+
+  /** Why a commit that uses names was refused. Newer definitions might allow it. */
+  private @Nullable Failure refusal;
+
+  /** No other may use the codec until {@link #finish} has returned. */
+  public CommitEncoder(CommitCodec codec, Grant grant, Definitions definitions) {
+    this.codec = codec;
+    this.grant = grant;
+    this.caller = grant.caller();
+    this.definitions = definitions;
+    codec.reset();
+  }
+
+  /** Takes the next change from a decoder. */
+  public void add(Change change) {
+    if (change instanceof Change.Cypher(Member statement) && statement.name() != null) {
+      call = statement;
+      return;
+    }
+    grant.require(Role.WRITE);
+    codec.add(
+        change instanceof Change.Cypher(Member statement)
+            ? new Change.Cypher(caller.bindText(statement, text -> Program.parse(text, true)))
+            : change);
+  }
+
+  /** Takes the rest of the commit, which has no changes. */
+  public CommitEncoder finish(Commit rest) {
+    if (call == null || grant.role() != Role.CONSOLE) {
+      grant.require(Role.WRITE);
+    }
+    ownGuards = rest.guards();
+    usesNames = call != null;
+    try {
+      bytes = encode(rest);
+    } catch (AbreastException refused) {
+      if (!usesNames) {
+        throw refused;
+      }
+      refusal = refused.failure();
+    }
+    return this;
+  }
+
+  private byte[] encode(Commit rest) {
+    List<Guard> guards = new ArrayList<>(ownGuards.size());
+    for (Guard guard : ownGuards) {
+      if (guard instanceof Guard.ByQuery byQuery) {
+        usesNames |= byQuery.query().name() != null;
+        guards.add(byQuery.on(noteClaims(caller.resolve(byQuery.query(), definitions))));
+      } else {
+        grant.require(Role.WRITE);
+        guards.add(guard);
+      }
+    }
+    if (call != null) {
+      expand(call, guards);
+    }
+    if (usesNames) {
+      codec.expandedBy(definitions, call == null ? null : identity(call));
+    }
+    return codec.finish(
+        new Commit(guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis()));
+  }
+
+  /** A write's own guards come after the caller's, so that an error's index fits the request. */
+  private void expand(Member named, List<Guard> guards) {
+    Caller.refuseClaimsIn(named.params());
+    Commit write =
+        caller.find(String.valueOf(named.name()), Definition.Write.class, definitions).commit();
+    for (Guard guard : write.guards()) {
+      guards.add(
+          guard instanceof Guard.ByQuery byQuery
+              ? byQuery.on(bind(byQuery.query(), false, named))
+              : guard);
+    }
+    for (Change change : write.changes()) {
+      codec.add(
+          change instanceof Change.Cypher(Member statement)
+              ? new Change.Cypher(bind(statement, true, named))
+              : change);
+    }
+  }
+
+  private Member bind(Member defined, boolean mayWrite, Member named) {
+    return noteClaims(
+        caller.bind(defined, Program.parse(defined.query(), mayWrite), named.params()));
+  }
+
+  private Member noteClaims(Member bound) {
+    bound
+        .params()
+        .forEach((name, value) -> {
+          if (Caller.isClaim(name)) {
+            claimsUsed.put(name, value);
+          }
+        });
+    return bound;
+  }
+
+  /**
+   * What a retry must repeat. The text is left out, so a retry gets its first outcome after a new
+   * definition too. The claims are in, so that no other tenant can get that outcome.
+   */
+  private byte[] identity(Member named) {
+    String guards = new String(RequestJson.encodeCommit(new Commit(ownGuards, List.of())), UTF_8);
+    return StoredJson.encodeParameters(
+        Map.of(
+            "name",
+            String.valueOf(named.name()),
+            "params",
+            named.params(),
+            "if",
+            guards,
+            "claims",
+            claimsUsed));
+  }
+
+  /**
+   * Gives each console's subject writers of its own, or it could use up another's numbers. A random
+   * name stays, so that a retry with another subject's token is still known as one.
+   */
+  private @Nullable RetryKey scoped(@Nullable RetryKey key) {
+    if (key == null || !caller.isConfined() || RANDOM_WRITER.matcher(key.writer()).matches()) {
+      return key;
+    }
+    String both = grant.subject().length() + " " + grant.subject() + key.writer();
+    return new RetryKey(
+        "console-" + UUID.nameUUIDFromBytes(both.getBytes(UTF_8)), key.seq(), key.follows());
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  @Nullable Failure refusal() {
+    return refusal;
+  }
+
+  long definitionsRevision() {
+    return definitions.revision();
+  }
+
+  /** An outcome as this client may see it. The log's messages quote ids and values. */
+  Outcome disclose(Outcome outcome) {
+    if (!caller.isConfined() || !(outcome instanceof Failure failure)) {
+      return outcome;
+    }
+    int index = failure.index();
+    String message =
+        switch (failure.code()) {
+          case OVERLOADED,
+              UNAVAILABLE,
+              BEHIND,
+              UNKNOWN_OUTCOME,
+              OUT_OF_ORDER,
+              EXPIRED,
+              SEQ_REUSED,
+              OUTCOME_FORGOTTEN ->
+              failure.message();
+          case GUARD_FAILED ->
+              index < ownGuards.size() && ownGuards.get(index) instanceof Guard.Unchanged
+                  ? failure.message()
+                  : "a guard does not hold";
+          default ->
+              "the write was refused with "
+                  + failure.code().wireName()
+                  + "; a token with the role write is told why";
+        };
+    return new Failure(
+        failure.code(), message, index, failure.revision(), failure.retryAfterMillis());
+  }
+}

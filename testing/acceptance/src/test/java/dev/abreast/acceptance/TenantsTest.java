@@ -1,0 +1,204 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.client.Client;
+import dev.abreast.client.CommitBuilder;
+import dev.abreast.client.GroupState;
+import dev.abreast.model.Member;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class TenantsTest extends WithTenants {
+  @Test
+  void aConsoleReadsAndChangesOnlyItsOwnRows() throws Exception {
+    start(0);
+    String bolt = token("console", "ann", "carrier=bolt");
+    String dash = token("console", "bob", "carrier=dash");
+    assertThat(rows(query(bolt, MINE))).isEqualTo("[[1]]");
+    assertThat(rows(query(dash, MINE))).isEqualTo("[[2]]");
+    assertThat(rows(query(token("console", "cy"), MINE))).isEqualTo("[]");
+    for (String posing : List.of("{'auth':{'carrier':'dash'}}", "{'auth.carrier':'dash'}")) {
+      assertThat(code(query(bolt, "'members':{'m':{'name':'mine','params':" + posing + "}}")))
+          .isEqualTo("bad_request");
+      assertThat(code(write(bolt, "'name':'weigh','params':" + posing))).isEqualTo("bad_request");
+      assertThat(
+              code(
+                  query(admin, "'members':{'m':{'query':'RETURN $auth','params':" + posing + "}}")))
+          .isEqualTo("bad_request");
+    }
+    assertThat(code(write(bolt, "'name':'weigh','params':{'id':2,'kg':5}")))
+        .isEqualTo("guard_failed");
+
+    // Another's faulty row doesn't fail a query, and no error quotes a value.
+    String due = "'members':{'m':{'name':'due'}}";
+    assertThat(rows(query(bolt, due))).isEqualTo("[[1]]");
+    assertThat(query(token("read", "eve", "carrier=dash"), due).toString()).contains("classified");
+    assertThat(query(dash, due).toString()).contains("query_failed").doesNotContain("classified");
+    try (Wire wire = connect(port, dash)) {
+      send(wire, "{'op':'subscribe','id':1," + due + "}").expect("subscribed");
+      assertThat(wire.expect("snapshot").toString())
+          .contains("query_failed")
+          .doesNotContain("classified");
+    }
+    assertThat(write(admin, "'name':'parse'").toString()).contains("classified");
+    assertThat(write(bolt, "'name':'parse'").toString())
+        .contains("query_failed")
+        .doesNotContain("classified");
+    assertThat(write(bolt, "'name':'compare'").toString())
+        .contains("guard_failed")
+        .doesNotContain("classified", "Load");
+
+    // A retry gets its first outcome, also by a new definition, and no other tenant gets that.
+    for (String writer : List.of("desk", "w-0123456789abcdef01234567")) {
+      String key = "'writer':'" + writer + "','seq':1,'name':'weigh','params':{'id':1,'kg':5}";
+      JsonNode first = write(bolt, key);
+      assertThat(code(first)).isEqualTo("ok");
+      assertThat(code(write(dash, key)))
+          .isEqualTo(writer.equals("desk") ? "guard_failed" : "seq_reused");
+      define(
+          "{'weigh':{'console':true,'if':[{'some':'MATCH (l:Load {id:$id, carrier:$auth.carrier}) RETURN 1'}],'do':[]}}");
+      assertThat(write(bolt, key)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void groupsFollowDefinitionsPermissionsAndClaims() throws Exception {
+    start(1);
+    int replica = port + 3;
+    try (Wire ann = connect(replica, token("console", "ann", "carrier=bolt"));
+        Wire bob = connect(replica, token("console", "bob", "carrier=bolt"))) {
+      send(bob, "{'op':'subscribe','id':1," + MINE + "}").expect("subscribed");
+      send(ann, "{'op':'subscribe','id':1,'members':{'m':{'name':'mine'},'s':{'name':'shared'}}}")
+          .expect("subscribed");
+      assertThat(rows(ann.expect("snapshot"))).isEqualTo("[[1]]");
+      bob.expect("snapshot");
+      JsonNode views =
+          Wire.json(
+              Wire.http(replica, "/v1/views", null, "Authorization", "Bearer " + admin).body());
+      assertThat(views.findValues("groups").toString()).as("one view for both").contains("2");
+
+      commit("{'link':[['User','ann'],'MAY_SEE',['Load',2]]}");
+      ann.expect("delta");
+      long revoked = commit("{'unlink':[['User','ann'],'MAY_SEE',null]}");
+      JsonNode delta = ann.expect("delta");
+      assertThat(delta.path("revision").asLong()).isEqualTo(revoked);
+      assertThat(delta.at("/members/s/count").asInt()).isZero();
+
+      long defined =
+          define("{'mine':{'query':'MATCH (l:Load {carrier: $auth.carrier}) RETURN l.id * 10'}}");
+      for (Wire console : List.of(ann, bob)) {
+        JsonNode snapshot = console.expect("snapshot");
+        assertThat(snapshot.path("revision").asLong()).isEqualTo(defined);
+        assertThat(rows(snapshot)).isEqualTo("[[10]]");
+      }
+      assertThat(rows(query(token("read", "eve", "carrier=bolt"), MINE + ",'at':" + revoked)))
+          .isEqualTo("[[1]]");
+
+      send(ann, "{'op':'auth','token':'" + token("console", "ann", "carrier=dash") + "'}");
+      assertThat(rows(ann.expect("snapshot"))).isEqualTo("[[20]]");
+
+      define("{'mine':null}");
+      assertThat(code(bob.expect("error"))).isEqualTo("forbidden");
+    }
+    try (Wire demoted = connect(replica, admin)) {
+      send(demoted, "{'op':'subscribe','id':1,'members':{'m':{'query':'RETURN 1'}}}")
+          .expect("subscribed");
+      demoted.expect("snapshot");
+      send(demoted, "{'op':'changes','id':2,'after':" + commit("") + "}").expect("subscribed");
+      send(demoted, "{'op':'auth','token':'" + token("console", "root") + "'}");
+      assertThat(List.of(demoted.expect("error"), demoted.expect("error")))
+          .allMatch(error -> code(error).equals("forbidden"));
+    }
+  }
+
+  @Test
+  void definitionsAreCheckedAndSurviveABackup() throws Exception {
+    start(0);
+    for (String faulty :
+        List.of(
+            "{'query':'MATCH (l RETURN l'}",
+            "{'query':'CREATE (:Load)'}",
+            "{'query':'RETURN 1','consoles':false}",
+            "{'query':'RETURN $auth.x','params':{'auth.x':1}}",
+            "{'do':[{'cypher':'SET x.y = 1'}]}",
+            "{'do':[{'put':['Load','$id']}]}",
+            "{'if':[{'some':{'name':'mine'}}],'do':[]}")) {
+      JsonNode refusal =
+          post(
+              port,
+              admin,
+              "/v1/definitions",
+              "{'fine':{'query':'RETURN 1'},'faulty':" + faulty + "}");
+      assertThat(refusal.findPath("message").asString()).as(faulty).contains("faulty");
+    }
+    String before = shell.abreast("define", url, "--token", admin, "--json").result();
+    assertThat(before).contains("weigh").doesNotContain("fine");
+
+    shell.abreast("backup", url, "--token", admin, "copy.abreast").result();
+    int other = port + 6;
+    String address = "127.0.0.1:" + other;
+    shell.abreast("restore", "copy.abreast", "--data", "restored").result();
+    shell
+        .abreast(
+            "node",
+            "--data",
+            "restored",
+            "--listen",
+            address,
+            "--voters",
+            address,
+            "--secret-file",
+            "secret")
+        .awaitOutput("serves clients");
+    Shell.await(() -> Wire.probe(other, "GET") == 200);
+    assertThat(shell.abreast("define", "--url", address, "--token", admin, "--json").result())
+        .isEqualTo(before);
+
+    String bolt = token("console", "ann", "carrier=bolt");
+    try (Client client = Client.builder(List.of("http://" + address)).token(bolt).connect()) {
+      GroupState shown = client.query(Map.of("m", Member.named("mine"))).join();
+      var weigh =
+          new CommitBuilder().ifUnchanged(shown).named("weigh", Map.of("id", 1, "kg", 7)).build();
+      assertThat(client.commit(weigh).join().results().getFirst().rows())
+          .containsExactly(List.of(7L));
+      post(other, admin, "/v1/commit", "{'do':[{'put':['Load',3],'set':{'carrier':'bolt'}}]}");
+      assertThat(client.commit(weigh).handle((_, problem) -> problem).join())
+          .hasMessageContaining("\"m\" has changed");
+    }
+
+    Files.writeString(
+        shell.folder.resolve("one.json"), quoted("\uFEFF{'one':{'query':'RETURN 1'}}\r\n"));
+    shell.abreast("define", url, "--token", admin, "--replace", "one.json").result();
+    assertThat(shell.abreast("define", url, "--token", admin).result())
+        .contains("one")
+        .doesNotContain("mine");
+    assertThat(shell.abreast("query", url, "--token", bolt, "@one").result()).contains("1 row");
+  }
+
+  @Test
+  void oneSubjectCannotTakeEveryConnection() throws Exception {
+    start(0, "--subject-connections", 1);
+    String ann = token("console", "ann");
+    try (Wire first = connect(port, ann);
+        Wire second = new Wire(port, "Authorization", "Bearer " + ann);
+        Wire _ = connect(port, token("console", "bob"))) {
+      assertThat(code(second.expect("error"))).isEqualTo("overloaded");
+      assertThat(code(query(ann, MINE))).isEqualTo("overloaded");
+      send(first, "{'op':'auth','token':'" + ann + "'}");
+      send(first, "{'op':'query','id':1," + MINE + "}").expect("result");
+    }
+    Shell.await(() -> code(query(ann, MINE)).equals("ok"));
+  }
+
+  private JsonNode query(String token, String fields) throws Exception {
+    return post(port, token, "/v1/query", "{" + fields + "}");
+  }
+
+  private JsonNode write(String token, String fields) throws Exception {
+    return post(port, token, "/v1/commit", "{" + fields + "}");
+  }
+}

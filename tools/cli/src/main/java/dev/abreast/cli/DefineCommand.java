@@ -1,0 +1,77 @@
+package dev.abreast.cli;
+
+import dev.abreast.model.Definition;
+import dev.abreast.model.Limits;
+import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "define",
+    description = "Stores named queries and writes, all at one revision. With no file, lists them.",
+    footer = {
+      "  echo '{\"mine\": {\"query\": \"MATCH (l:Load {carrier: $$auth.carrier}) RETURN l.id\"}}' > names.json",
+      "  abreast define names.json",
+      "  abreast define --json > names.json"
+    })
+final class DefineCommand implements Callable<Integer> {
+  private static final String PATH = "/v1/definitions";
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description =
+          "A JSON object of definitions by name, in which null removes one. Give - for standard input.")
+  private @Nullable Path file;
+
+  @Option(names = "--replace", description = "Also remove every name that the file leaves out.")
+  private boolean replace;
+
+  @Mixin private Format format;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (file == null) {
+      if (replace) {
+        throw new IllegalArgumentException("--replace needs a file");
+      }
+      byte[] all = connection.get(PATH);
+      format.print(() -> all, () -> table(all));
+      return Exit.OK;
+    }
+    byte[] answer = connection.post(replace ? PATH + "/replace" : PATH, read(file));
+    long revision = ((Response.Committed) ResponseJson.decodeBody(answer)).revision();
+    format.print(() -> answer, () -> "defined at revision " + revision + "\n");
+    return Exit.OK;
+  }
+
+  private static byte[] read(Path file) throws IOException {
+    try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      return in.readNBytes(Limits.DEFINITION_BYTES + 1);
+    }
+  }
+
+  private static String table(byte[] json) {
+    Table table = new Table(List.of("name", "kind", "consoles"));
+    DefinitionJson.decode(json, 0, json.length)
+        .forEach((name, definition) ->
+            table.add(
+                name,
+                definition instanceof Definition.Query ? "query" : "write",
+                definition != null && definition.allowsConsoles() ? "yes" : "no"));
+    return table.toString();
+  }
+}
