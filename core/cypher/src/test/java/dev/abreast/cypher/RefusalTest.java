@@ -88,10 +88,14 @@ final class RefusalTest {
           MATCH (a)-[:R*2..]->(b) RETURN a                    @ give an upper bound
           MATCH (a)-[:R]->+(b) RETURN a                       @ unbounded paths
           MATCH (a)-[*1..33]->(b) RETURN a                    @ more than 32 edges
-          MATCH p = shortestPath((a)-[*..3]-(b)) RETURN p     @ shortest paths
-          MATCH (a), (b) RETURN shortestPath((a)-[*]-(b))     @ shortest paths
-          MATCH p = SHORTEST 1 (a)-->+(b) RETURN p            @ shortest paths
-          MATCH p = ANY SHORTEST (a)-->+(b) RETURN p          @ shortest paths
+          MATCH (a)-[*]->(b) RETURN count(b)                  @ cannot be listed or counted
+          MATCH p = (a)-[*]->(b) RETURN DISTINCT length(p)    @ cannot be listed or counted
+          MATCH (a)-[*]->(b) WITH b LIMIT 2 RETURN DISTINCT b @ cannot be listed or counted
+          MATCH (a)-[*]->(b)-[:R*]->(c) RETURN DISTINCT c     @ a MATCH of its own
+          MATCH (a)-[*33..]->(b) RETURN DISTINCT b            @ more than 32 edges
+          MATCH p = SHORTEST 1 (a)-->+(b)-->(c) RETURN p      @ repeats one edge
+          MATCH p = SHORTEST 2 GROUPS (a)-->+(b) RETURN p     @ use ANY SHORTEST
+          MATCH p = shortestPath((a)-[*]-(b)) WHERE length(p) > 1 RETURN p @ hold for each step
           MATCH ((a)-->(b)){1,3} RETURN a                     @ quantified path patterns
           MATCH (x) ((a)-->(b)){1,3} (y) RETURN a             @ quantified path patterns
           RETURN rand()                                       @ as a parameter

@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.syntax.Refusals;
 import dev.abreast.cypher.value.BinaryOperator;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,9 @@ final class MoveOrder {
   }
 
   static List<Move> of(Clause.Match match) {
+    if (match.hops().stream().anyMatch(hop -> hop.search() != null)) {
+      throw Refusals.searchInCommit();
+    }
     MoveOrder order = new MoveOrder(match);
     order.addTests();
     while (!order.unbound.isEmpty() || !order.hops.isEmpty()) {

@@ -10,6 +10,7 @@ import dev.abreast.view.hub.Hubs;
 import dev.abreast.view.operator.Setting;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.plan.Samples;
+import dev.abreast.view.plan.SearchRules;
 import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.watch.Interest;
 import dev.abreast.view.watch.Watches;
@@ -120,7 +121,9 @@ public final class Planner {
       } else if (shapesByInstance.size() >= MAX_SHAPES) {
         shapesByInstance.clear();
       }
-      shape = shapes.computeIfAbsent(tree, _ -> interned(new Shape(tree, false)));
+      shape =
+          shapes.computeIfAbsent(
+              tree, _ -> interned(new Shape(SearchRules.withSearches(tree), false)));
       shapesByInstance.put(new Instance(tree), shape);
     }
     return shape;

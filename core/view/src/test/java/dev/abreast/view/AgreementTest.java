@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class AgreementTest {
   private static final int QUERIES = 12;
+  private static final int PATH_QUERIES = 8;
   private static final int ADVANCES = 30;
 
   /** Queries for the paths that random ones seldom take. Each seed runs some of them. */
@@ -116,6 +117,10 @@ class AgreementTest {
       RandomQueries panels = new RandomQueries(seed);
       for (int i = 0; i < QUERIES; i++) {
         subjects.add(new Subject(panels.nextOfPanels()));
+      }
+      RandomQueries paths = new RandomQueries(seed + 1);
+      for (int i = 0; i < PATH_QUERIES; i++) {
+        subjects.add(new Subject(paths.nextOfPaths()));
       }
       for (int i = 0; i < 7; i++) {
         subjects.add(new Subject(new Member(RARE.get((int) ((7 * seed + i) % RARE.size())))));

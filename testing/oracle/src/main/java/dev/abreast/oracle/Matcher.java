@@ -12,7 +12,10 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds every match of a pattern for one row, by trying every vertex and every edge. */
+/**
+ * Finds every match of a pattern for one row, by trying every vertex and every edge. For a hop that
+ * is searched, it binds only the ends.
+ */
 final class Matcher {
   private final Clause.Match match;
   private final Handles graph;
@@ -40,6 +43,10 @@ final class Matcher {
   private void matchHops(int index, Row row, List<EdgeHandle> used) {
     if (index == match.hops().size()) {
       matchNodes(0, row);
+      return;
+    }
+    if (match.hops().get(index).search() != null) {
+      matchHops(index + 1, row, used);
       return;
     }
     Variable left = match.hops().get(index).left();
@@ -72,8 +79,7 @@ final class Matcher {
     }
   }
 
-  private static @Nullable VertexHandle across(
-      EdgeHandle edge, VertexHandle at, Hop.Direction direction) {
+  static @Nullable VertexHandle across(EdgeHandle edge, VertexHandle at, Hop.Direction direction) {
     if (direction != Hop.Direction.RIGHT_TO_LEFT && edge.from().equals(at)) {
       return edge.to();
     }
@@ -100,7 +106,7 @@ final class Matcher {
     return row.has(node) ? List.of((VertexHandle) Objects.requireNonNull(row.get(node))) : vertices;
   }
 
-  private static List<EdgeHandle> plus(List<EdgeHandle> list, EdgeHandle edge) {
+  static List<EdgeHandle> plus(List<EdgeHandle> list, EdgeHandle edge) {
     return Stream.concat(list.stream(), Stream.of(edge)).toList();
   }
 }

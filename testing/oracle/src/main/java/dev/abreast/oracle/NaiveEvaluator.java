@@ -8,10 +8,13 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
@@ -77,11 +80,10 @@ public final class NaiveEvaluator {
   private List<Row> apply(Clause clause, List<Row> rows, Row imports, Errors errors) {
     return switch (clause) {
       case Clause.Match match ->
-          filter(
+          each(
               each(rows, row -> new Matcher(match, graph).matches(row)),
-              match.conditions(),
-              errors);
-      case Clause.Filter filter -> filter(rows, filter.conditions(), errors);
+              row -> search(match, 0, row, null, errors));
+      case Clause.Filter filter -> filter(rows, filter.conditions(), null, errors);
       case Clause.Let let -> each(rows, row -> List.of(let(let, row, errors)));
       case Clause.Unwind unwind -> each(rows, row -> unwind(unwind, row, errors));
       case Clause.Aggregate aggregate -> Grouping.aggregate(aggregate, rows, imports, errors);
@@ -103,11 +105,48 @@ public final class NaiveEvaluator {
     return output;
   }
 
-  private List<Row> filter(List<Row> rows, List<Expr> conditions, Errors errors) {
+  /** Extends a match by the chains of its searches from one hop on, and tests its conditions. */
+  private List<Row> search(
+      Clause.Match match, int index, Row row, @Nullable QueryError pending, Errors errors) {
+    if (index == match.hops().size()) {
+      return filter(List.of(row), match.conditions(), pending, errors);
+    }
+    Hop hop = match.hops().get(index);
+    if (hop.search() == null) {
+      return search(match, index + 1, row, pending, errors);
+    }
+    if (isRejected(match, row)) {
+      return List.of();
+    }
+    return each(
+        new BestChains(hop, row, graph, values).list(),
+        chain ->
+            search(
+                match,
+                index + 1,
+                row.with(hop.edge(), chain.edges()),
+                chain.error() == null ? pending : chain.error().least(pending),
+                errors));
+  }
+
+  /** Whether a property of one end rules a match out, which spares most pairs their search. */
+  private boolean isRejected(Clause.Match match, Row row) {
+    return match.conditions().stream()
+        .anyMatch(each ->
+            each instanceof Expr.Binary(var operator, Expr.Property(Variable owner, _), Parameter _)
+                && operator == BinaryOperator.EQUAL
+                && row.has(owner)
+                && row.get(owner) instanceof VertexHandle
+                && !Logic.accepts(values.of(each, row)));
+  }
+
+  /** {@code pending} counts as the error of one more condition. */
+  private List<Row> filter(
+      List<Row> rows, List<Expr> conditions, @Nullable QueryError pending, Errors errors) {
     List<Row> kept = new ArrayList<>();
     for (Row row : rows) {
       boolean rejected = false;
-      List<QueryError> failures = new ArrayList<>();
+      List<QueryError> failures = new ArrayList<>(pending == null ? List.of() : List.of(pending));
       for (Expr condition : conditions) {
         try {
           rejected = rejected || !Logic.accepts(values.of(condition, row));

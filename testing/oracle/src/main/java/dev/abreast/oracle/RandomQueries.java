@@ -51,6 +51,11 @@ public final class RandomQueries {
         });
   }
 
+  /** A query for shortest or cheapest paths, or for where long paths lead. */
+  public Member nextOfPaths() {
+    return new Member(new RandomPaths(dice, mayUseClock).query());
+  }
+
   /** A query of the kind that fills a panel. */
   public Member nextOfPanels() {
     return new PanelQueries(dice).member();

@@ -62,11 +62,22 @@ delete : DETACH? DELETE expression (',' expression)* ;
 // Patterns
 
 pattern : path (',' path)* ;
-path : (variable EQ)? node (relationship node)* ;
+path
+    : (variable EQ)?
+      ( choice? node (relationship node)*
+      | function=(SHORTEST_PATH | ALL_SHORTEST_PATHS) '(' node (relationship node)* ')'
+      )
+    ;
+choice
+    : ((ANY | ALL) (SHORTEST | CHEAPEST) | (SHORTEST | CHEAPEST) count=(INTEGER | PARAMETER))
+      IDENTIFIER?
+    ;
 node : '(' filler ')' | LINKED_OPEN filler LINKED_CLOSE ;
 filler : variable? labels? (map | PARAMETER)? where? ;
-relationship : LT? MINUS ('[' detail ']')? MINUS GT? repeat? ;
-detail : variable? labels? length? (map | PARAMETER)? where? ;
+relationship : LT? MINUS ('[' detail ']')? MINUS GT? repeat? | group repeat ;
+group : '(' node relationship node where? cost? ')' ;
+detail : variable? labels? length? (map | PARAMETER)? where? cost? ;
+cost : COST expression ;
 length : STAR min=INTEGER? (DOTS max=INTEGER?)? ;
 repeat : STAR | PLUS | '{' min=INTEGER? (COMMA max=INTEGER?)? '}' ;
 patternPredicate : (LINKED_OPEN filler LINKED_CLOSE relationship)+ '(' filler ')' ;
@@ -107,6 +118,7 @@ atom
     | REDUCE '(' total=variable EQ initial=expression ','
       element=variable IN list=expression MAPS_TO step=expression ')'         # reduceAtom
     | (EXISTS | COUNT | COLLECT) '{' (statement | pattern where?) '}'         # subqueryAtom
+    | (SHORTEST_PATH | ALL_SHORTEST_PATHS) '(' node (relationship node)* ')'  # shortestAtom
     | (IDENTIFIER | EXISTS | COUNT | COLLECT)
       '(' (STAR | DISTINCT? expression (',' expression)*)? ')'                # callAtom
     | variable '{' (selector (',' selector)*)? '}'                            # projectionAtom
@@ -133,6 +145,7 @@ variable
     | ALL | ANY | ASC | BY | CALL | COLLECT | CONTAINS | COUNT | DESC | END | ENDS | EXISTS | LIMIT
     | NONE | OPTIONAL | ORDER | REDUCE | SINGLE | SKIP_ROWS | STARTS
     | CREATE | DELETE | DETACH | MERGE | ON | REMOVE | SET
+    | ALL_SHORTEST_PATHS | CHEAPEST | COST | SHORTEST | SHORTEST_PATH
     ;
 name
     : variable
@@ -141,6 +154,7 @@ name
     ;
 
 ALL : 'ALL' ;
+ALL_SHORTEST_PATHS : 'ALLSHORTESTPATHS' ;
 AND : 'AND' ;
 ANY : 'ANY' ;
 AS : 'AS' ;
@@ -148,8 +162,10 @@ ASC : 'ASC' 'ENDING'? ;
 BY : 'BY' ;
 CALL : 'CALL' ;
 CASE : 'CASE' ;
+CHEAPEST : 'CHEAPEST' ;
 COLLECT : 'COLLECT' ;
 CONTAINS : 'CONTAINS' ;
+COST : 'COST' ;
 COUNT : 'COUNT' ;
 CREATE : 'CREATE' ;
 DELETE : 'DELETE' ;
@@ -177,6 +193,8 @@ REDUCE : 'REDUCE' ;
 REMOVE : 'REMOVE' ;
 RETURN : 'RETURN' ;
 SET : 'SET' ;
+SHORTEST : 'SHORTEST' ;
+SHORTEST_PATH : 'SHORTESTPATH' ;
 SINGLE : 'SINGLE' ;
 SKIP_ROWS : 'SKIP' | 'OFFSET' ;
 STARTS : 'STARTS' ;

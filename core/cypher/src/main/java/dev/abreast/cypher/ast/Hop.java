@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param edge holds the edge; with a {@code length}, the list of edges from left to right
  * @param bound as in {@link Node}; never set together with {@code length}
  * @param types the distinct types allowed, or empty for any
+ * @param search null if every chain matches; never set without {@code length}
  */
 public record Hop(
     Variable left,
@@ -18,7 +19,12 @@ public record Hop(
     boolean bound,
     List<String> types,
     Direction direction,
-    @Nullable Length length) {
+    @Nullable Length length,
+    @Nullable Search search) {
+
+  public Hop with(Search newSearch) {
+    return new Hop(left, edge, right, bound, types, direction, length, newSearch);
+  }
 
   /** Which way the edges point. */
   public enum Direction {
@@ -32,5 +38,12 @@ public record Hop(
    * How many edges, inclusive. With none, both ends are the same vertex. Nothing matches if {@code
    * min > max}.
    */
-  public record Length(int min, int max) {}
+  public record Length(int min, int max) {
+    /** The {@code max} of a chain that has no bound. */
+    public static final int UNBOUNDED = Integer.MAX_VALUE;
+
+    public boolean isUnbounded() {
+      return max == UNBOUNDED;
+    }
+  }
 }

@@ -27,6 +27,7 @@ import dev.abreast.cypher.grammar.CypherParser.ProjectionAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.QuantifierAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.ReduceAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.SelectorContext;
+import dev.abreast.cypher.grammar.CypherParser.ShortestAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.SubqueryAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
@@ -76,6 +77,7 @@ final class Atoms {
       case ReduceAtomContext atom -> reduce(atom, scope);
       case PatternListAtomContext atom -> patternList(atom, scope);
       case SubqueryAtomContext atom -> subquery(atom, scope);
+      case ShortestAtomContext atom -> checker.patterns.shortest(atom, scope);
       default -> throw new BrokenInvariant("the grammar has an unknown atom: " + syntax.getClass());
     };
   }

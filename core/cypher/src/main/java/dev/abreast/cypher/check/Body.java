@@ -5,6 +5,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Order;
 import java.util.ArrayDeque;
@@ -85,11 +86,14 @@ record Body(
         reads(mentioned, firstSlot), List.copyOf(clauses), List.copyOf(yielded), List.copyOf(keys));
   }
 
-  private static void addMentions(Clause clause, List<Expr> mentioned) {
+  static void addMentions(Clause clause, List<Expr> mentioned) {
     switch (clause) {
       case Clause.Match match -> {
         match.nodes().forEach(node -> mentioned.add(node.variable()));
-        match.hops().forEach(hop -> mentioned.add(hop.edge()));
+        for (Hop hop : match.hops()) {
+          mentioned.add(hop.edge());
+          mentioned.addAll(hop.search() == null ? List.of() : hop.search().expressions());
+        }
         mentioned.addAll(match.conditions());
       }
       case Clause.Filter filter -> mentioned.addAll(filter.conditions());

@@ -2,11 +2,13 @@ package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.grammar.CypherParser.QueryContext;
 import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.syntax.Refusals;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +48,20 @@ public final class Checker {
     Checker checker = new Checker();
     List<WritingQuery.Step> writes = new ArrayList<>();
     Body body = Branch.checkWriting(checker, syntax, writes);
+    if (!checker.patterns.longChains.isEmpty()) {
+      throw Refusals.searchInCommit();
+    }
     return new WritingQuery(checker.finish(body), List.copyOf(writes));
   }
 
   private Query finish(Body body) {
     typing.checkPatternsAreConditions();
-    return new CheckedQuery(body.ordered(0), body.names(), slots, parameters.sources());
+    Block shape = body.ordered(0);
+    return new CheckedQuery(
+        patterns.longChains.isEmpty() ? shape : Reachability.require(shape, patterns.longChains),
+        body.names(),
+        slots,
+        parameters.sources());
   }
 
   /** Variables made from now on have this slot or a higher one. */

@@ -16,16 +16,20 @@ import dev.abreast.cypher.grammar.CypherParser.PathContext;
 import dev.abreast.cypher.grammar.CypherParser.PatternPredicateContext;
 import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
 import dev.abreast.cypher.grammar.CypherParser.RepeatContext;
+import dev.abreast.cypher.grammar.CypherParser.ShortestAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.grammar.CypherParser.WhereContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.syntax.Refusals;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
+import dev.abreast.model.AbreastException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks patterns, and writes each as one MATCH, and a LET for its named paths. */
 final class Patterns {
+  /** The chains that are too long to be listed, and where each is written. */
+  final Map<Variable, Position> longChains = new HashMap<>();
+
   private final Checker checker;
   private int edges;
 
@@ -49,8 +56,12 @@ final class Patterns {
       List<PathContext> paths, @Nullable WhereContext where, Scope scope, List<Clause> clauses) {
     Builder builder = new Builder(scope);
     for (PathContext path : paths) {
-      List<FillerContext> nodes = path.node().stream().map(NodeContext::filler).toList();
-      builder.addPath(path.variable(), nodes, path.relationship());
+      Token keyword = path.choice() == null ? path.function : path.choice().getStart();
+      ChosenPath chosen =
+          keyword == null
+              ? null
+              : new ChosenPath(checker, keyword, path.choice(), path.relationship());
+      builder.addPath(path.variable(), fillers(path.node()), path.relationship(), chosen);
     }
     return builder.finish(where, clauses, paths.getFirst());
   }
@@ -64,11 +75,79 @@ final class Patterns {
     int firstSlot = checker.nextSlot();
     List<Clause> clauses = new ArrayList<>();
     Builder builder = new Builder(scope);
-    builder.addPath(null, syntax.filler(), syntax.relationship());
+    builder.addPath(null, syntax.filler(), syntax.relationship(), null);
     builder.finish(null, clauses, syntax);
     Expr exists = new Expr.Exists(Body.of(clauses, List.of()).counted(firstSlot));
     checker.typing.noteBarePattern(exists, Position.of(syntax));
     return exists;
+  }
+
+  /**
+   * {@code shortestPath()} as a value, which is a path or null, or the list of the other function.
+   */
+  Expr shortest(ShortestAtomContext syntax, Scope scope) {
+    syntax.node().forEach(node -> requireDefined(node.filler().variable(), scope));
+    int firstSlot = checker.nextSlot();
+    List<Clause> clauses = new ArrayList<>();
+    Builder builder = new Builder(scope);
+    builder.addPath(
+        null,
+        fillers(syntax.node()),
+        syntax.relationship(),
+        new ChosenPath(checker, syntax.getStart(), null, syntax.relationship()));
+    Variable path = checker.variable(null, Types.PATH, syntax);
+    builder.paths.put(path, StepTests.pathOf(builder.hops.getFirst()));
+    builder.finish(null, clauses, syntax);
+    Expr all = new Expr.Collect(Body.of(clauses, List.of(path)).ordered(firstSlot));
+    return syntax.SHORTEST_PATH() == null ? all : new Expr.Call(ScalarFunction.HEAD, List.of(all));
+  }
+
+  private static List<FillerContext> fillers(List<NodeContext> nodes) {
+    return nodes.stream().map(NodeContext::filler).toList();
+  }
+
+  /** The edge that a link repeats, which is the link itself unless it is in parentheses. */
+  static RelationshipContext arrow(RelationshipContext link) {
+    if (link.group() == null) {
+      return link;
+    }
+    if (length(link.group().relationship()) != null) {
+      throw Refusals.quantifiedPattern(Position.of(link));
+    }
+    return link.group().relationship();
+  }
+
+  static AbreastException misplacedCost(Position position) {
+    return position.bad(
+        "CHEAPEST and one COST go together, as in ANY CHEAPEST (a)-[r:ROAD COST r.km]->+(b)");
+  }
+
+  /** The conditions on one edge, other than a choice of types. */
+  List<Expr> testsOf(Variable edge, DetailContext syntax, Scope visible) {
+    List<Expr> tests = inline(edge, syntax.map(), syntax.where(), visible);
+    if (syntax.labels() != null && Labels.alternatives(syntax.labels()).isEmpty()) {
+      tests.add(Labels.test(edge, syntax.labels()));
+    }
+    return tests;
+  }
+
+  List<Expr> inline(
+      Variable subject, @Nullable MapContext map, @Nullable WhereContext where, Scope visible) {
+    List<Expr> conditions = new ArrayList<>();
+    for (EntryContext entry : map == null ? List.<EntryContext>of() : map.entry()) {
+      Expr property = new Expr.Property(subject, Literals.name(entry.name()));
+      Expr value = checker.expressions.value(entry.expression(), visible);
+      conditions.add(new Expr.Binary(BinaryOperator.EQUAL, property, value));
+    }
+    conditions.addAll(checker.expressions.conditions(where, visible));
+    return conditions;
+  }
+
+  static void refuseParameter(@Nullable TerminalNode parameter) {
+    if (parameter != null) {
+      throw Position.of(parameter.getSymbol())
+          .bad("a parameter cannot stand for a pattern's properties; write {name: $map.name}");
+    }
   }
 
   private static void requireDefined(@Nullable VariableContext name, Scope scope) {
@@ -80,7 +159,7 @@ final class Patterns {
     }
   }
 
-  private static Hop.@Nullable Length length(RelationshipContext syntax) {
+  static Hop.@Nullable Length length(RelationshipContext syntax) {
     LengthContext star = syntax.detail() == null ? null : syntax.detail().length();
     RepeatContext repeat = syntax.repeat();
     if (star != null && repeat != null) {
@@ -91,22 +170,26 @@ final class Patterns {
     }
     return repeat == null
         ? null
-        : length(repeat.min, repeat.COMMA() == null ? repeat.min : repeat.max, 0, repeat);
+        : length(
+            repeat.min,
+            repeat.COMMA() == null ? repeat.min : repeat.max,
+            repeat.PLUS() == null ? 0 : 1,
+            repeat);
   }
 
   private static Hop.Length length(
       @Nullable Token min, @Nullable Token max, int defaultMin, ParserRuleContext syntax) {
     int most = QueryLimits.PATH_LENGTH;
-    if (max == null || Literals.integer(max, false) > most) {
-      throw Position.of(syntax)
-          .unsupported(
-              (max == null ? "unbounded paths" : "paths of more than " + most + " edges")
-                  + " are not supported; give an upper bound of at most "
-                  + most
-                  + ", as in [*1..5]");
-    }
     long least = min == null ? defaultMin : Literals.integer(min, false);
-    return new Hop.Length((int) Math.min(least, most + 1), (int) Literals.integer(max, false));
+    long greatest =
+        max == null
+            ? Hop.Length.UNBOUNDED
+            : Math.min(Literals.integer(max, false), Hop.Length.UNBOUNDED);
+    if (least > most && greatest > most) {
+      throw Position.of(syntax)
+          .unsupported("a path cannot be required to have more than " + most + " edges");
+    }
+    return new Hop.Length((int) Math.min(least, most + 1), (int) greatest);
   }
 
   /** One pattern. Its conditions are checked last, since they may name any of its variables. */
@@ -116,6 +199,10 @@ final class Patterns {
     private final List<Hop> hops = new ArrayList<>();
     private final Map<Variable, Expr> paths = new LinkedHashMap<>();
     private final List<Supplier<List<Expr>>> deferred = new ArrayList<>();
+
+    /** By their positions among the hops. */
+    private final Map<Integer, ChosenPath> chosenPaths = new LinkedHashMap<>();
+
     private Scope scope;
 
     Builder(Scope scope) {
@@ -125,12 +212,13 @@ final class Patterns {
     void addPath(
         @Nullable VariableContext name,
         List<FillerContext> fillers,
-        List<RelationshipContext> links) {
+        List<RelationshipContext> links,
+        @Nullable ChosenPath chosen) {
       Variable start = addNode(fillers.getFirst());
       Variable left = start;
       List<Expr> steps = new ArrayList<>();
       for (int i = 0; i < links.size(); i++) {
-        Hop hop = addHop(left, links.get(i), fillers.get(i + 1));
+        Hop hop = addHop(left, links.get(i), fillers.get(i + 1), chosen);
         steps.add(hop.edge());
         left = hop.right();
       }
@@ -147,6 +235,8 @@ final class Patterns {
       List<Expr> conditions = new ArrayList<>();
       deferred.forEach(more -> conditions.addAll(more.get()));
       conditions.addAll(checker.expressions.conditions(where, scope));
+      chosenPaths.forEach(
+          (i, chosen) -> hops.set(i, chosen.resolve(hops.get(i), hops, scope, conditions)));
       checker.expressions.endInlining(paths);
       clauses.add(
           new Clause.Match(
@@ -181,22 +271,66 @@ final class Patterns {
       return vertex;
     }
 
-    private Hop addHop(Variable left, RelationshipContext syntax, FillerContext rightSyntax) {
+    private Hop addHop(
+        Variable left,
+        RelationshipContext link,
+        FillerContext rightSyntax,
+        @Nullable ChosenPath chosen) {
+      RelationshipContext syntax = arrow(link);
       DetailContext detail = syntax.detail();
-      Hop.Length length = length(syntax);
-      edges += length == null ? 1 : Math.max(1, length.max());
+      Hop.Length length = length(link);
+      if (chosen == null && link.group() != null) {
+        throw Refusals.quantifiedPattern(Position.of(link));
+      }
+      if (chosen == null && detail != null && detail.cost() != null) {
+        throw misplacedCost(Position.of(detail.cost()));
+      }
+      boolean isLong = length != null && length.max() > QueryLimits.PATH_LENGTH;
+      edges += length == null || isLong || chosen != null ? 1 : Math.max(1, length.max());
       if (edges > QueryLimits.EDGES) {
         throw Position.of(syntax).tooMany(QueryLimits.EDGES, "edges in its patterns");
       }
       Variable edge = edgeVariable(syntax, length != null);
-      List<String> types = detail == null ? List.of() : addDetail(detail, edge, length != null);
+      List<String> types =
+          detail == null || detail.labels() == null
+              ? List.of()
+              : Labels.alternatives(detail.labels());
+      refuseParameter(detail == null ? null : detail.PARAMETER());
+      if (chosen != null) {
+        chosenPaths.put(hops.size(), chosen);
+      } else if (detail != null) {
+        addDetail(detail, edge, length != null);
+      }
+      if (chosen == null && isLong) {
+        longChains.put(edge, Position.of(link));
+      }
       Hop.Direction direction = Hop.Direction.EITHER;
       if ((syntax.LT() == null) != (syntax.GT() == null)) {
         direction = syntax.LT() == null ? Hop.Direction.LEFT_TO_RIGHT : Hop.Direction.RIGHT_TO_LEFT;
       }
       Variable right = addNode(rightSyntax);
-      hops.add(new Hop(left, edge, right, edge.slot() < firstSlot, types, direction, length));
+      hops.add(new Hop(left, edge, right, edge.slot() < firstSlot, types, direction, length, null));
+      if (link.group() != null) {
+        Expr vertices =
+            new Expr.Call(ScalarFunction.NODES, List.of(StepTests.pathOf(hops.getLast())));
+        addList(
+            link.group().node(0),
+            new Expr.Call(
+                ScalarFunction.SLICE,
+                List.of(vertices, new Expr.Literal(0L), new Expr.Literal(-1L))));
+        addList(link.group().node(1), new Expr.Call(ScalarFunction.TAIL, List.of(vertices)));
+      }
       return hops.getLast();
+    }
+
+    /** Outside its parentheses, the name of a repeated vertex lists those of every step. */
+    private void addList(NodeContext node, Expr vertices) {
+      VariableContext name = node.filler().variable();
+      if (name != null) {
+        Variable list = checker.variable(Literals.name(name), Types.LIST, name);
+        scope = scope.declare(Literals.name(name), list, name);
+        paths.put(list, vertices);
+      }
     }
 
     private Variable edgeVariable(RelationshipContext syntax, boolean isChain) {
@@ -214,40 +348,21 @@ final class Patterns {
       return chain;
     }
 
-    /** Defers the conditions on an edge, or on each edge of a chain, and returns its types. */
-    private List<String> addDetail(DetailContext syntax, Variable edge, boolean isChain) {
-      refuseParameter(syntax.PARAMETER());
-      List<String> types =
-          syntax.labels() == null ? List.of() : Labels.alternatives(syntax.labels());
-      boolean testsType = syntax.labels() != null && types.isEmpty();
+    /** Defers the conditions on an edge, or on each edge of a chain. */
+    private void addDetail(DetailContext syntax, Variable edge, boolean isChain) {
+      boolean testsType = syntax.labels() != null && Labels.alternatives(syntax.labels()).isEmpty();
       if (!testsType && syntax.map() == null && syntax.where() == null) {
-        return types;
+        return;
       }
       deferred.add(() -> {
         Variable one = isChain ? checker.variable(null, Types.EDGE, syntax) : edge;
         Scope inner =
             syntax.variable() == null ? scope : scope.with(Literals.name(syntax.variable()), one);
-        List<Expr> tests = inline(one, syntax.map(), syntax.where(), inner);
-        if (testsType) {
-          tests.add(Labels.test(one, syntax.labels()));
-        }
+        List<Expr> tests = testsOf(one, syntax, inner);
         return isChain && !tests.isEmpty()
             ? List.of(new Expr.Quantified(Quantifier.ALL, one, edge, Expressions.and(tests)))
             : tests;
       });
-      return types;
-    }
-
-    private List<Expr> inline(
-        Variable subject, @Nullable MapContext map, @Nullable WhereContext where, Scope visible) {
-      List<Expr> conditions = new ArrayList<>();
-      for (EntryContext entry : map == null ? List.<EntryContext>of() : map.entry()) {
-        Expr property = new Expr.Property(subject, Literals.name(entry.name()));
-        Expr value = checker.expressions.value(entry.expression(), visible);
-        conditions.add(new Expr.Binary(BinaryOperator.EQUAL, property, value));
-      }
-      conditions.addAll(checker.expressions.conditions(where, visible));
-      return conditions;
     }
 
     /** The variable that a node or an edge names, which is declared if it is new. */
@@ -263,13 +378,6 @@ final class Patterns {
       }
       checker.typing.expect(variable, types, "this use of " + Literals.quote(name), syntax);
       return variable;
-    }
-
-    private static void refuseParameter(@Nullable TerminalNode parameter) {
-      if (parameter != null) {
-        throw Position.of(parameter.getSymbol())
-            .bad("a parameter cannot stand for a pattern's properties; write {name: $map.name}");
-      }
     }
   }
 }

@@ -128,6 +128,9 @@ final class Writes {
   }
 
   private void addPath(PathContext syntax) {
+    if (syntax.choice() != null || syntax.function != null) {
+      throw Position.of(syntax).bad("a shortest or cheapest path cannot be written");
+    }
     Variable start = vertex(syntax.node(0).filler(), syntax.relationship().isEmpty());
     Variable left = start;
     List<Expr> edges = new ArrayList<>();
@@ -182,6 +185,9 @@ final class Writes {
     if (detail == null || detail.labels() == null) {
       throw Position.of(syntax).bad("a new edge needs a type, as in -[:ON]->");
     }
+    if (detail.cost() != null) {
+      throw Patterns.misplacedCost(Position.of(syntax));
+    }
     if (detail.length() != null || syntax.repeat() != null) {
       throw Position.of(syntax).bad("a new edge cannot have a length");
     }
@@ -205,6 +211,7 @@ final class Writes {
             false,
             List.of(type),
             isDirected ? Hop.Direction.LEFT_TO_RIGHT : Hop.Direction.EITHER,
+            null,
             null));
     elements.add(new Write.NewEdge(edge, from, type, to, properties));
     return edge;

@@ -1,24 +1,36 @@
 package dev.abreast.cypher.syntax;
 
 import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.Token;
 
 /** Names the Cypher that is left out, and says what to do instead. */
 public final class Refusals {
-  private static final String SHORTEST =
-      "shortest paths are left out; match a bounded path, such as p = (a)-[*1..4]->(b), then"
-          + " ORDER BY length(p) LIMIT 1";
 
   private Refusals() {}
+
+  /** The refusal of a guard or a write that searches for paths. */
+  public static AbreastException searchInCommit() {
+    return new AbreastException(
+        ErrorCode.UNSUPPORTED,
+        "a commit cannot search for shortest, cheapest or unbounded paths; give an upper bound of at most "
+            + QueryLimits.PATH_LENGTH
+            + ", as in [*1..5]");
+  }
+
+  /** The refusal of a path pattern in parentheses, other than the one step of a search. */
+  public static AbreastException quantifiedPattern(Position position) {
+    return position.unsupported(
+        "parenthesized and quantified path patterns are supported only as the one repeated step of a SHORTEST or CHEAPEST path; repeat one edge, as in (a)-[:T*1..3]->(b)");
+  }
 
   /** Refuses a call of this function if it is Cypher that is left out. */
   public static void checkFunction(String name, Position position) {
     String refusal =
         switch (name.toLowerCase(Locale.ROOT)) {
-          case "shortestpath", "allshortestpaths" -> SHORTEST;
-
           case "rand", "randomuuid" ->
               "a result may depend only on the query, its parameters and the revision; pass a"
                   + " random value as a parameter";
@@ -50,14 +62,14 @@ public final class Refusals {
           case "USING" ->
               "USING is not supported; leave it out, as indexes are chosen by the planner";
           case "USE", "SHOW" -> word + " is not supported: a cluster has one graph and no catalog";
-          case "SHORTESTPATH", "ALLSHORTESTPATHS", "SHORTEST" -> SHORTEST;
+
           default -> null;
         };
     if (refusal != null) {
       throw position.unsupported(refusal);
     }
-    if (before.equals("SHORTEST") || after.equals("SHORTEST")) {
-      throw position.unsupported(SHORTEST);
+    if (before.equals("SHORTEST") || before.equals("CHEAPEST")) {
+      throw position.bad("write ANY %s, or %s with a number of paths".formatted(before, before));
     }
     if (before.equals("CALL") && tokens.get(stop).getType() == CypherParser.IDENTIFIER) {
       throw position.unsupported("procedures are not supported; CALL takes a subquery in { }");
@@ -68,9 +80,7 @@ public final class Refusals {
           "type predicates are not supported; use a conversion such as toIntegerOrNull()");
     }
     if (word.equals("(") && (before.equals("(") || (before.equals(")") && after.equals("(")))) {
-      throw position.unsupported(
-          "parenthesized and quantified path patterns are not supported; repeat one edge, as in"
-              + " (a)-[:T*1..3]->(b)");
+      throw quantifiedPattern(position);
     }
     if (word.equals("(") && word(tokens, stop - 2).equals(".")) {
       int first = stop - 1;

@@ -33,6 +33,10 @@ public final class Reads {
     return triples.isEmpty() && expiryMillis == Long.MAX_VALUE;
   }
 
+  public int size() {
+    return triples.size() / STRIDE;
+  }
+
   public long[] triples() {
     return triples.toLongArray();
   }

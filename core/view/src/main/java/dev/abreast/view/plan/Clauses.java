@@ -72,7 +72,7 @@ final class Clauses {
         + (slice.limit() == null ? "" : " limit " + Text.of(slice.limit()));
   }
 
-  private static ToLongFunction<Frame> argument(Expr.@Nullable Parameter parameter, long absent) {
+  static ToLongFunction<Frame> argument(Expr.@Nullable Parameter parameter, long absent) {
     return frame ->
         parameter == null ? absent : (Long) requireNonNull(frame.arguments()[parameter.index()]);
   }

@@ -80,6 +80,7 @@ final class CutVertices {
           body.clauses().stream()
               .allMatch(clause ->
                   clause instanceof Clause.Match match
+                      && !searches(match)
                       && match.conditions().stream()
                           .allMatch(each -> isSafeTest(each, entitiesOf(match))));
       default -> false;
@@ -95,6 +96,11 @@ final class CutVertices {
     return entities;
   }
 
+  /** A search may fail, and its tests may read any part of the pattern. */
+  private static boolean searches(Clause.Match match) {
+    return match.hops().stream().anyMatch(hop -> hop.search() != null);
+  }
+
   private static boolean isSafeTest(Expr expr, Set<Variable> entities) {
     return Syntax.isBoolean(expr) && isSafe(expr, entities);
   }
@@ -105,7 +111,7 @@ final class CutVertices {
         spread(match);
         for (Node node : match.nodes()) {
           for (Hop hop : match.hops()) {
-            if (isWorthSharing(node.variable(), hop)) {
+            if (isWorthSharing(node.variable(), hop) && !searches(match)) {
               cutWithin(index, match, node, hop);
             }
           }

@@ -53,6 +53,9 @@ final class MoveOrder {
 
   private static final double FEW_VERTICES = 16;
 
+  /** A guess. A search stops at its target, so one is worth finding first. */
+  private static final double SEARCH_VISITS = 1000;
+
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
@@ -278,7 +281,12 @@ final class MoveOrder {
       }
       // A path of variable length is walked whole for each row, even if both its ends are known.
       if (options.stream().anyMatch(Option::walksPaths)) {
-        options.removeIf(option -> !(option.move instanceof Move.Follow) && option.visits > 1);
+        options.removeIf(option ->
+            !(option.move instanceof Move.Follow)
+                && option.visits
+                    > (match.hops().stream().anyMatch(hop -> hop.search() != null)
+                        ? FEW_VERTICES
+                        : 1));
       }
       options.sort(Comparator.comparingDouble(option -> option.visits + option.kept));
       return options;
@@ -307,7 +315,8 @@ final class MoveOrder {
     private void addFollow(Hop hop, boolean fromLeft, List<Option> options) {
       Node near = node(fromLeft ? hop.left() : hop.right());
       Node far = node(fromLeft ? hop.right() : hop.left());
-      if (unbound.contains(near.variable())) {
+      if (unbound.contains(near.variable())
+          || !Collections.disjoint(SearchRules.needs(hop, draft), unbound)) {
         return;
       }
       boolean closes = !unbound.contains(far.variable());
@@ -316,10 +325,15 @@ final class MoveOrder {
       double degree = statistics.degree(near.label(), hop.types(), follow.directions());
       Hop.Length length = hop.length();
       double visits =
-          length != null
-              ? Math.pow(degree, length.max())
-              : closes ? 1 - CLOSING_SHARE / degree : degree;
-      double share = closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
+          hop.search() != null
+              ? SEARCH_VISITS
+              : length != null
+                  ? Math.pow(degree, length.max())
+                  : closes ? 1 - CLOSING_SHARE / degree : degree;
+      double share =
+          closes && hop.search() != null
+              ? 1 / SEARCH_VISITS
+              : closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
       options.add(new Option(follow, visits, visits * share));
     }
 

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.Search;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.view.eval.Assignments.Assignment;
@@ -13,6 +14,7 @@ import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Edges;
 import dev.abreast.view.operator.HopStep;
 import dev.abreast.view.operator.LookupStep;
+import dev.abreast.view.operator.SearchStep;
 import dev.abreast.view.operator.SeekStep;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.UnwindStep;
@@ -65,6 +67,8 @@ final class Patterns {
         case Move.Range range -> seek(range);
         case Move.EndOf(Node node, Hop hop) -> endOf(node, hop);
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
+        case Move.Follow follow when follow.hop().search() != null ->
+            search(follow, follow.hop().search());
         case Move.Follow follow -> walk(follow, requireNonNull(follow.hop().length()));
       }
     }
@@ -268,6 +272,23 @@ final class Patterns {
     flow.tails = exits;
     used.add(new Used(hop.types(), Code.ofSlot(trail)));
     filters.bind(hop.edge(), new Binding.Stored(path, Kind.ANY));
+    arrive(move, end);
+  }
+
+  /** A hop of which only the best chains match. */
+  private void search(Move.Follow move, Search search) {
+    leadOn(move.near());
+    SearchStep step = SearchRules.step(move, search, edges(move), flow);
+    flow.append(step, Text.of(search) + " " + describe(move) + Text.ofSteps(search));
+    filters.bind(move.hop().edge(), new Binding.Stored(step.slots.path(), Kind.ANY));
+    if (step.canFail()) {
+      filters.append(null, "", List.of(SearchRules.hasNoError(step)));
+    }
+    arrive(move, step.slots.end());
+  }
+
+  /** Binds the far end of a chain, whose handle is in a slot. */
+  private void arrive(Move.Follow move, int end) {
     if (move.closes()) {
       filters.append(null, "", List.of(Handles.areSame(Code.ofSlot(end), handle(move.far()))));
     } else {

@@ -5,6 +5,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -66,7 +67,12 @@ final class Syntax {
     switch (clause) {
       case Clause.Match match -> {
         match.nodes().stream().map(Node::variable).forEach(found::add);
-        match.hops().forEach(hop -> found.add(hop.edge()));
+        for (Hop hop : match.hops()) {
+          found.add(hop.edge());
+          if (hop.search() != null) {
+            hop.search().expressions().forEach(this::expr);
+          }
+        }
         match.conditions().forEach(this::expr);
       }
       case Clause.Filter filter -> filter.conditions().forEach(this::expr);

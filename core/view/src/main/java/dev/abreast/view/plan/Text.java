@@ -4,6 +4,7 @@ import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Order;
 import java.util.List;
@@ -78,6 +79,21 @@ final class Text {
         + ")";
   }
 
+  static String of(Search search) {
+    String best = search.cost() == null ? "shortest" : "cheapest";
+    return switch (search.goal()) {
+      case REACH -> "reach";
+      case ALL_BEST -> "all " + best;
+      case BEST -> best + (search.count() == null ? "" : " " + of(search.count()));
+    };
+  }
+
+  /** What a search tests at each step, and what one costs. */
+  static String ofSteps(Search search) {
+    return (search.tests().isEmpty() ? "" : " where each step has " + of(search.tests(), " AND "))
+        + (search.cost() == null ? "" : " by " + of(search.cost()));
+  }
+
   static String of(Node node) {
     return "(" + of(node.variable()) + (node.label() == null ? "" : ":" + node.label()) + ")";
   }
@@ -89,7 +105,9 @@ final class Text {
         "-["
             + of(hop.edge())
             + (hop.types().isEmpty() ? "" : ":" + String.join("|", hop.types()))
-            + (length == null ? "" : "*" + length.min() + ".." + length.max())
+            + (length == null
+                ? ""
+                : "*" + length.min() + ".." + (length.isUnbounded() ? "" : length.max()))
             + "]-";
     if (hop.direction() == Hop.Direction.EITHER) {
       return body;

@@ -51,13 +51,13 @@ final class TckTest {
     assertThat(counts)
         .isEqualTo(
             Map.ofEntries(
-                entry(PASSED, 3359),
+                entry(PASSED, 3423),
                 entry("writes", 318),
                 entry("a comparison that never holds", 5),
                 entry("local mean time", 1),
                 entry("rand()", 65),
                 entry("procedures", 52),
-                entry("unbounded paths; with a bound: passed", 90),
+                entry("unbounded paths; with a bound: passed", 26),
                 entry("unbounded paths; with a bound: its setup aggregates", 1),
                 entry("a vertex with no id", 5)));
   }

@@ -1,0 +1,151 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.cypher.grammar.CypherParser.ChoiceContext;
+import dev.abreast.cypher.grammar.CypherParser.CostContext;
+import dev.abreast.cypher.grammar.CypherParser.DetailContext;
+import dev.abreast.cypher.grammar.CypherParser.FillerContext;
+import dev.abreast.cypher.grammar.CypherParser.GroupContext;
+import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
+import dev.abreast.cypher.grammar.CypherParser.VariableContext;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one path under {@code shortestPath()}, {@code SHORTEST} or {@code CHEAPEST}. */
+final class ChosenPath {
+  private final Checker checker;
+  private final Token start;
+
+  /** Null for the functions. */
+  private final @Nullable ChoiceContext choice;
+
+  private final RelationshipContext link;
+  private Scope scope = Scope.EMPTY;
+
+  ChosenPath(
+      Checker checker,
+      Token start,
+      @Nullable ChoiceContext choice,
+      List<RelationshipContext> links) {
+    this.checker = checker;
+    this.start = start;
+    this.choice = choice;
+    if (links.size() != 1 || Patterns.length(links.getFirst()) == null) {
+      throw Position.of(start)
+          .unsupported(
+              "a shortest or cheapest path repeats one edge, as in (a)-[:ROAD*]->(b); put the rest"
+                  + " of the pattern after a comma");
+    }
+    this.link = links.getFirst();
+  }
+
+  /**
+   * Gives the hop its search. The functions also take over what WHERE says of each step, where a
+   * SHORTEST leaves WHERE to filter the paths that it chose.
+   */
+  Hop resolve(Hop hop, List<Hop> hops, Scope visible, List<Expr> conditions) {
+    scope = visible;
+    StepTests steps = new StepTests(hop, hops);
+    Expr cost = addStep(steps);
+    if (choice == null) {
+      List<Expr> rest = steps.takeFrom(conditions);
+      conditions.clear();
+      conditions.addAll(rest);
+    }
+
+    if (steps.readsChain(steps.tests)
+        || (cost != null && steps.readsChain(List.of(cost)))
+        || (choice == null && Body.reads(conditions, Integer.MAX_VALUE).contains(hop.edge()))) {
+      throw Position.of(start)
+          .unsupported(
+              "a condition on a shortest path must hold for each step, as all(r IN relationships(p)"
+                  + " WHERE r.open) does; to filter the paths that are found, add WITH * WHERE");
+    }
+    return hop.with(steps.search(goal(), count(), cost));
+  }
+
+  /** Adds the conditions that are written inside the pattern, and returns its cost. */
+  private @Nullable Expr addStep(StepTests steps) {
+    GroupContext group = link.group();
+    DetailContext detail = Patterns.arrow(link).detail();
+    Variable edge = declare(detail == null ? null : detail.variable(), Search.Role.EDGE, steps);
+    List<CostContext> costs = new ArrayList<>();
+    if (group != null) {
+      FillerContext left = group.node(0).filler();
+      FillerContext right = group.node(1).filler();
+      Variable from = declare(left.variable(), Search.Role.LEFT, steps);
+      Variable to = declare(right.variable(), Search.Role.RIGHT, steps);
+      addTests(from, left, steps);
+      addTests(to, right, steps);
+      steps.tests.addAll(checker.expressions.conditions(group.where(), scope));
+      costs.addAll(group.getRuleContexts(CostContext.class));
+    }
+    if (detail != null) {
+      steps.tests.addAll(checker.patterns.testsOf(edge, detail, scope));
+      costs.addAll(detail.getRuleContexts(CostContext.class));
+    }
+    if (costs.size() != (choice != null && choice.CHEAPEST() != null ? 1 : 0)) {
+      throw Patterns.misplacedCost(Position.of(start));
+    }
+    if (costs.isEmpty()) {
+      return null;
+    }
+    Expr cost = checker.expressions.value(costs.getFirst().expression(), scope);
+    return checker.typing.expect(cost, Types.NUMBER, "COST", costs.getFirst());
+  }
+
+  private void addTests(Variable vertex, FillerContext syntax, StepTests steps) {
+    Patterns.refuseParameter(syntax.PARAMETER());
+    if (syntax.labels() != null) {
+      steps.tests.add(Labels.test(vertex, syntax.labels()));
+    }
+    steps.tests.addAll(checker.patterns.inline(vertex, syntax.map(), syntax.where(), scope));
+  }
+
+  /** Inside the pattern, the name of a list stands for one step's part. */
+  private Variable declare(@Nullable VariableContext syntax, Search.Role role, StepTests steps) {
+    String name = syntax == null ? null : Literals.name(syntax);
+    Variable one =
+        checker.variable(name, role == Search.Role.EDGE ? Types.EDGE : Types.VERTEX, link);
+    scope = name == null ? scope : scope.with(name, one);
+    steps.roles.put(one, role);
+    return one;
+  }
+
+  private Search.Goal goal() {
+    boolean all =
+        start.getType() == CypherParser.ALL || start.getType() == CypherParser.ALL_SHORTEST_PATHS;
+    return all ? Search.Goal.ALL_BEST : Search.Goal.BEST;
+  }
+
+  private Expr.@Nullable Parameter count() {
+    if (choice == null) {
+      return null;
+    }
+    Position position = Position.of(choice);
+    String noun = choice.IDENTIFIER() == null ? "PATH" : choice.IDENTIFIER().getText();
+    if (!noun.matches("(?i)PATHS?") || (choice.ALL() != null && choice.CHEAPEST() != null)) {
+      throw position.unsupported(
+          "this choice of paths is not supported; use ANY SHORTEST, ALL SHORTEST, SHORTEST k, ANY"
+              + " CHEAPEST or CHEAPEST k");
+    }
+    if (choice.count == null) {
+      return null;
+    }
+    Expr count =
+        choice.count.getType() == CypherParser.INTEGER
+            ? checker.parameters.constant(Literals.value(choice.count))
+            : checker.parameters.named(
+                Literals.name(choice.count.getText().substring(1)), position);
+    return checker.parameters.rowCount(count, "the number of paths", position);
+  }
+}

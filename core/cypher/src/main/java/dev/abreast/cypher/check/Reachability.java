@@ -1,0 +1,221 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.UnaryOperator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, and
+ * nothing counts their rows. It goes through each block from its last clause to its first.
+ */
+public final class Reachability {
+  /** Whether a chain should be searched, given what its steps have to pass. */
+  private final BiPredicate<Hop, Search> isWanted;
+
+  /** The chains that have to be, and where they were written. */
+  private final Map<Variable, Position> required;
+
+  private Reachability(BiPredicate<Hop, Search> isWanted, Map<Variable, Position> required) {
+    this.isWanted = isWanted;
+    this.required = required;
+  }
+
+  /** The same query, with a search for each chain that may have one and that the caller wants. */
+  public static Block rewrite(Block query, BiPredicate<Hop, Search> isWanted) {
+    return new Reachability(isWanted, Map.of()).block(query, query.columns(), true);
+  }
+
+  /** The same for chains that are too long to be listed. It refuses one that can't be searched. */
+  static Block require(Block query, Map<Variable, Position> chains) {
+    return new Reachability((hop, _) -> chains.containsKey(hop.edge()), chains)
+        .block(query, query.columns(), true);
+  }
+
+  /** {@code isCounted} says whether a row that comes twice differs from one that comes once. */
+  private Block block(Block block, List<Variable> wanted, boolean isCounted) {
+    Set<Variable> read = new HashSet<>(wanted);
+    block.order().forEach(key -> read.add(key.variable()));
+    boolean counted = isCounted;
+    List<Clause> clauses = new ArrayList<>();
+    for (Clause clause : block.clauses().reversed()) {
+      clauses.add(clause(clause, read, counted));
+      List<Expr> mentioned = new ArrayList<>();
+      Body.addMentions(clauses.getLast(), mentioned);
+      read.addAll(Body.reads(mentioned, Integer.MAX_VALUE));
+      if (clause instanceof Clause.Aggregate aggregate) {
+        aggregate.firstOrder().forEach(key -> read.add(key.variable()));
+        counted = aggregate.aggregations().stream().anyMatch(Reachability::counts);
+      }
+      counted |= clause instanceof Clause.Slice;
+    }
+    return new Block(
+        block.imports(), List.copyOf(clauses.reversed()), block.columns(), block.order());
+  }
+
+  private static boolean counts(Aggregation aggregation) {
+    return switch (aggregation.kind()) {
+      case MIN, MAX, FIRST -> false;
+      default -> !aggregation.distinct();
+    };
+  }
+
+  private Clause clause(Clause clause, Set<Variable> read, boolean isCounted) {
+    return switch (clause) {
+      case Clause.Match match -> match(match, read, isCounted);
+      case Clause.Filter(int stage, var conditions) -> new Clause.Filter(stage, all(conditions));
+      case Clause.Let(int stage, var bindings) ->
+          new Clause.Let(stage, bindings.stream().map(each -> binding(each, read)).toList());
+      case Clause.Unwind(int stage, var list, var element, var position) ->
+          new Clause.Unwind(stage, expr(list), element, position);
+      case Clause.Apply(int stage, var body, boolean optional) ->
+          new Clause.Apply(
+              stage,
+              block(body, body.columns().stream().filter(read::contains).toList(), isCounted),
+              optional);
+      case Clause.Union(int stage, var branches, var columns) ->
+          new Clause.Union(
+              stage,
+              branches.stream().map(each -> block(each, each.columns(), isCounted)).toList(),
+              columns);
+      case Clause.Aggregate _, Clause.Slice _ -> clause;
+    };
+  }
+
+  /** A path that only its own WHERE names is not built. */
+  private Clause.Binding binding(Clause.Binding binding, Set<Variable> read) {
+    boolean isUnusedPath =
+        binding.value() instanceof Expr.Call call
+            && call.function() == ScalarFunction.PATH_OF
+            && !read.contains(binding.variable());
+    return new Clause.Binding(
+        binding.variable(), isUnusedPath ? new Expr.Literal(null) : expr(binding.value()));
+  }
+
+  private Clause match(Clause.Match match, Set<Variable> read, boolean isCounted) {
+    List<Expr> conditions = all(match.conditions());
+    List<Hop> hops = new ArrayList<>();
+    for (Hop hop : match.hops()) {
+      Search search = hop.search();
+      if (search != null) {
+        Expr cost = search.cost() == null ? null : expr(search.cost());
+        hops.add(
+            hop.with(
+                new Search(
+                    search.goal(), search.count(), search.roles(), all(search.tests()), cost)));
+        continue;
+      }
+      if (hop.length() != null && !isCounted && !read.contains(hop.edge())) {
+        StepTests steps = new StepTests(hop, match.hops());
+        List<Expr> rest = steps.takeFrom(conditions);
+        if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
+            && avoidOthers(hop, match.hops(), steps)) {
+          Search reach = steps.search(Search.Goal.REACH, null, null);
+          if (isWanted.test(hop, reach)) {
+            hops.add(hop.with(reach));
+            conditions = rest;
+            continue;
+          }
+        }
+      }
+      refuse(hop, required.get(hop.edge()));
+      hops.add(hop);
+    }
+    return new Clause.Match(
+        match.stage(), match.nodes(), List.copyOf(hops), List.copyOf(conditions));
+  }
+
+  /** A match uses no edge twice. That can be tested only against hops that list all their edges. */
+  private boolean avoidOthers(Hop hop, List<Hop> hops, StepTests steps) {
+    for (Hop other : hops) {
+      boolean isChosen = other.search() != null && other.search().goal() != Search.Goal.REACH;
+      if (other.equals(hop)
+          || isChosen
+          || !(hop.types().isEmpty()
+              || other.types().isEmpty()
+              || !Collections.disjoint(hop.types(), other.types()))) {
+        continue;
+      }
+      if (!required.containsKey(hop.edge())) {
+        return false;
+      }
+      Position position = required.get(other.edge());
+      if (position != null) {
+        throw position.unsupported(
+            "two unbounded paths of one MATCH must have different types, since they may share no"
+                + " edge; give each a MATCH of its own");
+      }
+      // The hop's own list is never bound while its steps are tested, so its name is free.
+      steps.roles.put(hop.edge(), Search.Role.EDGE);
+      BinaryOperator among = other.length() == null ? BinaryOperator.EQUAL : BinaryOperator.IN;
+      steps.tests.add(
+          new Expr.Unary(UnaryOperator.NOT, new Expr.Binary(among, hop.edge(), other.edge())));
+    }
+    return true;
+  }
+
+  private static void refuse(Hop hop, @Nullable Position position) {
+    if (position != null) {
+      boolean isUnbounded = hop.length() != null && hop.length().isUnbounded();
+      throw position.unsupported(
+          (isUnbounded
+                  ? "unbounded paths"
+                  : "paths of more than " + QueryLimits.PATH_LENGTH + " edges")
+              + " cannot be listed or counted; ask only where they lead, with DISTINCT or EXISTS,"
+              + " use shortestPath(), or give an upper bound of at most "
+              + QueryLimits.PATH_LENGTH
+              + ", as in [*1..5]");
+    }
+  }
+
+  private List<Expr> all(List<Expr> expressions) {
+    return expressions.stream().map(this::expr).toList();
+  }
+
+  private Expr expr(Expr expr) {
+    return switch (expr) {
+      case Expr.Literal _, Expr.Parameter _, Variable _, Expr.Timestamp _ -> expr;
+      case Expr.Exists(Block body) -> new Expr.Exists(block(body, body.columns(), false));
+      case Expr.Count(Block body) -> new Expr.Count(block(body, body.columns(), true));
+      case Expr.Collect(Block body) -> new Expr.Collect(block(body, body.columns(), true));
+      case Expr.Property e -> new Expr.Property(expr(e.subject()), e.name());
+      case Expr.HasLabel e -> new Expr.HasLabel(expr(e.subject()), e.label());
+      case Expr.Unary e -> new Expr.Unary(e.operator(), expr(e.operand()));
+      case Expr.Binary e -> new Expr.Binary(e.operator(), expr(e.left()), expr(e.right()));
+      case Expr.Call e -> new Expr.Call(e.function(), all(e.arguments()));
+      case Expr.And e -> new Expr.And(all(e.operands()));
+      case Expr.Or e -> new Expr.Or(all(e.operands()));
+      case Expr.Coalesce e -> new Expr.Coalesce(all(e.operands()));
+      case Expr.ListOf e -> new Expr.ListOf(all(e.elements()));
+      case Expr.MapOf e -> new Expr.MapOf(e.keys(), all(e.values()));
+      case Expr.Case(var subject, var branches, var otherwise) ->
+          new Expr.Case(
+              subject == null ? null : expr(subject),
+              branches.stream().map(e -> new Expr.When(expr(e.test()), expr(e.result()))).toList(),
+              expr(otherwise));
+      case Expr.Comprehension e ->
+          new Expr.Comprehension(e.element(), expr(e.list()), expr(e.filter()), expr(e.result()));
+      case Expr.Quantified e ->
+          new Expr.Quantified(e.quantifier(), e.element(), expr(e.list()), expr(e.test()));
+      case Expr.Reduce e ->
+          new Expr.Reduce(
+              e.accumulator(), expr(e.initial()), e.element(), expr(e.list()), expr(e.step()));
+    };
+  }
+}

@@ -1,0 +1,76 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.UnaryOperator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what a {@link Search} tests at each step of one hop. */
+final class StepTests {
+  final Map<Variable, Search.Role> roles = new LinkedHashMap<>();
+  final List<Expr> tests = new ArrayList<>();
+
+  private final Hop hop;
+
+  /** The lists of the pattern's chains, which no test may read. */
+  private final List<Variable> chains;
+
+  StepTests(Hop hop, List<Hop> all) {
+    this.hop = hop;
+    this.chains = all.stream().filter(each -> each.length() != null).map(Hop::edge).toList();
+  }
+
+  /** The path of one hop, as a named path computes it. */
+  static Expr pathOf(Hop hop) {
+    return new Expr.Call(
+        ScalarFunction.PATH_OF, List.of(hop.left(), new Expr.ListOf(List.of(hop.edge()))));
+  }
+
+  /** Takes over each all() or none() of the hop's edges or vertices, and returns what is left. */
+  List<Expr> takeFrom(List<Expr> conditions) {
+    List<Expr> rest = new ArrayList<>();
+    for (Expr condition : conditions) {
+      if (condition instanceof Expr.Quantified(var quantifier, var element, var list, var test)
+          && (quantifier == Quantifier.ALL || quantifier == Quantifier.NONE)
+          && roleOf(list) != null
+          && !readsChain(List.of(test))) {
+        Search.Role role = Objects.requireNonNull(roleOf(list));
+        roles.put(element, role);
+        tests.add(quantifier == Quantifier.ALL ? test : new Expr.Unary(UnaryOperator.NOT, test));
+        if (role == Search.Role.RIGHT) {
+          rest.add(
+              new Expr.Quantified(quantifier, element, new Expr.ListOf(List.of(hop.left())), test));
+        }
+      } else {
+        rest.add(condition);
+      }
+    }
+    return rest;
+  }
+
+  boolean readsChain(List<Expr> expressions) {
+    return !Collections.disjoint(Body.reads(expressions, Integer.MAX_VALUE), chains);
+  }
+
+  Search search(Search.Goal goal, Expr.@Nullable Parameter count, @Nullable Expr cost) {
+    return new Search(goal, count, Collections.unmodifiableMap(roles), List.copyOf(tests), cost);
+  }
+
+  private Search.@Nullable Role roleOf(Expr list) {
+    List<Expr> path = List.of(pathOf(hop));
+    if (list.equals(hop.edge()) || list.equals(new Expr.Call(ScalarFunction.RELATIONSHIPS, path))) {
+      return Search.Role.EDGE;
+    }
+    return list.equals(new Expr.Call(ScalarFunction.NODES, path)) ? Search.Role.RIGHT : null;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Roads.ROUTE;
+import static dev.abreast.view.Roads.between;
+import static dev.abreast.view.Roads.depot;
+import static dev.abreast.view.Roads.road;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Searches on graphs that are too large for the naive evaluator, where repairs have room to work.
+ */
+class SearchTest {
+  private static final String ENDS = "MATCH (a:Depot {id: $from}), (b:Depot {id: $to}) ";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ROUTE,
+        ENDS + "MATCH p = ANY CHEAPEST (a)-[r:ROAD COST r.km / 10.0]-+(b) RETURN p",
+        ENDS + "MATCH p = shortestPath((a)-[r:ROAD*..14 WHERE r.km > 0]->(b)) RETURN p",
+        ENDS + "MATCH allShortestPaths((a)-[r:ROAD* WHERE r.km > 0]->(b)) RETURN count(*)",
+        ENDS + "RETURN EXISTS { (a)-[r:ROAD* WHERE r.km > 1]->(b) }",
+        "MATCH p = ANY CHEAPEST (a)-[r:ROAD COST r.km]->+(:Depot {id: $to}) RETURN a.id, p",
+        "MATCH (:Depot {id: $from})-[r:ROAD* WHERE r.km > 1]->(b) RETURN DISTINCT b.id",
+        "MATCH (:Depot {id: $from})-[r:ROAD*..6 WHERE r.km > 2]-(b) RETURN DISTINCT b.id",
+      })
+  void aRepairedSearchGivesWhatAFreshOneDoes(String query) {
+    try (Roads roads = new Roads(9, 3)) {
+      Member member = between(query, 20, 60);
+      Watched watched = roads.watch(member);
+      for (int i = 0; i < 1500; i++) {
+        int[] ends = roads.anyRoad();
+        switch (roads.random.nextInt(8)) {
+          case 0 -> roads.commit(Warehouse.unlink(depot(ends[0]), "ROAD", depot(ends[1])));
+          case 1 -> roads.commit(Roads.setClosed(ends[0], roads.random.nextInt(6) == 0));
+          default -> roads.commit(road(ends[0], ends[1], roads.anyKm()));
+        }
+        if (roads.random.nextInt(3) > 0) {
+          assertThat(watched.catchUp().toMemberResult())
+              .as("after change %d", i)
+              .isEqualTo(roads.read(member).toMemberResult());
+        }
+      }
+      watched.close();
+    }
+  }
+
+  @Test
+  void aChangedCostTakesFarLessWorkThanASearch() {
+    try (Roads roads = new Roads(60, 100)) {
+      Watched watched = roads.watch(between(ROUTE, 20 * 60 + 20, 35 * 60 + 35));
+      long search = watched.view.work();
+      for (int i = 0; i < 2000; i++) {
+        roads.changeACost();
+        watched.catchUp();
+      }
+      assertThat(watched.advances).isBetween(100, 1800);
+      assertThat((watched.view.work() - search) / watched.advances).isLessThan(search / 20);
+    }
+  }
+
+  @Test
+  void aRouteGoesRoundADepotThatCloses() {
+    try (Roads roads = new Roads(3, 0)) {
+      Watched watched = roads.watch(between(ROUTE, 0, 2));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(List.of(0L, 1L, 2L)));
+      roads.commit(Roads.setClosed(1, true));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(List.of(0L, 3L, 4L, 5L, 2L)));
+    }
+  }
+
+  @Test
+  void aNegativeCostFailsTheQueryUntilItIsMended() {
+    try (Roads roads = new Roads(3, 0)) {
+      Watched watched = roads.watch(between(ROUTE, 0, 2));
+      roads.commit(road(0, 1, -4L));
+      assertThat(watched.catchUp().failure().message())
+          .isEqualTo("COST must be finite and not negative, but got -4");
+      roads.commit(road(0, 1, 0.5));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(List.of(0L, 3L, 4L, 1L, 2L)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*1..12", "*", "*2..", "*2..12"})
+  void whereALongChainLeadsCostsNoListOfItsPaths(String length) {
+    try (Roads roads = new Roads(4, 9)) {
+      Watched watched =
+          roads.watch(
+              new Member(
+                  "MATCH (:Depot {id: 0})-[:ROAD" + length + "]-(b) RETURN count(DISTINCT b)"));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(16L));
+      assertThat(watched.view.work()).isLessThan(2000);
+    }
+  }
+
+  @Test
+  void aPathThatExistsIsAllThatItsViewWatches() {
+    try (Roads roads = new Roads(30, 9)) {
+      Watched watched = roads.watch(between(ENDS + "RETURN exists((a)-[:ROAD*]->(b))", 0, 20));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(true));
+      assertThat(watched.watchCount()).isLessThan(30);
+    }
+  }
+
+  @Test
+  void aViewGivesBackTheMemoryOfASearchThatEnds() {
+    try (Roads roads = new Roads(30, 9)) {
+      Watched watched = roads.watch(between(ROUTE, 0, 899));
+      long held = watched.view.memoryBytes();
+      roads.commit(new Change.Delete(depot(899)));
+      assertThat(watched.catchUp().rows()).isEmpty();
+      assertThat(held).isGreaterThan(100_000);
+      assertThat(watched.view.memoryBytes()).isBetween(0L, 5000L);
+    }
+  }
+}
