@@ -243,6 +243,13 @@ class WorkTest {
   void timeWakesAViewAtItsThresholdAndCostsOnlyTheRowsThatPassIt(String query) {
     Watched watched = warehouse.watch(query);
     long firstDue = Warehouse.START_MILLIS + 1_000_000;
+    // A view that keeps only what is soon due looks ahead every ten seconds.
+    for (int looks = 0; watched.view.nextThresholdMillis() <= firstDue; looks++) {
+      assertThat(looks).isLessThan(100);
+      warehouse.timeMillis = watched.view.nextThresholdMillis();
+      warehouse.commit();
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(0L));
+    }
     assertThat(watched.view.nextThresholdMillis()).isEqualTo(firstDue + 1);
     long before = watched.view.work();
 

@@ -85,7 +85,18 @@ final class PanelQueries {
 
   private String condition() {
     String element = recent();
-    return switch (dice.below(19)) {
+    return switch (dice.below(22)) {
+      case 19 -> element + ".t" + order() + moving();
+      case 20 -> "%1$s.t > %2$s AND %1$s.t <= %3$s".formatted(element, moving(), moving());
+      case 21 ->
+          element
+              + ".d"
+              + order()
+              + dice.pick(
+                  "datetime()",
+                  "datetime({timezone: 'Europe/Berlin'}) + duration('PT2S')",
+                  "datetime.truncate('hour')",
+                  "date()");
       case 14 ->
           distance(element)
               + dice.pick(" < ", " <= ", " > ")
@@ -157,6 +168,16 @@ final class PanelQueries {
       case 6 -> element + ".s";
       default -> property(element);
     };
+  }
+
+  private String moving() {
+    return dice.pick(
+        "timestamp()",
+        "timestamp() - 900",
+        "timestamp() + 1500",
+        "floor(timestamp() / 700) * 700",
+        "3649888803000 - timestamp()",
+        "timestamp() + " + property(dice.pick(elements)));
   }
 
   private String distance(String element) {

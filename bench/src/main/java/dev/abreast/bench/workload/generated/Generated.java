@@ -41,6 +41,11 @@ public final class Generated implements Workload {
       Panel panel = left.remove(random.nextInt(left.size()));
       shown.add(new Shown(panel, random.nextBoolean() ? 1 : random.nextDouble(0.1, 0.6)));
     }
+    for (Panel panel : Panels.places(scale, schema)) {
+      if (random.nextInt(5) == 0) {
+        shown.add(new Shown(panel, random.nextDouble(0.1, 1)));
+      }
+    }
     mix = new Mix(scale, schema, shown);
   }
 

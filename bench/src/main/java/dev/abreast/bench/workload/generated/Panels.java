@@ -61,6 +61,14 @@ final class Panels {
     panels.addListsOfATenant();
     panels.addHubs();
     panels.addSearches();
+
+    return panels.all;
+  }
+
+  /** The panels that ask for what is near a point. */
+  static List<Panel> places(Scale scale, Schema schema) {
+    Panels panels = new Panels(scale, schema);
+    panels.addPlaces();
     return panels.all;
   }
 
@@ -346,6 +354,27 @@ final class Panels {
           return properties(
               "west", west, "east", west + side, "south", south, "north", south + side);
         },
+        Map.of(PLACE, 1.3 * limit));
+  }
+
+  private void addPlaces() {
+    String distance = "point.distance(point({x: i.x, y: i.y}), point({x: $x, y: $y}))";
+    double radius = Items.SIDE * Math.sqrt(min(1, (double) limit / schema.items) / Math.PI);
+    Parameters around =
+        (_, own) ->
+            properties(
+                "x", own.nextDouble(Items.SIDE), "y", own.nextDouble(Items.SIDE), "radius", radius);
+    add(
+        "radius",
+        ANYWHERE,
+        "MATCH (i:Item) WHERE " + distance + " < $radius RETURN i.id AS item, i.x AS x, i.y AS y",
+        around,
+        Map.of(PLACE, 1.3 * limit));
+    add(
+        "nearest",
+        ANYWHERE,
+        "MATCH (i:Item) RETURN i.id AS item, " + distance + " AS away ORDER BY away LIMIT $limit",
+        around,
         Map.of(PLACE, 1.3 * limit));
   }
 

@@ -7,6 +7,7 @@ import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeWalk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  * needs both the writer's lock and this object's takes the writer's first.
  */
 final class Build {
-  private static final int POSITION_BITS = 18;
+  private static final int POSITION_BITS = 20;
   private static final int RUN_ENTRIES = Scale.of(1 << POSITION_BITS, 7);
-  private static final int RUN_BYTES = 16 << 20;
+  private static final int RUN_BYTES = 32 << 20;
+
+  private static final int GATHERED = 4;
 
   /** The bytes of a key that fit in a long beside a position. */
   private static final int SORTED_BYTES = 5;
@@ -43,6 +46,12 @@ final class Build {
   private long @Nullable [] order;
 
   private int added;
+
+  /**
+   * For each entry about to be added: its vertex, where its key starts and ends, and a byte of
+   * that.
+   */
+  private int[] gathered = {};
 
   Build(PropertyIndex index) {
     this.index = index;
@@ -93,13 +102,17 @@ final class Build {
     if (run == null) {
       return false;
     }
-    for (int end = Math.min(run.length, added + most); added < end; added++) {
-      int at = position(run[added]);
-      if (!moved.get(vertices.getInt(at))) {
-        entry.set(keys.data, starts.getInt(at), starts.getInt(at + 1), vertices.getInt(at));
-        editor.add(index.root, entry);
+    int count = Math.min(run.length - added, most);
+    gather(run, count);
+    for (int i = 0; i < count; i++) {
+      int vertex = gathered[GATHERED * i];
+      if (!moved.get(vertex)) {
+        editor.add(
+            index.root,
+            entry.set(keys.data, gathered[GATHERED * i + 1], gathered[GATHERED * i + 2], vertex));
       }
     }
+    added += count;
     if (added < run.length) {
       return false;
     }
@@ -109,6 +122,20 @@ final class Build {
     starts.size(1);
     vertices.clear();
     return nextMember == TreeWalk.END;
+  }
+
+  /** Fetches the next entries of a run in loops so tight that their cache misses overlap. */
+  private void gather(long[] run, int count) {
+    gathered = IntArrays.grow(gathered, GATHERED * count);
+    for (int i = 0; i < count; i++) {
+      int at = position(run[added + i]);
+      gathered[GATHERED * i] = vertices.getInt(at);
+      gathered[GATHERED * i + 1] = starts.getInt(at);
+      gathered[GATHERED * i + 2] = starts.getInt(at + 1);
+    }
+    for (int i = 0; i < count; i++) {
+      gathered[GATHERED * i + 3] = keys.data[Math.max(0, gathered[GATHERED * i + 2] - 1)];
+    }
   }
 
   private boolean hasRoom() {

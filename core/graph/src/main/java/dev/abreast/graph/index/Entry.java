@@ -1,6 +1,7 @@
 package dev.abreast.graph.index;
 
 import dev.abreast.graph.memory.Bytes;
+import java.util.Arrays;
 
 /**
  * A reusable entry of an index, or a position between entries. Keys are compared as unsigned bytes,
@@ -39,7 +40,9 @@ public final class Entry {
   /** Compares it with an entry whose key is in {@code [at, at + width)}. */
   int compareTo(byte[] other, int at, int width, int otherVertex) {
     byte[] own = key.data;
-    for (int i = 0; i < width; i++) {
+    int common = Math.min(width, key.length);
+    int same = common > Long.BYTES ? Arrays.mismatch(own, 0, common, other, at, at + common) : 0;
+    for (int i = same < 0 ? common : same; i < width; i++) {
       int order = (i < key.length ? own[i] & 0xFF : 0) - (other[at + i] & 0xFF);
       if (order != 0) {
         return order;

@@ -26,6 +26,9 @@ final class PageEditor {
   private int depth;
   private boolean isChanged;
 
+  /** Whether the leaf is the last of its tree. */
+  private boolean isAtEnd;
+
   PageEditor(Cells cells) {
     this.cells = cells;
   }
@@ -38,13 +41,14 @@ final class PageEditor {
   }
 
   void add(int tree, Entry entry) {
-    Page leaf = seek(tree, entry);
-    int index = leaf.countUpTo(entry);
-    if (index == 0 || leaf.compare(entry, index - 1) != 0) {
+    boolean appends = tree == root && isAtEnd && isAfterAll(entry, path.get(depth).page);
+    Page leaf = appends ? path.get(depth).page : seek(tree, entry);
+    int index = appends ? leaf.count() : leaf.countUpTo(entry);
+    if (appends || index == 0 || leaf.compare(entry, index - 1) != 0) {
       leaf.insert(index, entry, 0);
       isChanged = true;
       if (leaf.isFull()) {
-        save(index + 1 == leaf.count() && isAtEnd());
+        save(isAtEnd && index + 1 == leaf.count());
       }
     }
   }
@@ -67,10 +71,12 @@ final class PageEditor {
     if (tree != root || !leafIsFor(entry)) {
       flush();
       root = tree;
+      isAtEnd = true;
       Step step = path.getFirst();
       step.cell = tree;
       for (depth = 0; step.page.read(cells, step.cell, Cells.NEWEST).isInner(); ) {
         step.child = step.page.countUpTo(entry) - 1;
+        isAtEnd &= step.child + 1 == step.page.count();
         if (++depth == path.size()) {
           path.add(new Step());
         }
@@ -81,25 +87,25 @@ final class PageEditor {
     return path.get(depth).page;
   }
 
+  /** The lowest page that has a bound on either side has the tightest. */
   private boolean leafIsFor(Entry entry) {
-    for (int level = depth - 1; level >= 0; level--) {
+    boolean isBelowNext = false;
+    boolean isAboveLast = false;
+    for (int level = depth - 1; level >= 0 && !(isBelowNext && isAboveLast); level--) {
       Page page = path.get(level).page;
       int child = path.get(level).child;
-      if ((child + 1 < page.count() && page.compare(entry, child + 1) >= 0)
-          || (child > 0 && page.compare(entry, child) < 0)) {
+      if ((!isBelowNext && child + 1 < page.count() && page.compare(entry, child + 1) >= 0)
+          || (!isAboveLast && child > 0 && page.compare(entry, child) < 0)) {
         return false;
       }
+      isBelowNext |= child + 1 < page.count();
+      isAboveLast |= child > 0;
     }
     return true;
   }
 
-  private boolean isAtEnd() {
-    for (int level = 0; level < depth; level++) {
-      if (path.get(level).child + 1 < path.get(level).page.count()) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean isAfterAll(Entry entry, Page leaf) {
+    return leaf.count() > 0 && leaf.compare(entry, leaf.count() - 1) > 0;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.abreast.view.eval;
 
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.ValueType;
 import dev.abreast.model.Ranks;
@@ -38,9 +39,7 @@ public final class Threshold implements Scalar {
     Object b = Timeline.evalOrRetry(right, frame);
     Object moving = leftMoves ? a : b;
     Object fixed = leftMoves ? b : a;
-    if (moving instanceof Number number
-        ? Double.isFinite(number.doubleValue())
-        : Types.INSTANT.contains(ValueType.of(moving))) {
+    if (canMove(moving)) {
       timeline.expireAtChange(frame, at -> state(at, fixed), gapMillis(moving, fixed));
     } else if (moving != null) {
       frame.expireAt(frame.clockMillis() + 1);
@@ -48,8 +47,15 @@ public final class Threshold implements Scalar {
     return operator.apply(a, b);
   }
 
+  /** Whether a value is of a kind that only rises or only falls. */
+  static boolean canMove(@Nullable Object value) {
+    return value instanceof Number number
+        ? Double.isFinite(number.doubleValue())
+        : !(value instanceof QueryError) && Types.INSTANT.contains(ValueType.of(value));
+  }
+
   /** How long it takes to meet, if the moving side goes at the clock's pace. */
-  private static long gapMillis(@Nullable Object moving, @Nullable Object fixed) {
+  static long gapMillis(@Nullable Object moving, @Nullable Object fixed) {
     if (moving instanceof Number start && fixed instanceof Number end) {
       return (long) Math.abs(end.doubleValue() - start.doubleValue());
     }

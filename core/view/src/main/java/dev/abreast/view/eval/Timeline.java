@@ -47,16 +47,26 @@ public final class Timeline {
       return;
     }
     long now = frame.clockMillis();
-    long span = HORIZON_MILLIS;
-    for (Scalar each : spans) {
-      span = Math.min(span, (Long) Objects.requireNonNull(each.eval(frame)));
-    }
+    long span = spanMillis(frame);
     try {
       long next = nextChange(frame, state, now, now + span - 1, now + Math.min(guessMillis, span));
       frame.expireAt(next == now + HORIZON_MILLIS ? Long.MAX_VALUE : next);
     } finally {
       frame.setClock(now);
     }
+  }
+
+  /** For how long from now nothing goes back. */
+  long spanMillis(Frame frame) {
+    long span = HORIZON_MILLIS;
+    for (Scalar each : spans) {
+      span = Math.min(span, (Long) Objects.requireNonNull(each.eval(frame)));
+    }
+    return span;
+  }
+
+  static void expireAfter(Frame frame, long millis) {
+    frame.expireAt(millis == HORIZON_MILLIS ? Long.MAX_VALUE : frame.clockMillis() + millis);
   }
 
   /** The first time up to {@code last} with another state than now, or else the one after it. */
@@ -78,7 +88,8 @@ public final class Timeline {
     return changed;
   }
 
-  private static @Nullable Object stateAt(Frame frame, Scalar state, long millis) {
+  /** A value or an error. It leaves the frame's clock at that time. */
+  static @Nullable Object stateAt(Frame frame, Scalar state, long millis) {
     frame.setClock(millis);
     try {
       return state.eval(frame);

@@ -29,12 +29,20 @@ public sealed interface Constraint {
 
     /** Whether its span says all that there is to say of values that are strictly inside. */
     boolean isOrder() {
+      return isOrder(operator);
+    }
+
+    public static boolean isOrder(BinaryOperator operator) {
       return operator.compareTo(BinaryOperator.LESS) >= 0
           && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
     }
 
     /** For an order: whether the load is to be below the value. */
     boolean isUpper() {
+      return isUpper(operator);
+    }
+
+    public static boolean isUpper(BinaryOperator operator) {
       return operator.compareTo(BinaryOperator.LESS_OR_EQUAL) <= 0;
     }
 

@@ -148,6 +148,11 @@ public final class SeekStep extends LookupStep {
     };
   }
 
+  /** The label, if it may find many of its vertices. */
+  public @Nullable Name searchedLabel() {
+    return watchesFound() ? null : label;
+  }
+
   IndexDefinition indexOfValues() {
     return requireNonNull(ofValues);
   }

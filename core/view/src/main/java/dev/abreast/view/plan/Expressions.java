@@ -168,7 +168,14 @@ final class Expressions {
         Code.pure(underThreshold ? Frame::clockMillis : told).trackedIf(true), Kind.PLAIN);
   }
 
-  private Timeline timeline(Expr expr) {
+  /**
+   * An expression that {@linkplain Clock#moves moves}, for code that answers for the clock itself.
+   */
+  Code moving(Expr expr) {
+    return new Expressions(flow, true).compile(expr).code();
+  }
+
+  Timeline timeline(Expr expr) {
     return new Ticks(flow)
         .timeline(expr, part -> new Expressions(flow, true).compile(part).scalar());
   }

@@ -3,6 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Scalars;
@@ -23,6 +24,9 @@ final class Filters {
   private final List<Expr> waiting;
   private final Set<Variable> unbound;
 
+  /** Tests of the next lookup that follow from conditions which it can't test itself. */
+  private List<Condition> fenced = List.of();
+
   /** The slot that holds a row's least error so far. */
   private int mark = Conditions.NO_MARK;
 
@@ -38,6 +42,19 @@ final class Filters {
     unbound.remove(variable);
   }
 
+  /**
+   * Binds the vertex of a seek in a label, with {@link Fences} for what it compares with the clock.
+   */
+  void bindFenced(Variable variable, Binding.Found vertex, Name label) {
+    var fences = new Fences(variable, label, waiting, this::isReady, flow);
+    bind(variable, vertex);
+    fenced = fences.tests(vertex);
+  }
+
+  private boolean isReady(Expr expr) {
+    return flow.draft.within(expr).noneMatch(unbound::contains);
+  }
+
   /** Drops a condition that a lookup ensures by itself. */
   void drop(Expr condition) {
     waiting.remove(condition);
@@ -51,10 +68,7 @@ final class Filters {
    */
   void append(@Nullable LookupStep lookup, String text, List<Code> own) {
     Map<Boolean, List<Expr>> byReadiness =
-        waiting.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    each -> flow.draft.within(each).noneMatch(unbound::contains)));
+        waiting.stream().collect(Collectors.partitioningBy(this::isReady));
     List<Expr> ready = byReadiness.getOrDefault(true, List.of());
     waiting.clear();
     waiting.addAll(byReadiness.getOrDefault(false, List.of()));
@@ -95,7 +109,8 @@ final class Filters {
   /** Gives a lookup its tests, of which the pattern itself implies the first few. */
   private void test(LookupStep lookup, Tests tests, int implied) {
     var constraints = new Constraints(lookup, flow);
-    List<Condition> conditions = new ArrayList<>();
+    List<Condition> conditions = new ArrayList<>(fenced);
+    fenced = List.of();
     for (int i = 0; i < tests.codes.size(); i++) {
       Code code = tests.codes.get(i);
       Expr shown = i < implied ? null : tests.shown.get(i - implied);

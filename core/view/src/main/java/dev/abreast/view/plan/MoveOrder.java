@@ -206,8 +206,7 @@ final class MoveOrder {
     if (side instanceof Expr.Property(Variable owner, _)
         && nodes.containsKey(owner)
         && node(owner).label() != null
-        && Syntax.within(all)
-            .noneMatch(part -> part instanceof Expr.Timestamp || part instanceof Expr.Subquery)) {
+        && Syntax.within(all).noneMatch(Expr.Subquery.class::isInstance)) {
       bounds.add(new Bound((Expr.Property) side, node(owner), isLower, isUpper, variablesOf(all)));
     }
   }

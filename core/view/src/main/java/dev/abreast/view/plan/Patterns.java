@@ -97,7 +97,13 @@ final class Patterns {
 
   private void find(Node node, SeekStep step, String text) {
     putOnSpine(step);
-    filters.bind(node.variable(), new Binding.Found(step, Kind.VERTEX, flow));
+    var vertex = new Binding.Found(step, Kind.VERTEX, flow);
+    Name searched = step.searchedLabel();
+    if (searched == null) {
+      filters.bind(node.variable(), vertex);
+    } else {
+      filters.bindFenced(node.variable(), vertex, searched);
+    }
     filters.append(step, text, List.of());
   }
 
