@@ -23,6 +23,7 @@
     <module>node/server</module>
     <module>clients/java</module>
     <module>tools/transfer</module>
+    <module>tools/follow</module>
     <module>bench</module>
     <module>tools/cli</module>
     <module>testing/simulation</module>
@@ -100,6 +101,11 @@
       <dependency>
         <groupId>dev.abreast</groupId>
         <artifactId>abreast-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.abreast</groupId>
+        <artifactId>abreast-follow</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -210,6 +216,11 @@
         <groupId>com.alipay.sofa</groupId>
         <artifactId>jraft-core</artifactId>
         <version>1.4.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.13</version>
       </dependency>
       <dependency>
         <groupId>de.siegmar</groupId>

@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
+      <artifactId>abreast-follow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.abreast</groupId>
       <artifactId>abreast-bench</artifactId>
     </dependency>
     <dependency>

@@ -32,6 +32,7 @@ class ModuleLinesTest {
           "server",
           "client",
           "transfer",
+          "follow",
           "bench",
           "cli");
   private static final String[] CORE =
@@ -55,6 +56,7 @@ class ModuleLinesTest {
     "server, model protocol cypher transaction graph live replication",
     "client, model protocol",
     "transfer, model protocol graph cypher client",
+    "follow, model protocol client",
     "bench, model protocol client"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {

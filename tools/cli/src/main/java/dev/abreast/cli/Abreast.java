@@ -35,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
       WatchCommand.class,
       CommitCommand.class,
       DefineCommand.class,
+      FollowCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       BackupCommand.class,

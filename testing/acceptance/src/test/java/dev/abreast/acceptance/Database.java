@@ -1,0 +1,93 @@
+package dev.abreast.acceptance;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A PostgreSQL server of a test's own, from Debian's package. */
+final class Database {
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  final String url;
+  private final Shell shell;
+  private final int port;
+  private final Path data;
+  private Shell.Program server;
+
+  Database(Shell shell, int port) throws Exception {
+    this.shell = shell;
+    this.port = port;
+    url = "postgres://app@127.0.0.1:" + port + "/postgres";
+    data = Files.createDirectory(shell.folder.resolve("postgres"));
+    if (IS_ROOT) {
+      Files.setPosixFilePermissions(shell.folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+      shell.start("chown", "postgres", data).result();
+    }
+    run("initdb", "--username=app", "--auth=trust", "--encoding=UTF8", "--no-sync").result();
+    start();
+  }
+
+  void start() throws Exception {
+    server =
+        run(
+            "postgres",
+            "--port=" + port,
+            "--listen_addresses=127.0.0.1",
+            "--unix_socket_directories=",
+            "--wal_level=logical",
+            "--lc_messages=C",
+            "--fsync=off");
+    server.awaitOutput("ready to accept connections");
+  }
+
+  /** Stops it with no checkpoint, as a crash would. */
+  void crash() throws Exception {
+    run("pg_ctl", "stop", "--mode=immediate").result();
+    server.exitCode();
+  }
+
+  Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=app");
+  }
+
+  /** Runs statements as one transaction. */
+  void execute(String sql) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  String value(String sql) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      result.next();
+      return result.getString(1);
+    }
+  }
+
+  private Shell.Program run(String program, String... arguments) throws IOException {
+    List<Object> command = new ArrayList<>();
+    if (IS_ROOT) { // PostgreSQL refuses to run as root.
+      command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--init-groups"));
+    }
+    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
+      command.add(versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin/" + program));
+    }
+    command.addAll(List.of("-D", data));
+    command.addAll(List.of(arguments));
+    return shell.start(command.toArray());
+  }
+}

@@ -1,0 +1,214 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.acceptance.Shell.Program;
+import dev.abreast.model.DateTime;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.IsoDuration;
+import dev.abreast.model.Member;
+import java.nio.file.Files;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What {@code abreast follow} makes of tables, values and changes. */
+class FollowTest extends WithDatabase {
+  private static final String FLEET =
+      """
+      CREATE TABLE depots (code text PRIMARY KEY, name text);
+      CREATE TABLE trucks (id int PRIMARY KEY, manual text, km int,
+        depot_id text REFERENCES depots ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED);
+      ALTER TABLE trucks ALTER manual SET STORAGE EXTERNAL;
+      CREATE TABLE drivers (region text, id int, PRIMARY KEY (region, id));
+      CREATE TABLE drives (region text, driver int, truck_id int REFERENCES trucks ON UPDATE CASCADE,
+        hours int, PRIMARY KEY (region, driver, truck_id), FOREIGN KEY (driver, region) REFERENCES drivers (id, region));
+      CREATE TABLE visits (note text);
+      INSERT INTO visits VALUES ('kept');
+      INSERT INTO depots VALUES ('a', 'Aachen'), ('b', 'Bonn');
+      INSERT INTO trucks VALUES (1, repeat('m', 50000), 0, 'a'), (2, NULL, 0, NULL);
+      INSERT INTO drivers VALUES ('n:w', 7);
+      INSERT INTO drives VALUES ('n:w', 7, 1, 40);
+      """;
+  private static final String TRUCKS =
+      "MATCH (t:trucks) OPTIONAL MATCH (t)-[:DEPOT]->(d:depots)"
+          + " RETURN t.id, size(t.manual), t.km, d.name ORDER BY t.id";
+  private static final String DRIVES =
+      "MATCH (d:drivers)-[e:DRIVES]->(t) RETURN d.id, e.hours, t.id";
+
+  @BeforeEach
+  void startNode() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+  }
+
+  @Test
+  void keysBecomeIdsAndEdgesAndEveryKindOfChangeArrives() throws Exception {
+    database.execute(FLEET);
+    Program follower = follow().awaitOutput("Following");
+    assertThat(follower.err()).contains("public.visits has no primary key", "Copied 6 rows of 4");
+    awaitRows(follower, TRUCKS, "[[1, 50000, 0, Aachen], [2, null, 0, null]]");
+    awaitRows(follower, DRIVES, "[[n\\:w:7, 40, 1]]");
+
+    // Publishing a table that has no key would make this fail.
+    database.execute("UPDATE visits SET note = 'changed'");
+    database.execute("UPDATE trucks SET km = NULL, depot_id = 'b'");
+    awaitRows(follower, TRUCKS, "[[1, 50000, null, Bonn], [2, null, null, Bonn]]");
+
+    database.execute("UPDATE trucks SET id = 3 WHERE id = 1");
+    awaitRows(follower, TRUCKS, "[[2, null, null, Bonn], [3, 50000, null, Bonn]]");
+    awaitRows(follower, DRIVES, "[[n\\:w:7, 40, 3]]");
+
+    database.execute(
+        """
+        DELETE FROM depots WHERE code = 'b'; INSERT INTO depots VALUES ('b', 'Bremen');
+        INSERT INTO trucks VALUES (4, NULL, 4, 'c'); INSERT INTO depots VALUES ('c', 'Celle');
+        SAVEPOINT s; DELETE FROM trucks WHERE id = 2; ROLLBACK TO s\
+        """
+            .transform(sql -> "BEGIN; " + sql + "; COMMIT"));
+    awaitRows(
+        follower,
+        TRUCKS,
+        "[[2, null, null, Bremen], [3, 50000, null, Bremen], [4, null, 4, Celle]]");
+
+    database.execute("TRUNCATE drives; INSERT INTO drives VALUES ('n:w', 7, 2, 5)");
+    awaitRows(follower, DRIVES, "[[n\\:w:7, 5, 2]]");
+    database.execute("TRUNCATE trucks CASCADE; INSERT INTO trucks VALUES (3, NULL, 9, 'a')");
+    awaitRows(follower, TRUCKS, "[[3, null, 9, Aachen]]");
+    awaitRows(follower, DRIVES, "[]");
+  }
+
+  @Test
+  void valuesAreTheSameFromTheCopyAndFromTheStream() throws Exception {
+    database.execute(
+        """
+        CREATE DOMAIN money2 AS numeric(10, 2);
+        CREATE TABLE things (id int PRIMARY KEY, b bool, big int8, f float8, price money2,
+          whole numeric(18), wide numeric, doc jsonb, tags text[], prices money2[], holes int[],
+          none int[], d date, endless date, ts timestamp, tz timestamptz, t time, tt timetz, i interval,
+          raw bytea, twice int GENERATED ALWAYS AS (id * 2) STORED);
+        INSERT INTO things VALUES (1, true, 9007199254740993, 0.1, 19.99, 999999999999999999, 1.0 / 3,
+          '{"a": [1]}', ARRAY['x, "y"', 'NULL', 'ü\\', ''], '{1.50}', '{1,NULL}', '{}', '2027-01-05',
+          'infinity', '2027-01-05 14:30:00.5', '2027-01-05 14:30+01', '14:30', '14:30+02',
+          '1 month -2 days 03:00:00.25', '\\x01ff')\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    database.execute("UPDATE things SET id = 2");
+    Object copied =
+        client
+            .query(
+                Map.of("t", new Member("MATCH (t:things) RETURN properties(t)")),
+                new Freshness.Exactly(2))
+            .join()
+            .rows("t")
+            .getFirst()
+            .getFirst();
+    awaitRows(follower, "MATCH (t:things) RETURN t.id", "[[2]]");
+    Object streamed = rows("MATCH (t:things) RETURN properties(t)").getFirst().getFirst();
+
+    for (Object properties : List.of(copied, streamed)) {
+      assertThat(Map.<Object, Object>copyOf((Map<?, ?>) properties))
+          .hasSize(20)
+          .containsEntry("b", true)
+          .containsEntry("big", 9007199254740993L)
+          .containsEntry("f", 0.1)
+          .containsEntry("price", 19.99)
+          .containsEntry("whole", 999999999999999999L)
+          .containsEntry("wide", 1.0 / 3)
+          .containsEntry("doc", "{\"a\": [1]}")
+          .containsEntry("tags", List.of("x, \"y\"", "NULL", "ü\\", ""))
+          .containsEntry("prices", List.of(1.5))
+          .containsEntry("holes", "{1,NULL}")
+          .containsEntry("none", List.of())
+          .containsEntry("d", LocalDate.parse("2027-01-05"))
+          .containsEntry("endless", LocalDate.parse("9999-12-31"))
+          .containsEntry("ts", LocalDateTime.parse("2027-01-05T14:30:00.5"))
+          .containsEntry("tz", DateTime.parse("2027-01-05T13:30Z"))
+          .containsEntry("t", LocalTime.parse("14:30"))
+          .containsEntry("tt", OffsetTime.parse("14:30+02:00"))
+          .containsEntry("i", new IsoDuration(1, -2, 10_800, 250_000_000))
+          .containsEntry("raw", "\\x01ff");
+    }
+    assertThat(follower.err())
+        .contains("things.twice is generated", "things.wide", "is rounded", "things.holes");
+  }
+
+  @Test
+  void anEditedMappingIsKeptAndAChangedColumnStopsTheFollower() throws Exception {
+    database.execute(FLEET);
+    String printed = follow("--print-mapping").result();
+    Files.writeString(shell.folder.resolve("bad.json"), printed.replace("\"km\" :", "\"miles\" :"));
+    expectStop(follow("--mapping=bad.json"), "public.trucks has no column miles");
+    Files.writeString(shell.folder.resolve("m.json"), printed.replace("\"trucks\"", "\"Truck\""));
+    Program follower = follow("--mapping=m.json").awaitOutput("Following");
+    String truck = "MATCH (t:Truck {id: 1}) RETURN t.km, t.axles";
+
+    database.execute("ALTER TABLE trucks ADD axles int DEFAULT 2; UPDATE trucks SET km = 5");
+    awaitRows(follower, truck, "[[5, null]]");
+    assertThat(follower.err()).contains("public.trucks.axles is new");
+
+    database.execute("ALTER TABLE trucks ALTER km TYPE text; UPDATE trucks SET km = 'far'");
+    expectStop(follower, "the column public.trucks.km has been dropped or changed");
+    expectStop(follow(), "public.trucks.km");
+    expectStop(follow("--recopy"), "--mapping");
+    assertThat(rows(truck).toString()).isEqualTo("[[5, null]]");
+
+    database.execute("DELETE FROM trucks WHERE id = 2");
+    follower = follow("--recopy", "--mapping=m.json").awaitOutput("Following");
+    awaitRows(follower, "MATCH (t:Truck) RETURN t.km", "[[far]]");
+
+    database.execute("DROP TABLE drives");
+    expectStop(follower, "public.drives has been dropped");
+    follow("--drop").result();
+    assertThat(database.value("SELECT count(*) FROM pg_replication_slots")).isEqualTo("0");
+  }
+
+  @Test
+  void partitionsAreOneLabelAndOtherTablesDoNotHoldTheLog() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE trips (id int PRIMARY KEY, km int) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF trips FOR VALUES FROM (0) TO (10);
+        CREATE TABLE late (km int, id int NOT NULL);
+        ALTER TABLE trips ATTACH PARTITION late FOR VALUES FROM (10) TO (20);
+        CREATE TABLE noise (n text);
+        INSERT INTO trips VALUES (1, 100), (2, 200)\
+        """);
+    String trips = "MATCH (t:trips) RETURN t.id, t.km ORDER BY t.id";
+    Program follower = follow().awaitOutput("Following");
+    database.execute("UPDATE trips SET id = 12 WHERE id = 2");
+    awaitRows(follower, trips, "[[1, 100], [12, 200]]");
+
+    database.execute("INSERT INTO noise SELECT repeat('n', 1000) FROM generate_series(1, 20000)");
+    String held =
+        "SELECT pg_current_wal_lsn() - confirmed_flush_lsn < 1e7 FROM pg_replication_slots";
+    Shell.await(() -> database.value(held).equals("t"));
+
+    database.execute("TRUNCATE trips; INSERT INTO trips VALUES (3, 300)");
+    awaitRows(follower, trips, "[[3, 300]]");
+    database.execute("TRUNCATE early");
+    expectStop(follower, "only some partitions of public.trips");
+  }
+
+  @Test
+  void aGraphThatMissedTransactionsIsNotFollowedOn() throws Exception {
+    database.execute(FLEET);
+    Program follower = follow().awaitOutput("Following");
+    follower.process().destroyForcibly().waitFor();
+    expectStop(follow("--name=other"), "the graph already has vertices labelled");
+
+    database.execute("UPDATE trucks SET km = 1");
+    Shell.await(() -> database.value("SELECT active FROM pg_replication_slots").equals("f"));
+    database.execute("SELECT pg_replication_slot_advance('abreast', pg_current_wal_lsn())");
+    expectStop(follow(), "the slot is past the graph");
+  }
+
+  private static void expectStop(Program follower, String cause) throws Exception {
+    assertThat(follower.exitCode()).isIn(1, 2);
+    assertThat(follower.err()).contains(cause).doesNotContain("\tat ");
+  }
+}

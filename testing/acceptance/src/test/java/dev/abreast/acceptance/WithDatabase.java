@@ -1,0 +1,50 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.client.Client;
+import dev.abreast.model.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Gives each test a PostgreSQL database to follow, and a client of a cluster that it starts. */
+abstract class WithDatabase extends InShell {
+  Database database;
+  Client client;
+
+  @BeforeEach
+  void startDatabase() throws Exception {
+    database = new Database(shell, port + 19);
+    client =
+        Client.builder(List.of("http://127.0.0.1:" + port))
+            .timeout(Duration.ofSeconds(Shell.PATIENCE_SECONDS))
+            .connect();
+  }
+
+  @AfterEach
+  void stopDatabase() throws Exception {
+    client.close();
+    database.crash();
+  }
+
+  Shell.Program follow(Object... options) throws IOException {
+    List<Object> command = new ArrayList<>(List.of("follow", database.url, url));
+    command.addAll(List.of(options));
+    return shell.abreast(command.toArray());
+  }
+
+  List<List<Object>> rows(String query) {
+    return client.query(Map.of("rows", new Member(query))).join().rows("rows");
+  }
+
+  /** Waits until a query's rows print like this. */
+  void awaitRows(Shell.Program follower, String query, String expected) throws Exception {
+    Shell.await(() -> !follower.process().isAlive() || rows(query).toString().equals(expected));
+    assertThat(rows(query).toString()).as(follower.err()).isEqualTo(expected);
+  }
+}

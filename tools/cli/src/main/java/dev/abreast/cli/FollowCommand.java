@@ -1,0 +1,86 @@
+package dev.abreast.cli;
+
+import dev.abreast.client.Client;
+import dev.abreast.follow.CannotFollow;
+import dev.abreast.follow.Follower;
+import dev.abreast.follow.Mapping;
+import dev.abreast.follow.Postgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "follow",
+    description = {
+      "Copies a PostgreSQL database into the graph, and keeps the graph in step with it.",
+      "Every revision is a state that the database had. Stop and start it at any time."
+    },
+    footer = {
+      "  abreast follow postgres://app@localhost/shop",
+      "  abreast follow postgres://app@localhost/shop --print-mapping > shop.json",
+      "  abreast follow postgres://app@localhost/shop --mapping shop.json"
+    })
+final class FollowCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "DATABASE",
+      description = "postgres://user@host:port/name. Put a password in $$PGPASSWORD or ~/.pgpass.")
+  private String database;
+
+  @Option(names = "--print-mapping", description = "Print the default mapping, to edit, and end.")
+  private boolean printMapping;
+
+  @Option(names = "--mapping", paramLabel = "FILE", description = "What each table becomes.")
+  private @Nullable Path mappingFile;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      defaultValue = "abreast",
+      description = "Names the replication slot and the publication (default: ${DEFAULT-VALUE}).")
+  private String name;
+
+  @Option(names = "--recopy", description = "Replace the mapped labels with a new copy.")
+  private boolean recopy;
+
+  @Option(
+      names = "--in-steps",
+      description = "For a copy too large for one revision. Consoles see it while it is partial.")
+  private boolean inSteps;
+
+  @Option(names = "--drop", description = "Remove the slot and the publication, and end.")
+  private boolean drop;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Postgres postgres = new Postgres(database);
+    Mapping mapping = mappingFile == null ? null : Mapping.parse(Files.readString(mappingFile));
+    var options = new Follower.Options(name, mapping, recopy, inSteps);
+    try {
+      if (printMapping) {
+        System.out.println(Follower.defaultMapping(postgres, System.err::println).toJson());
+        Exit.requireWritten();
+      } else if (drop) {
+        Follower.drop(postgres, options);
+        System.out.println("The database has no slot or publication named " + name + " now.");
+      } else {
+        try (Client client = connection.builder(null).connect()) {
+          new Follower(postgres, client, options, System.err::println).run();
+        }
+      }
+      return Exit.OK;
+    } catch (SQLException e) {
+      throw new IOException("PostgreSQL: " + e.getMessage(), e);
+    } catch (CannotFollow e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.abreast.follow;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net effect of some transactions: the last state of each row that they touched.
+ *
+ * <p>Row changes can't be applied one by one. Foreign keys hold only at a transaction's end, so a
+ * row may come before the one that it refers to. And deleting a vertex removes its edges, which
+ * would be wrong for a row that is inserted again while others still refer to it.
+ */
+final class Batch {
+  private static final int ROW_BYTES = 200;
+  private static final int VALUE_BYTES = 48;
+
+  /**
+   * @param values null if the row is deleted
+   * @param isNew whether it was absent before the batch
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+  private record Row(Table table, @Nullable Object @Nullable [] values, boolean isNew) {}
+
+  private final Supplier<GraphReader> before;
+  private final Map<Object, Row> rows = new LinkedHashMap<>();
+  private final List<Change> unlinks = new ArrayList<>();
+  private long heapBytes;
+
+  /**
+   * @param before waits until the graph is at the state just before this batch
+   */
+  Batch(Supplier<GraphReader> before) {
+    this.before = before;
+  }
+
+  int size() {
+    return rows.size() + unlinks.size();
+  }
+
+  /** About how much memory it takes. */
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  void insert(Table table, @Nullable Object[] values) {
+    Object key = table.key(values);
+    Row earlier = rows.get(key);
+    keep(key, new Row(table, values, earlier == null || earlier.isNew()));
+  }
+
+  /**
+   * @param old the key, or all values, before the update; null if the key is the same
+   */
+  void update(Table table, @Nullable Object @Nullable [] old, @Nullable Object[] values) {
+    fill(values, old);
+    Object key = table.key(values);
+    Object oldKey = old == null ? key : table.key(old);
+    Row earlier = rows.get(oldKey);
+    fill(values, earlier == null ? null : earlier.values());
+    if (key.equals(oldKey)) {
+      keep(key, new Row(table, values, earlier != null && earlier.isNew()));
+    } else {
+      readBack(table, oldKey, values);
+      remove(table, oldKey);
+      insert(table, values);
+    }
+  }
+
+  void delete(Table table, @Nullable Object[] old) {
+    remove(table, table.key(old));
+  }
+
+  void truncate(Table table) {
+    rows.replaceAll((_, row) -> row.table().equals(table) ? new Row(table, null, false) : row);
+    Table.Reference link = table.link;
+    before
+        .get()
+        .vertices(
+            table.start.label(),
+            (VertexId vertex) -> {
+              if (link == null) {
+                remove(table, vertex);
+              } else {
+                charge(ROW_BYTES);
+                unlinks.add(new Change.Unlink(new EdgePattern(vertex, link.type(), null)));
+              }
+            });
+  }
+
+  /** Gives the changes, with every vertex before any edge. */
+  void write(Consumer<Change> out) {
+    unlinks.forEach(out);
+    rows.forEach((key, row) -> {
+      if (row.values() == null) {
+        out.accept(Table.removal(key));
+      } else {
+        row.table().writeVertex(key, row.values(), row.isNew(), out);
+      }
+    });
+    rows.forEach((key, row) -> {
+      if (row.values() != null) {
+        row.table().writeEdges(key, row.values(), row.isNew(), out);
+      }
+    });
+  }
+
+  private static void fill(@Nullable Object[] values, @Nullable Object @Nullable [] from) {
+    for (int i = 0; from != null && i < values.length; i++) {
+      if (Table.isUnchanged(values[i]) && from[i] != null) {
+        values[i] = from[i];
+      }
+    }
+  }
+
+  /** A row with a new key is a new vertex, which needs the large values that were not sent. */
+  private void readBack(Table table, Object oldKey, @Nullable Object[] values) {
+    Map<?, ?> stored = null;
+    for (Table.Property property : table.properties) {
+      if (Table.isUnchanged(values[property.place()])) {
+        stored = stored == null ? before.get().properties(oldKey) : stored;
+        Object value = stored.get(property.name());
+        values[property.place()] = value == null ? null : new Table.Stored(value);
+      }
+    }
+    for (int i = 0; i < values.length; i++) {
+      if (Table.isUnchanged(values[i])) {
+        throw table.keyLeftOut(i);
+      }
+    }
+  }
+
+  private void remove(Table table, Object key) {
+    keep(key, new Row(table, null, false));
+  }
+
+  private void keep(Object key, Row row) {
+    Row earlier = rows.put(key, row);
+    charge(bytesOf(row) - (earlier == null ? 0 : bytesOf(earlier)));
+  }
+
+  private static long bytesOf(Row row) {
+    long bytes = ROW_BYTES;
+    if (row.values() != null) {
+      for (Object value : row.values()) {
+        bytes += value instanceof String text ? VALUE_BYTES + text.length() : Integer.BYTES;
+      }
+    }
+    return bytes;
+  }
+
+  private void charge(long bytes) {
+    heapBytes += bytes;
+    if (heapBytes > Runtime.getRuntime().maxMemory() / 2) {
+      throw new CannotFollow(
+          "a transaction of over %,d rows does not fit this process's memory: raise -Xmx in ABREAST_JAVA_OPTS, or run with --recopy"
+              .formatted(size()));
+    }
+  }
+}

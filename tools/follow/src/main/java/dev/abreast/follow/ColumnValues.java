@@ -1,0 +1,136 @@
+package dev.abreast.follow;
+
+import dev.abreast.follow.Catalog.Column;
+import dev.abreast.model.DateTime;
+import dev.abreast.model.IsoDuration;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Turns PostgreSQL's text for the values of one column into properties. */
+final class ColumnValues {
+  /** A double tells apart all decimals with this many digits, and a long holds the next many. */
+  private static final int DOUBLE_DIGITS = 15;
+
+  private static final int LONG_DIGITS = 18;
+
+  /** An element of an array, and what follows it. */
+  private static final Pattern ELEMENT =
+      Pattern.compile("\\G(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\",{}]++))(?:,|}$)", Pattern.DOTALL);
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
+  private final String name;
+  private final boolean isArray;
+  private final Function<String, Object> scalar;
+  private final Consumer<String> notes;
+  private boolean hasWarned;
+
+  ColumnValues(String table, Column column, boolean asText, Consumer<String> notes) {
+    this.notes = notes;
+    name = table + "." + column.name();
+    isArray = column.isArray() && !asText;
+    scalar =
+        switch (asText ? "text" : column.baseType()) {
+          case "bool" -> text -> text.equals("t");
+          case "int2", "int4", "int8", "oid" -> Long::valueOf;
+          case "float4", "float8" -> Double::valueOf;
+          case "numeric" -> isWhole(column.modifier()) ? Long::valueOf : this::decimal;
+          case "date" ->
+              text -> isInfinite(text) ? local(text).toLocalDate() : LocalDate.parse(text);
+          case "timestamp" -> ColumnValues::local;
+          case "timestamptz" ->
+              text -> DateTime.of(local(text.replace("+00", "")).atOffset(ZoneOffset.UTC));
+          case "time" -> LocalTime::parse;
+          case "timetz" -> text -> OffsetTime.parse(text.replaceFirst("([+-]\\d\\d)$", "$1:00"));
+          case "interval" -> IsoDuration::parse;
+          default -> text -> text;
+        };
+  }
+
+  /** A value of a key, in a form that is the same for all values that PostgreSQL calls equal. */
+  static Object id(Column key, String text) {
+    return switch (key.isArray() ? "text" : key.baseType()) {
+      case "int2", "int4", "int8" -> Long.valueOf(text);
+      case "numeric" -> {
+        String plain = text.contains(".") ? text.replaceFirst("\\.?0*$", "") : text;
+        yield plain.matches("-?\\d{1,18}") ? Long.valueOf(plain) : plain;
+      }
+      case "bpchar" -> text.replaceFirst(" +$", "");
+      default -> text;
+    };
+  }
+
+  /** A value that its property type can't hold stays text. */
+  Object parse(String text) {
+    try {
+      return isArray ? list(text) : scalar.apply(text);
+    } catch (DateTimeException | IllegalArgumentException | ArithmeticException _) {
+      warn("has no property type, so it is kept as text", text);
+      return text;
+    }
+  }
+
+  private List<Object> list(String text) {
+    List<Object> elements = new ArrayList<>();
+    Matcher element = ELEMENT.matcher(text).region(1, text.length());
+    int end = text.equals("{}") ? text.length() : 0;
+    while (text.startsWith("{") && element.find() && !"NULL".equals(element.group(2))) {
+      String bare = element.group(2);
+      elements.add(
+          scalar.apply(bare != null ? bare : ESCAPE.matcher(element.group(1)).replaceAll("$1")));
+      end = element.end();
+    }
+    if (end != text.length()) {
+      throw new IllegalArgumentException("a property's list is flat, and holds no null");
+    }
+    return elements;
+  }
+
+  private Object decimal(String text) {
+    double nearest = Double.parseDouble(text);
+    if (text.length() > DOUBLE_DIGITS
+        && !hasWarned
+        && (Double.isInfinite(nearest)
+            || BigDecimal.valueOf(nearest).compareTo(new BigDecimal(text)) != 0)) {
+      warn("is rounded to a double; list the column under \"text\" to keep every digit", text);
+    }
+    return nearest;
+  }
+
+  /** Whether a numeric's declared precision and scale make it fit a long. */
+  private static boolean isWhole(int modifier) {
+    int declared = modifier - Integer.BYTES;
+    return modifier > 0 && (declared & 0xFFFF) == 0 && declared >> 16 <= LONG_DIGITS;
+  }
+
+  private static boolean isInfinite(String text) {
+    return text.endsWith("infinity");
+  }
+
+  /** The infinities become the last and the first time with a year of four digits. */
+  private static LocalDateTime local(String text) {
+    if (isInfinite(text)) {
+      return LocalDateTime.parse(text.startsWith("-") ? "0001-01-01T00:00" : "9999-12-31T23:59:59");
+    }
+    return LocalDateTime.parse(text.replace(' ', 'T'));
+  }
+
+  private void warn(String problem, String text) {
+    if (!hasWarned) {
+      hasWarned = true;
+      String shown = text.substring(0, Math.min(text.length(), 60)).replaceAll("\\p{Cc}", " ");
+      notes.accept("Warning: in %s, %s %s.".formatted(name, shown, problem));
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.abreast.follow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.follow.Catalog.Column;
+import dev.abreast.model.BrokenInvariant;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the messages of PostgreSQL's {@code pgoutput} plugin, version 1, into a {@link Batch}. */
+final class Decoder {
+  static final long NO_COMMIT = -1;
+  private static final int IGNORED = -1;
+
+  /** For each column that the stream has: its place in the table's rows, or {@link #IGNORED}. */
+  @SuppressWarnings("ArrayRecordComponent") // Layouts are never compared.
+  private record Layout(Table table, int[] places) {}
+
+  private final Schema schema;
+  private final Slot slot;
+  private final Consumer<String> notes;
+  private final Map<Long, @Nullable Layout> layouts = new HashMap<>();
+
+  Decoder(Schema schema, Slot slot, Consumer<String> notes) {
+    this.schema = schema;
+    this.slot = slot;
+    this.notes = notes;
+  }
+
+  /** Returns the end of a transaction in the log, if the message commits one. */
+  long read(ByteBuffer in, Batch batch) throws SQLException {
+    char kind = (char) in.get();
+    switch (kind) {
+      case 'C' -> {
+        // Flags and the commit's start come first.
+        return in.getLong(in.position() + 1 + Long.BYTES);
+      }
+      case 'R' -> readRelation(in);
+      case 'I', 'U', 'D' -> readRow(kind, in, batch);
+      case 'T' -> readTruncate(in, batch);
+      case 'B', 'O', 'Y', 'M' -> {} // A beginning, an origin, a type and a free message.
+      default -> throw new BrokenInvariant("PostgreSQL sent a message of kind " + kind);
+    }
+    return NO_COMMIT;
+  }
+
+  private void readRelation(ByteBuffer in) throws SQLException {
+    long oid = oid(in);
+    String name = string(in) + "." + string(in);
+    in.get(); // Its replica identity.
+    String root = slot.tableOf(oid);
+    if (root == null) {
+      throw CannotFollow.withoutNewCopy("the table " + name + " has been dropped");
+    }
+    Table table = schema.tables.get(root);
+    if (table == null) {
+      // Someone else has published it, unless it is one of ours under another name.
+      slot.checkFacts();
+      layouts.put(oid, null);
+      return;
+    }
+    List<Column> missing = new ArrayList<>(table.columns);
+    int[] places = new int[in.getShort()];
+    for (int i = 0; i < places.length; i++) {
+      boolean isInKey = in.get() != 0;
+      String sent = string(in);
+      long type = oid(in);
+      in.getInt(); // The type's modifier.
+      Column column = table.relation.columns().get(sent);
+      if (column == null) {
+        notes.accept("Left out: %s.%s is new. --recopy takes it in.".formatted(root, sent));
+      }
+      boolean keepsItsRole = isInKey || !table.relation.key().contains(sent);
+      boolean isRead =
+          column != null && column.type() == type && keepsItsRole && missing.remove(column);
+      places[i] = isRead ? table.columns.indexOf(column) : IGNORED;
+    }
+    if (!missing.isEmpty()) {
+      throw CannotFollow.withoutNewCopy(
+          "the column %s.%s has been dropped or changed"
+              .formatted(root, missing.getFirst().name()));
+    }
+    // PostgreSQL describes a table again after any change to it.
+    slot.checkFacts();
+    layouts.put(oid, new Layout(table, places));
+  }
+
+  private void readRow(char kind, ByteBuffer in, Batch batch) {
+    Layout layout = layouts.get(oid(in));
+    if (layout == null) {
+      return;
+    }
+    boolean isOld = in.get() != 'N';
+    @Nullable Object[] first = tuple(in, layout);
+    if (kind == 'I') {
+      batch.insert(layout.table(), first);
+    } else if (kind == 'D') {
+      batch.delete(layout.table(), first);
+    } else if (isOld) {
+      in.get();
+      batch.update(layout.table(), first, tuple(in, layout));
+    } else {
+      batch.update(layout.table(), null, first);
+    }
+  }
+
+  private void readTruncate(ByteBuffer in, Batch batch) throws SQLException {
+    int count = in.getInt();
+    in.get(); // Its options.
+    Map<Table, Set<Long>> emptied = new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      long oid = oid(in);
+      Layout layout = layouts.get(oid);
+ if (layout != null) {
+        emptied.computeIfAbsent(layout.table(), _ -> new HashSet<>()).add(oid);
+      }
+    }
+    for (var entry : emptied.entrySet()) {
+      Table table = entry.getKey();
+      if (!entry.getValue().containsAll(slot.partitionsOf(table))) {
+        throw CannotFollow.withoutNewCopy(
+            "only some partitions of %s were truncated, and PostgreSQL does not say which rows went"
+                .formatted(table.relation.name()));
+      }
+      batch.truncate(table);
+    }
+  }
+
+  private static @Nullable Object[] tuple(ByteBuffer in, Layout layout) {
+    @Nullable Object[] values = new @Nullable Object[layout.table().columns.size()];
+    for (int i = 0, count = in.getShort(); i < count; i++) {
+      byte form = in.get();
+      int length = form == 't' ? in.getInt() : 0;
+      int place = layout.places()[i];
+      if (place != IGNORED && form != 'n') {
+        values[place] = form == 't' ? text(in, length) : Table.UNCHANGED;
+      }
+      in.position(in.position() + length);
+    }
+    return values;
+  }
+
+  private static long oid(ByteBuffer in) {
+    return Integer.toUnsignedLong(in.getInt());
+  }
+
+  private static String string(ByteBuffer in) {
+    int length = 0;
+    while (in.get(in.position() + length) != 0) {
+      length++;
+    }
+    String text = text(in, length);
+    in.position(in.position() + length + 1);
+    return text;
+  }
+
+  private static String text(ByteBuffer in, int length) {
+    return new String(in.array(), in.arrayOffset() + in.position(), length, UTF_8);
+  }
+}

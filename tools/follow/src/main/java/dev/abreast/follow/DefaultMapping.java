@@ -1,0 +1,119 @@
+package dev.abreast.follow;
+
+import dev.abreast.follow.Catalog.Column;
+import dev.abreast.follow.Catalog.ForeignKey;
+import dev.abreast.follow.Catalog.Relation;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Maps a database by its keys alone, and says what that leaves out. */
+final class DefaultMapping {
+  private final Map<String, Relation> usable = new LinkedHashMap<>();
+  private final Consumer<String> notes;
+
+  private DefaultMapping(Consumer<String> notes) {
+    this.notes = notes;
+  }
+
+  static Mapping of(Catalog catalog, Consumer<String> notes) {
+    DefaultMapping maker = new DefaultMapping(notes);
+    for (Relation table : catalog.tables().values()) {
+      String obstacle = Schema.obstacle(table);
+      if (obstacle == null) {
+        maker.usable.put(table.name(), table);
+      } else {
+        notes.accept("Left out: " + table.name() + " " + obstacle + ".");
+      }
+    }
+    if (maker.usable.isEmpty()) {
+      throw new CannotFollow("the database has no table with a primary key");
+    }
+    Map<String, Mapping.Entry> entries = new LinkedHashMap<>();
+    maker.usable.forEach((name, table) -> entries.put(name, maker.entry(table)));
+    return new Mapping(entries);
+  }
+
+  private Mapping.Entry entry(Relation table) {
+    String name = (table.schema().equals("public") ? "" : table.schema() + "_") + table.bareName();
+    List<ForeignKey> keys = edgeKeys(table);
+    if (isJoinTable(table, keys)) {
+      return new Mapping.Entry(
+          null,
+          name.toUpperCase(Locale.ROOT),
+          keys.getFirst().name(),
+          keys.getLast().name(),
+          properties(table, table.key()),
+          Map.of(),
+          List.of());
+    }
+    Map<String, String> edges = new LinkedHashMap<>();
+    for (ForeignKey key : table.foreignKeys()) {
+      if (keys.contains(key)) {
+        edges.put(key.name(), unused(edgeType(key), Set.copyOf(edges.values())));
+      } else {
+        notes.accept(
+            "No edge: %s (%s) does not refer to the key of one table that is followed."
+                .formatted(table.name(), key.name()));
+      }
+    }
+    List<String> inId = table.key().equals(List.of("id")) ? table.key() : List.of();
+    return new Mapping.Entry(name, null, null, null, properties(table, inId), edges, List.of());
+  }
+
+  /** The foreign keys that can be edges. */
+  private List<ForeignKey> edgeKeys(Relation table) {
+    return table.foreignKeys().stream()
+        .filter(key -> usable.containsKey(key.table()) && Schema.isToKey(key, target(key)))
+        .filter(key -> Schema.named(table, key.name()).size() == 1)
+        .filter(key ->
+            table.columns().values().stream()
+                .noneMatch(column -> column.isGenerated() && key.columns().contains(column.name())))
+        .toList();
+  }
+
+  /** Its key is its two foreign keys, and nothing refers to its rows. */
+  private boolean isJoinTable(Relation table, List<ForeignKey> keys) {
+    return keys.size() == 2
+        && Schema.makeUpKey(table, keys.getFirst(), keys.getLast())
+        && usable.values().stream()
+            .flatMap(other -> other.foreignKeys().stream())
+            .noneMatch(key -> key.table().equals(table.name()));
+  }
+
+  /** The column {@code home_depot_id} gives {@code HOME_DEPOT}, and others the table's name. */
+  private String edgeType(ForeignKey key) {
+    String stem = key.name().replaceFirst("(?i:_?\\bid|_id)$|(?<=[a-z])I[dD]$", "");
+    if (key.columns().size() > 1 || stem.isEmpty()) {
+ stem = target(key).bareName();
+    }
+    return stem.toUpperCase(Locale.ROOT);
+  }
+
+  private Relation target(ForeignKey key) {
+ return Objects.requireNonNull(usable.get(key.table()));
+}
+
+ private Map<String, String> properties(Relation table, List<String> leftOut) {
+    Map<String, String> properties = new LinkedHashMap<>();
+    Set<String> taken = new HashSet<>(table.columns().keySet());
+    for (Column column : table.columns().values()) {
+      String name = column.name();
+      if (column.isGenerated()) {
+        notes.accept("Left out: " + table.name() + "." + name + " " + Schema.GENERATED + ".");
+      } else if (!leftOut.contains(name)) {
+        properties.put(name, name.equals("id") ? unused(name, taken) : name);
+      }
+    }
+    return properties;
+  }
+
+  private static String unused(String name, Set<String> taken) {
+    return taken.contains(name) ? unused(name + "_", taken) : name;
+  }
+}

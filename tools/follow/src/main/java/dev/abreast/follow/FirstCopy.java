@@ -1,0 +1,104 @@
+package dev.abreast.follow;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.abreast.model.Change;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every table as it was in one snapshot: first for its vertices, and then for its edges. */
+final class FirstCopy {
+  private static final int FETCH_ROWS = 1000;
+  private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The snapshot's file of a table differs from the present one after a truncate or a rewrite. */
+  private static final String REWRITTEN =
+      """
+      SELECT relname FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid)
+      AND coalesce(pg_partition_root(oid), oid) = ?::oid\
+      """;
+
+  private final Connection connection;
+  private final Collection<Table> tables;
+  private final Consumer<String> notes;
+  private long reportedNanos = System.nanoTime();
+
+  /** Puts {@code connection} in the exported snapshot, and keeps the tables from changing shape. */
+  FirstCopy(
+      Connection connection, String snapshot, Collection<Table> tables, Consumer<String> notes)
+      throws SQLException {
+    this.connection = connection;
+    this.tables = tables;
+    this.notes = notes;
+    connection.setAutoCommit(false);
+    Postgres.execute(
+        connection,
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; LOCK %s IN ACCESS SHARE MODE"
+            .formatted(
+                snapshot,
+                tables.stream().map(table -> Slot.only(table.relation)).collect(joining(", "))));
+    for (Table table : tables) {
+      if (!Postgres.texts(connection, REWRITTEN, table.relation.oid()).isEmpty()) {
+        // An older snapshot would see it as empty.
+        throw new SQLException(table.relation.name() + " was rewritten as the copy began", "40001");
+      }
+    }
+  }
+
+  /** Gives the changes that make the copy, and returns the number of rows. */
+  long write(Consumer<Change> out) throws SQLException {
+    long rows = 0;
+    for (Table table : tables) {
+      if (table.link == null) {
+        rows += read(table, "vertices", row -> table.writeVertex(table.key(row), row, true, out));
+      }
+    }
+    for (Table table : tables) {
+      if (table.hasEdges()) {
+        long count = read(table, "edges", row -> table.writeEdges(table.key(row), row, true, out));
+        rows += table.link == null ? 0 : count;
+      }
+    }
+    return rows;
+  }
+
+  private long read(Table table, String purpose, Consumer<@Nullable Object[]> out)
+      throws SQLException {
+    List<String> names = table.columns.stream().map(c -> Postgres.quoted(c.name())).toList();
+    String sql = "SELECT " + String.join(", ", names) + " FROM " + Slot.only(table.relation);
+    long estimate = estimate(table);
+    long count = 0;
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(FETCH_ROWS);
+      try (ResultSet result = statement.executeQuery(sql)) {
+        while (result.next()) {
+          @Nullable Object[] row = new @Nullable Object[names.size()];
+          for (int i = 0; i < row.length; i++) {
+            row[i] = result.getString(i + 1);
+          }
+          out.accept(row);
+          if (++count % FETCH_ROWS == 0 && System.nanoTime() - reportedNanos > REPORT_NANOS) {
+            reportedNanos = System.nanoTime();
+            String of = estimate < count ? "" : " of about %,d".formatted(estimate);
+            notes.accept(
+                "Copying the %s of %s: %,d rows%s"
+                    .formatted(purpose, table.relation.name(), count, of));
+          }
+        }
+      }
+    }
+    return count;
+  }
+
+  private long estimate(Table table) throws SQLException {
+    String sql = "SELECT reltuples::int8 FROM pg_class WHERE oid = ?::oid";
+    return Long.parseLong(Postgres.texts(connection, sql, table.relation.oid()).getFirst());
+  }
+}

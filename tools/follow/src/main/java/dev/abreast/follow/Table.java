@@ -1,0 +1,170 @@
+package dev.abreast.follow;
+
+import dev.abreast.follow.Catalog.Column;
+import dev.abreast.follow.Catalog.Relation;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the rows of one table into changes. A row has a value for each of {@link #columns}:
+ * PostgreSQL's text, null, {@link #UNCHANGED} or a {@link Stored}.
+ */
+final class Table {
+  /** A large value that an update left alone, which PostgreSQL does not send again. */
+  static final Object UNCHANGED = new Object();
+
+  /** A value that was read back from the graph. */
+  record Stored(Object value) {}
+
+  record Property(String name, int place, ColumnValues values) {}
+
+  /** A place in the row, and the column of a key that the value there names. */
+  record KeyPart(int place, Column column) {}
+
+  /** The columns that name a vertex. */
+  record End(String label, List<KeyPart> parts) {}
+
+  record Reference(String type, End to) {}
+
+  final Relation relation;
+  final List<Column> columns;
+  final List<Property> properties;
+
+  /** The row's vertex, or where its edge starts. */
+  final End start;
+
+  /** The rest of the row's edge, or null if the row is a vertex. */
+  final @Nullable Reference link;
+
+  private final List<Reference> references;
+
+  Table(
+      Relation relation,
+      List<Column> columns,
+      List<Property> properties,
+      End start,
+      @Nullable Reference link,
+      List<Reference> references) {
+    this.relation = relation;
+    this.columns = columns;
+    this.properties = properties;
+    this.start = start;
+    this.link = link;
+    this.references = references;
+  }
+
+  boolean hasEdges() {
+    return link != null || !references.isEmpty();
+  }
+
+  /** The row's {@link VertexId} or {@link EdgeId}. */
+  Object key(@Nullable Object[] row) {
+    VertexId from = vertex(start, row);
+    VertexId to = link == null ? from : vertex(link.to(), row);
+    if (from == null || to == null) {
+      throw CannotFollow.withoutNewCopy("a row of " + relation.name() + " came without its key");
+    }
+    return link == null ? from : new EdgeId(from, link.type(), to);
+  }
+
+  static Change removal(Object key) {
+    return key instanceof EdgeId edge
+        ? new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to()))
+        : new Change.Delete((VertexId) key);
+  }
+
+  /**
+   * Writes the row's vertex, if it is one.
+   *
+   * @param isNew whether the graph has nothing of the row yet
+   */
+  void writeVertex(Object key, @Nullable Object[] row, boolean isNew, Consumer<Change> out) {
+    if (key instanceof VertexId vertex) {
+      out.accept(new Change.Put(vertex, update(row, isNew)));
+    }
+  }
+
+  /** Writes the row's edges. Their ends must have been written. */
+  void writeEdges(Object key, @Nullable Object[] row, boolean isNew, Consumer<Change> out) {
+    if (key instanceof EdgeId edge) {
+      out.accept(new Change.Link(edge, update(row, isNew)));
+      return;
+    }
+    for (Reference reference : references) {
+      if (isUnchanged(reference.to(), row)) {
+        continue;
+      }
+      if (!isNew) {
+        out.accept(new Change.Unlink(new EdgePattern((VertexId) key, reference.type(), null)));
+      }
+      VertexId to = vertex(reference.to(), row);
+      if (to != null) {
+        out.accept(new Change.Link(new EdgeId((VertexId) key, reference.type(), to), Update.NONE));
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // UNCHANGED is a mark.
+  static boolean isUnchanged(@Nullable Object value) {
+    return value == UNCHANGED;
+  }
+
+  private static boolean isUnchanged(End end, @Nullable Object[] row) {
+    for (KeyPart part : end.parts()) {
+      if (!isUnchanged(row[part.place()])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Update update(@Nullable Object[] row, boolean isNew) {
+    Map<String, @Nullable Object> set = HashMap.newHashMap(properties.size());
+    for (Property property : properties) {
+      Object value = row[property.place()];
+      if (value instanceof String text) {
+        set.put(property.name(), property.values().parse(text));
+      } else if (value instanceof Stored stored) {
+        set.put(property.name(), stored.value());
+      } else if (value == null && !isNew) {
+        set.put(property.name(), null);
+      }
+    }
+    return Update.setting(set);
+  }
+
+  CannotFollow keyLeftOut(int place) {
+    return CannotFollow.withoutNewCopy(
+        "PostgreSQL left the long key %s.%s out of an update; give the table REPLICA IDENTITY FULL"
+            .formatted(relation.name(), columns.get(place).name()));
+  }
+
+  /** Null if a column is. The parts of a composite key are joined by colons. */
+  private @Nullable VertexId vertex(End end, @Nullable Object[] row) {
+    StringJoiner joined = new StringJoiner(":");
+    for (KeyPart part : end.parts()) {
+      Object value = row[part.place()];
+      if (value == null) {
+        return null;
+      }
+      if (!(value instanceof String text)) {
+        throw keyLeftOut(part.place());
+      }
+      Object id = ColumnValues.id(part.column(), text);
+      if (end.parts().size() == 1) {
+        return new VertexId(end.label(), id);
+      }
+      joined.add(id.toString().replace("\\", "\\\\").replace(":", "\\:"));
+    }
+    return new VertexId(end.label(), joined.toString());
+  }
+}
