@@ -80,6 +80,8 @@ interface CommitOptions {
   if?: readonly Guard[];
   writer?: string;
   seq?: number;
+  /** Makes it a part, counted from 0, of a commit that applies when its last part comes. */
+  stage?: { name: string; part: number; last?: boolean };
   /** Unix milliseconds after which the commit is refused. */
   deadline?: number;
 }

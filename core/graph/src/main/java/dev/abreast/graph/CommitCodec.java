@@ -4,6 +4,7 @@ import static dev.abreast.model.ErrorCode.BAD_REQUEST;
 import static dev.abreast.model.ErrorCode.TOO_LARGE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.model.Stage;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.AbreastException;
@@ -39,10 +40,11 @@ import org.jspecify.annotations.Nullable;
  * static methods, and one thread may reuse an instance.
  *
  * <pre>
- * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] size body guards [statements] trailer
+ * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] size body guards [statements] [stage] trailer
  * body    = count name...  count (name id)...  count change...
  * guards  = count guard...
  * statements = count (changes-before query)...
+ * stage   = name part is-last length-of-these
  * query   = text parameters
  * trailer = [follows] [origin number] [verdicts]
  * </pre>
@@ -57,6 +59,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitCodec {
   public static final int VERSION = 1;
+
+  /** The version of a commit that has a stage. */
+  public static final int STAGED_VERSION = 2;
+
   public static final int HAS_DEADLINE = 1;
   public static final int HAS_RETRY_KEY = 2;
   private static final int IS_ENVELOPE = 4;
@@ -275,6 +281,9 @@ public final class CommitCodec {
     if (hasQueries) {
       steps.writeVarint(statementCount).write(statements);
     }
+    if (commit.stage() != null) {
+      writeStage(commit.stage());
+    }
 
     content.clear().writeVarint(namePlaces.size()).write(names);
     content.writeVarint(vertices.count()).write(vertices.bytes).writeVarint(changes);
@@ -300,7 +309,7 @@ public final class CommitCodec {
   private void writeHeader(Commit commit) {
     RetryKey key = commit.retryKey();
     boolean hasDeadline = commit.deadlineMillis() != Commit.NO_DEADLINE;
-    header.clear().writeByte(VERSION);
+    header.clear().writeByte(commit.stage() == null ? VERSION : STAGED_VERSION);
     header.writeByte(
         (hasDeadline ? HAS_DEADLINE : 0)
             | (key != null ? HAS_RETRY_KEY : 0)
@@ -318,6 +327,16 @@ public final class CommitCodec {
       header.data[1] |= (byte) USES_NAMES;
       header.writeVarint(definitionsRevision);
     }
+  }
+
+  private void writeStage(Stage stage) {
+    if (statementCount > 0) {
+      throw new AbreastException(BAD_REQUEST, "a staged commit can't have Cypher changes");
+    }
+    int from = steps.length;
+    steps.writeSized(utf8(stage.name(), "a stage's name", Limits.NAME_BYTES));
+    steps.writeInt(stage.part()).writeByte(stage.isLast() ? 1 : 0).writeInt(steps.length - from);
+    level = FeatureLevel.TWO;
   }
 
   private void writeChange(Change change) {

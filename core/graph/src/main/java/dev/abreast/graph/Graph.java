@@ -250,7 +250,7 @@ public final class Graph implements AutoCloseable {
    */
   public Checkpoint checkpoint(boolean withRetries) {
     return lock.get(() -> {
-      writer.saveRegisters();
+      writer.saveRegisters(withRetries);
       return new Checkpoint(store, writer, lock, withRetries);
     });
   }

@@ -7,10 +7,15 @@ import org.jspecify.annotations.Nullable;
  * Changes that apply in order, all or none, if every guard holds.
  *
  * @param deadlineMillis the Unix time after which the commit is refused, or {@link #NO_DEADLINE}
+ * @param stage null unless this is a part of a staged commit
  */
 public record Commit(
-    List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis) {
+    List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis, @Nullable Stage stage) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  public Commit(List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis) {
+    this(guards, changes, retryKey, deadlineMillis, null);
+  }
 
   public Commit(List<Guard> guards, List<Change> changes) {
     this(guards, changes, null, NO_DEADLINE);
@@ -31,6 +36,10 @@ public record Commit(
   }
 
   public Commit withRetryKey(RetryKey key) {
-    return new Commit(guards, changes, key, deadlineMillis);
+    return new Commit(guards, changes, key, deadlineMillis, stage);
+  }
+
+  public Commit asPart(@Nullable Stage part) {
+    return new Commit(guards, changes, retryKey, deadlineMillis, part);
   }
 }

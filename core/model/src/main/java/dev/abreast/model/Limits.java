@@ -8,6 +8,9 @@ public final class Limits {
   /** Counts the edges that a delete or an unlink removes. */
   public static final int CHANGES_IN_COMMIT = 1_000_000;
 
+  /** The same, for all the parts of a staged commit. */
+  public static final int CHANGES_IN_STAGE = 5_000_000;
+
   /** Counts the stored properties that a commit removes, and the short ones that it writes anew. */
   public static final int REWRITTEN_BYTES_IN_COMMIT = 256 << 20;
 

@@ -33,6 +33,9 @@ final class CommitWriter {
     if (commit.deadlineMillis() != Commit.NO_DEADLINE) {
       JsonOutput.field(out, "deadline", commit.deadlineMillis());
     }
+    if (commit.stage() != null) {
+      StageJson.write(out, commit.stage());
+    }
     if (!commit.guards().isEmpty()) {
       out.writeArrayPropertyStart("if");
       commit.guards().forEach(guard -> guard(out, guard));

@@ -1,5 +1,6 @@
 package dev.abreast.protocol;
 
+import dev.abreast.model.Stage;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -25,7 +26,7 @@ final class RequestReader {
       "commit, query, subscribe, sync, modify, unsubscribe, changes, explain and auth";
   private static final Map<String, List<String>> FIELDS =
       Map.of(
-          "commit", List.of("do", "name", "params", "if", "writer", "seq", "follows", "deadline"),
+          "commit", List.of("do", "name", "params", "if", "writer", "seq", "follows", "deadline", "stage"),
           "query", List.of("members", "min", "at", "wait_ms"),
           "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
@@ -47,6 +48,7 @@ final class RequestReader {
   private long seq;
   private @Nullable String namedWrite;
   private Map<String, @Nullable Object> writeParams = Map.of();
+  private @Nullable Stage stage;
   private long follows = RetryKey.UNORDERED;
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
@@ -121,6 +123,7 @@ final class RequestReader {
       case "writer" -> writer = in.name();
       case "seq" -> seq = in.natural();
       case "follows" -> follows = in.natural();
+      case "stage" -> stage = StageJson.read(in);
       case "deadline" -> deadlineMillis = in.natural();
       case "members", "set" -> members = members(in);
       case "drop" -> drop = in.list(JsonInput::name);
@@ -205,7 +208,7 @@ final class RequestReader {
       throw bad("\"follows\" must be below \"seq\"");
     }
     RetryKey key = writer == null ? null : new RetryKey(writer, seq, follows);
-    return new Commit(guards, changes, key, deadlineMillis);
+    return new Commit(guards, changes, key, deadlineMillis, stage);
   }
 
   private Freshness freshness() {

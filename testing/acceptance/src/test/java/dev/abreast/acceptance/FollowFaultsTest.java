@@ -85,6 +85,39 @@ class FollowFaultsTest extends WithDatabase {
     }
   }
 
+  @Test
+  void theCopyAndLargeTransactionsApplyAtOneRevision() throws Exception {
+    database.execute(BANK + "CALL churn(1, 60000)");
+    Program cluster = shell.cluster(port);
+    Group console = watch();
+    console.sync(0).join();
+    Program follower = follow();
+    // The first revision claims the slot, and each part then takes one.
+    awaitRevision(3, follower);
+    follower.process().destroyForcibly().waitFor();
+    follower = follow();
+    awaitLastStep(follower, console);
+
+    long before = revision();
+    database.execute("CALL churn(10000, 90000)");
+    awaitRevision(before + 2, follower);
+    kill(cluster);
+    shell.cluster(port);
+    awaitLastStep(follower, console);
+
+    database.execute("TRUNCATE accounts; CALL churn(1, 10)");
+    awaitLastStep(follower, console);
+    assertThat(steps.stream().distinct()).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  private long revision() {
+    return client.query(Map.of()).join().revision();
+  }
+
+  private void awaitRevision(long least, Program follower) throws Exception {
+    Shell.await(() -> revision() >= least || !follower.process().isAlive());
+  }
+
   private Group watch() {
     return client.watch(
         PANELS,
@@ -115,7 +148,7 @@ class FollowFaultsTest extends WithDatabase {
   private void awaitLastStep(Program follower, Group console) throws Exception {
     String last = database.value("SELECT step FROM sums");
     awaitRows(follower, "MATCH (s:sums) RETURN s.step", "[[" + last + "]]");
-    console.sync(client.query(Map.of()).join().revision()).join();
+    console.sync(revision()).join();
     assertThat(falseStates).isEmpty();
     assertThat(steps).isSorted().endsWith(Long.valueOf(last));
   }

@@ -163,6 +163,15 @@ class FollowTest extends WithDatabase {
 
     database.execute("DROP TABLE drives");
     expectStop(follower, "public.drives has been dropped");
+    Files.writeString(
+        shell.folder.resolve("m.json"),
+        """
+        {"tables": {"public.depots": {"label": "D"},
+                    "public.trucks": {"label": "T", "edges": {"depot_id": "AT"}}}}""");
+    follower = follow("--recopy", "--in-steps", "--mapping=m.json").awaitOutput("Following");
+    awaitRows(follower, "MATCH (a)-[e]->(b) RETURN labels(a), type(e), b.id", "[[[T], AT, a]]");
+    database.execute("ALTER TABLE trucks DROP CONSTRAINT trucks_depot_id_fkey");
+    expectStop(follower, "the foreign key on public.trucks.depot_id");
     follow("--drop").result();
     assertThat(database.value("SELECT count(*) FROM pg_replication_slots")).isEqualTo("0");
   }

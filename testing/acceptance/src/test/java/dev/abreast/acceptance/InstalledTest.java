@@ -14,6 +14,7 @@ class InstalledTest extends InShell {
 
   private final int pagePort = port + 19;
   private Path home;
+  private String databaseUrl = "";
 
   @BeforeEach
   void unpack() throws Exception {
@@ -80,7 +81,23 @@ class InstalledTest extends InShell {
   @Test
   void theTutorialLeadsToALivePage() throws Exception {
     installPackage();
-    follow(Document.read("docs/tutorial.md", port, pagePort));
+    followToThePage("docs/tutorial.md");
+  }
+
+  @Test
+  void aDatabaseLeadsToALivePage() throws Exception {
+    installPackage();
+    Database database = new Database(shell, port + 18);
+    databaseUrl = database.url;
+    try {
+      followToThePage("docs/postgres.md");
+    } finally {
+      database.crash();
+    }
+  }
+
+  private void followToThePage(String document) throws Exception {
+    follow(Document.read(document, port, pagePort));
     shell
         .start(
             "node",
@@ -130,8 +147,8 @@ class InstalledTest extends InShell {
 
   private Shell.Program run(String commands) throws Exception {
     String setUp =
-        "set -e; export PATH='%s/bin':$PATH ABREAST_URL=http://127.0.0.1:%d\n"
-            .formatted(home, port);
+        "set -e; export PATH='%s/bin':$PATH ABREAST_URL=http://127.0.0.1:%d DATABASE_URL=%s\n"
+            .formatted(home, port, databaseUrl);
     return shell.start(
         "bash",
         "-c",

@@ -1,24 +1,24 @@
 package dev.abreast.follow;
 
 import dev.abreast.client.Client;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends changes so that those up to each {@link #finish} apply at one revision, and only if the
- * bookmark is where the last ones left it.
+ * bookmark is where the last ones left it. What is too much for one request is staged in parts.
  */
 final class Sender implements Consumer<Change> {
   /** By {@link #bytesOf}, which may be half the truth. */
@@ -38,10 +38,12 @@ final class Sender implements Consumer<Change> {
 
   private List<Change> changes = new ArrayList<>();
   private long bytes;
+  private String stage = "";
+  private int parts;
 
   /**
    * @param lsn where the bookmark is, or null if there is none
-   * @param inSteps whether each part applies at once
+   * @param inSteps whether each part applies at once, instead of being staged
    */
   Sender(Client client, String name, @Nullable Long lsn, boolean inSteps) {
     this.client = client;
@@ -55,10 +57,10 @@ final class Sender implements Consumer<Change> {
   public void accept(Change change) {
     long size = bytesOf(change);
     if (bytes + size > PART_BYTES && !changes.isEmpty()) {
-      if (!inSteps) {
-        throw new AbreastException(ErrorCode.TOO_LARGE, "it is past the size of one request");
+      if (parts == 0) {
+        stage = UUID.randomUUID().toString();
       }
-      send();
+      send(inSteps ? null : new Stage(stage, parts++, false));
     }
     changes.add(change);
     bytes += size;
@@ -67,9 +69,10 @@ final class Sender implements Consumer<Change> {
   /** Sends the rest, with a change that moves the bookmark to {@code lsn}. */
   void finish(Change bookmark, long lsn) {
     accept(bookmark);
-    send();
+    send(parts == 0 ? null : new Stage(stage, parts, true));
     inFlight.add(new Sent(inFlight.removeLast().answer(), lsn));
     sentLsn = lsn;
+    parts = 0;
   }
 
   /** Waits until another commit could go. It throws if one has failed. */
@@ -91,7 +94,7 @@ final class Sender implements Consumer<Change> {
     return acknowledgedLsn == null ? 0 : acknowledgedLsn;
   }
 
-  private void send() {
+  private void send(@Nullable Stage part) {
     // A step must not apply after one that failed, and the bookmark doesn't move between steps.
     if (inSteps) {
       awaitAll();
@@ -99,7 +102,7 @@ final class Sender implements Consumer<Change> {
       awaitRoom();
     }
     List<Guard> guards = List.of(Bookmark.isAt(name, sentLsn));
-    inFlight.add(new Sent(client.commit(new Commit(guards, changes)), null));
+    inFlight.add(new Sent(client.commit(new Commit(guards, changes).asPart(part)), null));
     changes = new ArrayList<>();
     bytes = 0;
   }

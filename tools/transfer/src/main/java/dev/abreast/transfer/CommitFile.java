@@ -114,6 +114,9 @@ final class CommitFile implements Source {
     byte[] json = line.text().getBytes(UTF_8);
     try {
       Commit commit = RequestJson.decodeCommit(json, 0, json.length, null);
+      if (commit.stage() != null) {
+        throw file.fault(line.number(), "an import can't resume a stage; use 'abreast commit'");
+      }
       if (checkLimits) {
         CommitCodec.encode(commit);
       }

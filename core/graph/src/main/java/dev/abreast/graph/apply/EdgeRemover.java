@@ -18,7 +18,6 @@ import dev.abreast.graph.tree.TreeEditor;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Removes edges, each of which counts as a change. A change that has too many removes none. */
@@ -37,6 +36,7 @@ final class EdgeRemover {
   private final Properties old = new Properties();
   private final LongArrayList matches = new LongArrayList();
 
+  private int mostChanges;
   private int changesLeft;
 
   EdgeRemover(Store store, Finder finder, PropertyEditor properties) {
@@ -47,8 +47,9 @@ final class EdgeRemover {
     trees = new TreeEditor(store.parts);
   }
 
-  void beginCommit(int changeCount) {
-    changesLeft = Limits.CHANGES_IN_COMMIT - changeCount;
+  void beginCommit(int changeCount, int limit) {
+    mostChanges = limit;
+    changesLeft = limit - changeCount;
   }
 
   int changesLeft() {
@@ -106,7 +107,7 @@ final class EdgeRemover {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "a commit makes at most "
-              + Limits.CHANGES_IN_COMMIT
+              + mostChanges
               + " changes, counting the edges that it removes: unlink them in several commits");
     }
   }

@@ -7,6 +7,7 @@ import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.Snapshot.NONE;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
+import dev.abreast.model.Limits;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.layout.Edges;
@@ -63,9 +64,15 @@ final class Editor {
    * @param limit null for changes that the voters have already accepted
    */
   @Nullable Failure apply(EncodedCommit commit, long revision, @Nullable Limit limit) {
+    begin(commit.changeCount);
+    Failure failure = applyChanges(commit, 0, revision);
+    return failure != null ? failure : end(revision, limit);
+  }
+
+  /** Applies changes that come after {@code before} others of the step, or undoes the step. */
+  @Nullable Failure applyChanges(EncodedCommit commit, int before, long revision) {
     int count = commit.changeCount;
     commit.in.seek(commit.changesAt);
-    begin(count);
     for (int index = 0; index < count; index++) {
       if (index > 0 && index % Prefetcher.CHANGES_AT_ONCE == 0) {
         prefetcher.add(commit, count - index);
@@ -75,9 +82,14 @@ final class Editor {
         applyChange(commit);
       } catch (Refusal refusal) {
         store.undoStep();
-        return refusal.at(index, revision);
+        return refusal.at(before + index, revision);
       }
     }
+    return null;
+  }
+
+  /** Keeps the step, or undoes it if it is past the limit. */
+  @Nullable Failure end(long revision, @Nullable Limit limit) {
     if (limit != null && limit.isExceededByStep()) {
       store.undoStep();
       return limit.refuseGrowth(revision);
@@ -88,7 +100,12 @@ final class Editor {
 
   /** Starts the step of a commit that has this many changes. */
   void begin(int changeCount) {
-    remover.beginCommit(changeCount);
+    begin(changeCount, Limits.CHANGES_IN_COMMIT);
+  }
+
+  /** The same, with another limit on its changes and the edges that they remove. */
+  void begin(int changeCount, int mostChanges) {
+    remover.beginCommit(changeCount, mostChanges);
     finder.meter.reset();
     rewrites.beginCommit();
     effect = 0;

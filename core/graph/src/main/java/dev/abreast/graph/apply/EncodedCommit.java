@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.model.Stage;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Snapshot;
@@ -36,6 +37,7 @@ final class EncodedCommit {
 
   long deadlineMillis;
   boolean hasRetryKey;
+  @Nullable Stage stage;
 
   /** Whether it has a guard by query or a Cypher change. */
   boolean hasQueries;
@@ -101,8 +103,9 @@ final class EncodedCommit {
   void open(byte[] commit, FeatureLevel level) {
     awaitsLevel = CommitCodec.levelNeeded(commit) > level.number();
     in.wrap(commit).seek(awaitsLevel ? 0 : CommitCodec.start(commit));
+    int version = in.readByte();
     BrokenInvariant.check(
-        in.readByte() == CommitCodec.VERSION, "the log holds a commit of another version");
+        version == CommitCodec.VERSION || version == CommitCodec.STAGED_VERSION, "the log holds a commit of another version");
     int flags = in.readByte();
     deadlineMillis = (flags & CommitCodec.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
     hasRetryKey = (flags & CommitCodec.HAS_RETRY_KEY) != 0;
@@ -115,7 +118,14 @@ final class EncodedCommit {
     }
     definitionsRevision = (flags & CommitCodec.USES_NAMES) != 0 ? in.readVarlong() : USES_NO_NAME;
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
+    stage = version == CommitCodec.STAGED_VERSION ? readStage() : null;
     readBody();
+  }
+
+  private Stage readStage() {
+    int lengthAt = contentEnd - Integer.BYTES;
+    Bytes fields = new Bytes(0).wrap(in.data).seek(lengthAt - in.intAt(lengthAt));
+    return new Stage(fields.readString(), fields.readInt(), fields.readByte() != 0);
   }
 
   private void readTrailer(int flags) {

@@ -15,6 +15,7 @@ public final class Limit {
   private final Store store;
   private final WriterNames names;
   private volatile long bytes;
+  private long stagedBytes;
 
   Limit(Store store, WriterNames names) {
     this.names = names;
@@ -28,9 +29,18 @@ public final class Limit {
     return bytes;
   }
 
-  /** What counts against the limit: the data and the writer names. Other threads see it late. */
+  /** What counts against the limit: the data, the writer names and staged parts. Other threads see it late. */
   public long usedBytes() {
-    return store.size.keptBytes() + names.bytes();
+    return store.size.keptBytes() + names.bytes() + stagedBytes;
+  }
+
+  /** Parts have a cap of their own, so that a staged commit may still delete from a full graph. */
+  long stagedBytes() {
+    return stagedBytes;
+  }
+
+  void addStaged(long change) {
+    stagedBytes += change;
   }
 
   /** Whether the commit being applied makes the graph larger, and leaves it past the limit. */

@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.model.Commit;
+import dev.abreast.model.Stage;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -27,6 +29,9 @@ public final class Writer {
   /** How many commits are opened, and their vertices fetched, at a time. */
   private static final int WINDOW = 64;
 
+  /** A larger buffer for blocks is not kept. */
+  private static final int KEPT_BLOCK_BYTES = 32 << 20;
+
   private static final Failure OVERTAKEN =
       new Failure(
           ErrorCode.UNAVAILABLE, "a later commit reached the leader first; nothing was applied");
@@ -37,11 +42,13 @@ public final class Writer {
 
   private final Store store;
   private final Origins origins;
+  private final Stages stages;
   private final Guards guards;
   private final Editor editor;
   private final Queries queries;
   private final Prefetcher prefetcher;
   private final EncodedCommit[] window = new EncodedCommit[WINDOW];
+  private final EncodedCommit emptyCommit = new EncodedCommit();
   private final Bytes block = new Bytes();
 
   /**
@@ -71,6 +78,8 @@ public final class Writer {
     editor = new Editor(store, finder, prefetcher);
     queries = new Queries(store, finder, editor);
     guards = new Guards(store, finder, queries);
+    stages = new Stages(store.registers, limit);
+    emptyCommit.open(CommitCodec.encode(Commit.of()), store.level);
     Arrays.setAll(window, _ -> new EncodedCommit());
   }
 
@@ -85,10 +94,11 @@ public final class Writer {
   }
 
   /** Brings the registers up to date, for a checkpoint. */
-  public void saveRegisters() {
+  public void saveRegisters(boolean isForVoter) {
     if (store.level.atLeast(FeatureLevel.TWO)) {
       store.registers.set(Register.ORIGINS, origins.encode());
       queries.saveRegisters();
+      stages.save(isForVoter);
     }
   }
 
@@ -99,6 +109,10 @@ public final class Writer {
     clockMillis = Math.max(clockMillis, stamp.timeMillis());
     retries.age(stamp, commits.size());
     editor.rewrites.beginEntry();
+    stages.age(retries.ageMillis());
+    if (block.data.length > KEPT_BLOCK_BYTES) {
+      block.wrap(new byte[Block.HEADER_BYTES]);
+    }
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
@@ -138,17 +152,20 @@ public final class Writer {
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
+      if (StagedBody.startsAt(bytes, offset)) {
+        StagedBody staged = StagedBody.at(bytes, offset);
+        requireAccepted(change(staged, null), next);
+        offset = staged.to();
+      }
       int count = 0;
-      for (; hasRoom(count) && offset < bytes.length; count++) {
+      for (; hasRoom(count) && offset < bytes.length && !StagedBody.startsAt(bytes, offset); count++) {
         window[count].openBody(bytes, offset);
         offset = window[count].guardsAt;
         rehearse(window[count]);
       }
       prefetcher.run();
       for (int i = 0; i < count; i++) {
-        if (change(window[i], null) instanceof Failure failure) {
-          throw new BrokenInvariant("this node's data refuses " + next + ": " + failure.message());
-        }
+        requireAccepted(change(window[i], null), next);
       }
     }
     Head after = new Head(revision, clockMillis, digest);
@@ -156,6 +173,12 @@ public final class Writer {
       throw new BrokenInvariant(next + " led to " + after + " here, not to " + next.head());
     }
     publish(after);
+  }
+
+  private static void requireAccepted(Outcome outcome, Block block) {
+    if (outcome instanceof Failure failure) {
+      throw new BrokenInvariant("this node's data refuses " + block + ": " + failure.message());
+    }
   }
 
   private boolean hasRoom(int commitsInWindow) {
@@ -193,6 +216,14 @@ public final class Writer {
   }
 
   private Outcome decide(EncodedCommit commit) {
+    Outcome outcome = checkAndRecord(commit);
+    if (commit.stage != null && outcome instanceof Failure failure && !failure.code().isTransient()) {
+      stages.drop(commit.stage.name());
+    }
+    return outcome;
+  }
+
+  private Outcome checkAndRecord(EncodedCommit commit) {
     if (clockMillis > commit.deadlineMillis) {
       return new Failure(
           ErrorCode.EXPIRED,
@@ -213,11 +244,32 @@ public final class Writer {
 
   /** Applies plain changes, and adds them to the block. */
   private Outcome record(EncodedCommit commit) {
+    if (commit.stage != null) {
+      return recordPart(commit, commit.stage);
+    }
     Outcome outcome = change(commit, limit);
     if (outcome instanceof Committed) {
       block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
     }
     return outcome;
+  }
+
+  /** A part takes a revision that changes nothing, and the last one brings the changes of all. */
+  private Outcome recordPart(EncodedCommit part, Stage stage) {
+    Failure failure = stages.hold(part, stage, retries.ageMillis());
+    if (failure != null || !stage.isLast()) {
+      return failure != null ? failure : record(emptyCommit);
+    }
+    StagedBody staged = StagedBody.append(stages.drop(stage.name()), block);
+    Outcome outcome = change(staged, limit);
+    block.length = outcome instanceof Committed ? staged.to() : staged.from();
+    return outcome;
+  }
+
+  private Outcome change(StagedBody staged, @Nullable Limit within) {
+    store.history.trimWithinBlock();
+    Failure failure = staged.apply(editor, revision, within);
+    return failure != null ? failure : addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
   }
 
   private Outcome change(EncodedCommit commit, @Nullable Limit within) {
@@ -227,12 +279,15 @@ public final class Writer {
     if (failure != null) {
       return failure;
     }
-    long body = Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt);
-    digest = Hashes.combine(Hashes.combine(digest + clockMillis, body), editor.effect());
-    store.history.addRevision(clockMillis);
     if (commit.isClustersOwn()) {
       ownEmptyCommits.incrementAndGet();
     }
+    return addRevision(Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt));
+  }
+
+  private Committed addRevision(long bodyHash) {
+    digest = Hashes.combine(Hashes.combine(digest + clockMillis, bodyHash), editor.effect());
+    store.history.addRevision(clockMillis);
     return new Committed(++revision, clockMillis);
   }
 

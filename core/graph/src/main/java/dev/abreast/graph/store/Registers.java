@@ -31,7 +31,10 @@ public final class Registers {
     QUERY_INDEXES,
 
     /** The named queries and writes. */
-    DEFINITIONS
+    DEFINITIONS,
+
+    /** The parts of staged commits that wait for their last. It is set only for a checkpoint. */
+    STAGES
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

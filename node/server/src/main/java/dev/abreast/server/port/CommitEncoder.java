@@ -9,6 +9,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
@@ -78,6 +79,9 @@ public final class CommitEncoder {
     if (call == null || grant.role() != Role.CONSOLE) {
       grant.require(Role.WRITE);
     }
+    if (call != null && rest.stage() != null) {
+      throw new AbreastException(ErrorCode.BAD_REQUEST, "a named write can't be staged");
+    }
     ownGuards = rest.guards();
     usesNames = call != null;
     try {
@@ -109,7 +113,7 @@ public final class CommitEncoder {
       codec.expandedBy(definitions, call == null ? null : identity(call));
     }
     return codec.finish(
-        new Commit(guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis()));
+        new Commit(guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis(), rest.stage()));
   }
 
   /** A write's own guards come after the caller's, so that an error's index fits the request. */

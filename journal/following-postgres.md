@@ -1,0 +1,40 @@
+# Following PostgreSQL
+
+## The problem
+
+Most teams have their data in PostgreSQL, and won't move their writes. A copy that lags is acceptable, but one that shows half a transaction breaks the
+promise that a console's panels agree. A prototype that split a transaction of 50,000 rows over several commits showed 24 states that never were.
+
+## Reading the changes
+
+| Option | Why not, or why |
+| --- | --- |
+| Debezium, embedded | 72 jars and 39 MB, and row events that we would have to group into transactions again. Not run. |
+| pgjdbc with `pgoutput` | Chosen. One jar, and transactions come whole and in commit order. We write the decoder and the first copy. |
+
+The driver's `readPending` asks the socket what is available, which says little under TLS, so a thread blocks in `read` instead.
+
+## From rows to changes
+
+Applying row events one by one is wrong in two ways. A foreign key holds only at the end of a statement or transaction, so an edge may come before its
+end. And a delete removes a vertex's edges, so a parent that is deleted and inserted again under a deferred key would lose its children. A batch therefore
+keeps the last state of each row, and writes all vertices before any edge. That also merges updates of a hot row. The cost is that a transaction is held in memory.
+
+An update doesn't say what a foreign key was before, so each one unlinks and links again. A `TRUNCATE`, and a large value of a row whose key changes, are
+read back from the graph, once all earlier commits are acknowledged. The bookmark's guard refuses the commit if the graph moved meanwhile.
+
+Retry keys alone would not give exactly once: they last a minute, and a new process cuts its batches elsewhere. The bookmark does, with no file to lose.
+
+An idle slot could be confirmed up to the server's keepalives. But then a slot ahead of the bookmark would be normal, and a graph restored from a backup
+would silently skip transactions. The follower instead commits a logical message for each 16 MiB of other log, which moves both.
+
+## Staged commits
+
+| Option | Why not, or why |
+| --- | --- |
+| Apply the parts at once, and hide their revisions from consoles | Other writers' guards would see half a transaction, and every console would stand still until the end. Not built. |
+| Merge the parts into one ordinary commit | Replicas would need no change, but each voter would decode and encode every change again, with several more copies on the heap. Not built. |
+| Hold the encoded bodies, and apply them in one step | Chosen. A block holds them behind a mark, so a replica keeps no stage. |
+
+A part takes an empty revision, so its answer, its retries and its order are those of any commit. Parts wait on the heap and the whole block travels as one
+message, which is why a stage ends at 128 MiB. A larger first copy needs `--in-steps`, which shows partial states and so is never the default.
