@@ -38,12 +38,22 @@ spec:
   replicas: 3
   # Voters wait for each other at their first start.
   podManagementPolicy: Parallel
+  # With Parallel, a rollout would stop a voter while another is down, and so stop commits. To
+  # upgrade, apply the change, and delete one voter's pod at a time, once all others are ready.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: abreast, role: voter}
   template:
     metadata:
       labels: {app: abreast, role: voter}
     spec:
+      # Each voter needs a machine of its own, or losing one machine could lose the majority.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: abreast, role: voter}
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
@@ -93,6 +103,12 @@ spec:
     metadata:
       labels: {app: abreast, role: replica}
     spec:
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: abreast, role: replica}
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
