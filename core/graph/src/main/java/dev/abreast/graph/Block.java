@@ -16,7 +16,10 @@ public final class Block {
   private static final int PREVIOUS_DIGEST_AT = 32;
   private static final int DIGEST_AT = 40;
 
-  /** After the header come the changes of each revision, as {@link CommitCodec} wrote them. A staged commit has a body for each part. */
+  /**
+   * After the header come the changes of each revision, as {@link CommitCodec} wrote them. A staged
+   * commit has a body for each part.
+   */
   public static final int HEADER_BYTES = 48;
 
   private final byte[] bytes;

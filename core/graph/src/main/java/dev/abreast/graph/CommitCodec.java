@@ -4,7 +4,6 @@ import static dev.abreast.model.ErrorCode.BAD_REQUEST;
 import static dev.abreast.model.ErrorCode.TOO_LARGE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.model.Stage;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.AbreastException;
@@ -22,6 +21,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.Rows;
+import dev.abreast.model.Stage;
 import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;

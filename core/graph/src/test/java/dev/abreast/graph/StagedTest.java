@@ -127,7 +127,8 @@ class StagedTest {
       assertThat(apply(part("s", i, put(truck(i), "log", TEN_MIB)))).isInstanceOf(Committed.class);
     }
     assertThat(refusal(Commit.of(put(truck(7))))).isEqualTo(ErrorCode.GRAPH_FULL);
-    assertThat(refusal(part("t", 0, put(truck(8), "log", TEN_MIB)))).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(refusal(part("t", 0, put(truck(8), "log", TEN_MIB))))
+        .isEqualTo(ErrorCode.OVERLOADED);
     assertThat(refusal(last("s", 3))).isEqualTo(ErrorCode.GRAPH_FULL);
     assertThat(graph.stats().sizeBytes()).isZero();
 

@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param stage null unless this is a part of a staged commit
  */
 public record Commit(
-    List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis, @Nullable Stage stage) {
+    List<Guard> guards,
+    List<Change> changes,
+    @Nullable RetryKey retryKey,
+    long deadlineMillis,
+    @Nullable Stage stage) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  public Commit(List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis) {
+  public Commit(
+      List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis) {
     this(guards, changes, retryKey, deadlineMillis, null);
   }
 

@@ -1,6 +1,5 @@
 package dev.abreast.protocol;
 
-import dev.abreast.model.Stage;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -10,6 +9,7 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,9 @@ final class RequestReader {
       "commit, query, subscribe, sync, modify, unsubscribe, changes, explain and auth";
   private static final Map<String, List<String>> FIELDS =
       Map.of(
-          "commit", List.of("do", "name", "params", "if", "writer", "seq", "follows", "deadline", "stage"),
+          "commit",
+              List.of(
+                  "do", "name", "params", "if", "writer", "seq", "follows", "deadline", "stage"),
           "query", List.of("members", "min", "at", "wait_ms"),
           "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),

@@ -167,7 +167,8 @@ class FollowTest extends WithDatabase {
         shell.folder.resolve("m.json"),
         """
         {"tables": {"public.depots": {"label": "D"},
-                    "public.trucks": {"label": "T", "edges": {"depot_id": "AT"}}}}""");
+                    "public.trucks": {"label": "T", "edges": {"depot_id": "AT"}}}}\
+        """);
     follower = follow("--recopy", "--in-steps", "--mapping=m.json").awaitOutput("Following");
     awaitRows(follower, "MATCH (a)-[e]->(b) RETURN labels(a), type(e), b.id", "[[[T], AT, a]]");
     database.execute("ALTER TABLE trucks DROP CONSTRAINT trucks_depot_id_fkey");

@@ -99,14 +99,13 @@ record Catalog(Map<String, Catalog.Relation> tables) {
     }
     for (var found : Postgres.query(connection, COLUMNS, Catalog::column)) {
       Relation table = tables.get(found.getKey());
- if (table != null) {
+      if (table != null) {
         table.columns().put(found.getValue().name(), found.getValue());
       }
     }
     for (var found : Postgres.query(connection, FOREIGN_KEYS, Catalog::foreignKey)) {
       Relation table = tables.get(found.getKey());
- if (table != null
-          && !table.foreignKeys().contains(found.getValue())) {
+      if (table != null && !table.foreignKeys().contains(found.getValue())) {
         table.foreignKeys().add(found.getValue());
       }
     }

@@ -120,7 +120,7 @@ final class Decoder {
     for (int i = 0; i < count; i++) {
       long oid = oid(in);
       Layout layout = layouts.get(oid);
- if (layout != null) {
+      if (layout != null) {
         emptied.computeIfAbsent(layout.table(), _ -> new HashSet<>()).add(oid);
       }
     }

@@ -90,16 +90,16 @@ final class DefaultMapping {
   private String edgeType(ForeignKey key) {
     String stem = key.name().replaceFirst("(?i:_?\\bid|_id)$|(?<=[a-z])I[dD]$", "");
     if (key.columns().size() > 1 || stem.isEmpty()) {
- stem = target(key).bareName();
+      stem = target(key).bareName();
     }
     return stem.toUpperCase(Locale.ROOT);
   }
 
   private Relation target(ForeignKey key) {
- return Objects.requireNonNull(usable.get(key.table()));
-}
+    return Objects.requireNonNull(usable.get(key.table()));
+  }
 
- private Map<String, String> properties(Relation table, List<String> leftOut) {
+  private Map<String, String> properties(Relation table, List<String> leftOut) {
     Map<String, String> properties = new LinkedHashMap<>();
     Set<String> taken = new HashSet<>(table.columns().keySet());
     for (Column column : table.columns().values()) {

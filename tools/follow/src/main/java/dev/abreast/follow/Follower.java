@@ -142,7 +142,7 @@ public final class Follower {
         SlotStream stream = new SlotStream(replication, slot.name, lsn)) {
       // The slot is ours now. PostgreSQL would skip what it no longer has without a word.
       Long confirmed = slot.confirmedLsn();
- if (confirmed != null && confirmed > lsn) {
+      if (confirmed != null && confirmed > lsn) {
         throw CannotFollow.withoutNewCopy(
             "the slot is past the graph, which has been restored or shares the name " + slot.name);
       }
@@ -150,7 +150,8 @@ public final class Follower {
         throw CannotFollow.withoutNewCopy(
             "the graph is past the database, which has been restored");
       }
-      notes.accept("Following from " + LogSequenceNumber.valueOf(lsn).asString() + ". The graph is ready.");
+      notes.accept(
+          "Following from " + LogSequenceNumber.valueOf(lsn).asString() + ". The graph is ready.");
       lastTrouble = "";
       Sender sender = new Sender(client, slot.name, lsn, false);
       new Relay(slot, stream, new Decoder(schema, slot, notes), sender, graph).run();

@@ -148,8 +148,9 @@ final class Slot {
             name)) {
       String column = fact.get(2);
       Table table = schema == null ? null : schema.tables.get(fact.get(1));
- if (schema == null || column.isEmpty() || (table != null
-              && table.columns.stream().map(Column::name).anyMatch(column::equals))) {
+      if (schema == null
+          || column.isEmpty()
+          || (table != null && table.columns.stream().map(Column::name).anyMatch(column::equals))) {
         String subject = fact.get(0) + " " + fact.get(1) + (column.isEmpty() ? "" : "." + column);
         facts.add(subject.strip() + "\t" + fact.get(3));
       }

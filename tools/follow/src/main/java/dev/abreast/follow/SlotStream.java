@@ -64,7 +64,9 @@ final class SlotStream implements AutoCloseable {
   @Nullable ByteBuffer next(long waitMillis) throws SQLException, InterruptedException {
     ByteBuffer message = messages.poll(waitMillis, TimeUnit.MILLISECONDS);
     SQLException failed = failure;
- if (message != null) { room.release(weight(message)); } else if (failed != null) {
+    if (message != null) {
+      room.release(weight(message));
+    } else if (failed != null) {
       throw failed;
     }
     return message;

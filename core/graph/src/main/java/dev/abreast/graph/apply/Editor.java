@@ -7,7 +7,6 @@ import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.Snapshot.NONE;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
-import dev.abreast.model.Limits;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.layout.Edges;
@@ -24,6 +23,7 @@ import dev.abreast.graph.tree.TreeEditor;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of a commit, all or none. Voters and replicas run the same code. */

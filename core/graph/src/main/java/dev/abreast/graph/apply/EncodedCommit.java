@@ -2,7 +2,6 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.model.Stage;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Snapshot;
@@ -14,6 +13,7 @@ import dev.abreast.graph.memory.Hashes;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Commit;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Stage;
 import dev.abreast.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,8 @@ final class EncodedCommit {
     in.wrap(commit).seek(awaitsLevel ? 0 : CommitCodec.start(commit));
     int version = in.readByte();
     BrokenInvariant.check(
-        version == CommitCodec.VERSION || version == CommitCodec.STAGED_VERSION, "the log holds a commit of another version");
+        version == CommitCodec.VERSION || version == CommitCodec.STAGED_VERSION,
+        "the log holds a commit of another version");
     int flags = in.readByte();
     deadlineMillis = (flags & CommitCodec.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
     hasRetryKey = (flags & CommitCodec.HAS_RETRY_KEY) != 0;

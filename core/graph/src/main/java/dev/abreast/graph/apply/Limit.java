@@ -29,7 +29,10 @@ public final class Limit {
     return bytes;
   }
 
-  /** What counts against the limit: the data, the writer names and staged parts. Other threads see it late. */
+  /**
+   * What counts against the limit: the data, the writer names and staged parts. Other threads see
+   * it late.
+   */
   public long usedBytes() {
     return store.size.keptBytes() + names.bytes() + stagedBytes;
   }

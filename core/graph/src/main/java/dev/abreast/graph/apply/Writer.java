@@ -1,7 +1,5 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.model.Commit;
-import dev.abreast.model.Stage;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -13,10 +11,12 @@ import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
 import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -158,7 +158,9 @@ public final class Writer {
         offset = staged.to();
       }
       int count = 0;
-      for (; hasRoom(count) && offset < bytes.length && !StagedBody.startsAt(bytes, offset); count++) {
+      for (;
+          hasRoom(count) && offset < bytes.length && !StagedBody.startsAt(bytes, offset);
+          count++) {
         window[count].openBody(bytes, offset);
         offset = window[count].guardsAt;
         rehearse(window[count]);
@@ -217,7 +219,9 @@ public final class Writer {
 
   private Outcome decide(EncodedCommit commit) {
     Outcome outcome = checkAndRecord(commit);
-    if (commit.stage != null && outcome instanceof Failure failure && !failure.code().isTransient()) {
+    if (commit.stage != null
+        && outcome instanceof Failure failure
+        && !failure.code().isTransient()) {
       stages.drop(commit.stage.name());
     }
     return outcome;
@@ -269,7 +273,9 @@ public final class Writer {
   private Outcome change(StagedBody staged, @Nullable Limit within) {
     store.history.trimWithinBlock();
     Failure failure = staged.apply(editor, revision, within);
-    return failure != null ? failure : addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
+    return failure != null
+        ? failure
+        : addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
   }
 
   private Outcome change(EncodedCommit commit, @Nullable Limit within) {

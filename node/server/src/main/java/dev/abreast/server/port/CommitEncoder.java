@@ -113,7 +113,8 @@ public final class CommitEncoder {
       codec.expandedBy(definitions, call == null ? null : identity(call));
     }
     return codec.finish(
-        new Commit(guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis(), rest.stage()));
+        new Commit(
+            guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis(), rest.stage()));
   }
 
   /** A write's own guards come after the caller's, so that an error's index fits the request. */
