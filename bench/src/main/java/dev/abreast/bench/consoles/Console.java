@@ -22,7 +22,8 @@ final class Console implements Link.Owner {
 
   private final int number;
   private final Group group;
-  private final Link link;
+  private final Naming.Login login;
+private final Link link;
   private final Auditor auditor;
   private final Consumer<Sample> samples;
   private final GroupState state;
@@ -36,9 +37,10 @@ final class Console implements Link.Owner {
   private boolean auditNext;
 
   Console(
-      int number, int place, Group group, Lane lane, Auditor auditor, Consumer<Sample> samples) {
+      int number, int place, Group group, Naming.Login login, Lane lane, Auditor auditor, Consumer<Sample> samples) {
     this.number = number;
     this.group = group;
+ this.login = login;
     this.auditor = auditor;
     this.samples = samples;
     state = new GroupState(group.members().keySet());
@@ -101,11 +103,10 @@ final class Console implements Link.Owner {
     if (subscribedNanos == 0) {
       subscribedNanos = Clock.nanos();
     }
-    link.send(
-        RequestJson.encode(
-            new Request.Subscribe(
-                GROUP_ID,
-                group.members(),
+    if (login.token() != null) {
+      link.write(RequestJson.encode(new Request.Auth(Protocol.NO_ID, login.token())));
+    }
+    link.send(RequestJson.encode(new Request.Subscribe(GROUP_ID, login.members(),
                 Protocol.NONE,
                 state.revision(),
                 state.fingerprint(),

@@ -27,7 +27,8 @@ public final class ConsoleHost {
   private final Share share;
   private final HostOptions options;
   private final List<Group> groups = new ArrayList<>();
-  private final List<Crew> crews = new ArrayList<>();
+  private final List<Naming.Login> logins = new ArrayList<>();
+ private final List<Crew> crews = new ArrayList<>();
   private final int consolesInFile;
 
   public ConsoleHost(Target target, WorkloadFolder folder, Share share, HostOptions options)
@@ -40,10 +41,22 @@ public final class ConsoleHost {
       for (byte[] line; (line = lines.next()) != null; console++) {
         if (share.holds(console)) {
           groups.add(TaggedLine.parseGroup(line, lines));
+ logins.add(new Naming.Login(null, groups.getLast().members()));
         }
       }
     }
     consolesInFile = console;
+  }
+
+  /** Has each console use names and a token of its own. The checks still read by text. */
+  public void useNames(Naming naming) {
+    for (int i = 0; i < groups.size(); i++) {
+      logins.set(i, naming.login(numberOf(i), groups.get(i).members()));
+    }
+  }
+
+  private int numberOf(int place) {
+    return place * share.of() + share.number() - 1;
   }
 
   /** Returns when the run has ended. */
@@ -71,9 +84,9 @@ public final class ConsoleHost {
       crews.add(new Crew(dialer, share.number() * count + i, uplink::send));
     }
     for (int i = 0; i < groups.size(); i++) {
-      int console = i * share.of() + share.number() - 1;
+      
       boolean late = i >= groups.size() - options.late();
-      crews.get(i % count).add(console, i + share.number() - 1, groups.get(i), late);
+      crews.get(i % count).add(numberOf(i), i + share.number() - 1, groups.get(i), logins.get(i), late);
     }
   }
 

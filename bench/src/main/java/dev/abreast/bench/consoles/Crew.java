@@ -70,8 +70,8 @@ final class Crew {
    *
    * @param place picks the console's first node
    */
-  void add(int number, int place, Group group, boolean isLate) {
-    Console console = new Console(number, place, group, lane, auditor, samples::add);
+  void add(int number, int place, Group group, Naming.Login login, boolean isLate) {
+    Console console = new Console(number, place, group, login, lane, auditor, samples::add);
     consoles.add(console);
     (isLate ? late : unstarted).add(console);
   }

@@ -1,5 +1,6 @@
 package dev.abreast.acceptance;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -103,8 +104,7 @@ class InstalledTest extends InShell {
             "node",
             JS.resolve("browser/shows.js"),
             "http://localhost:" + pagePort,
-            "101: Harbour",
-            "102: Old Town")
+            "101: Harbour", "102: Old Town", "press from 8 to 12", "103: 8,12", "press from 11 to 14", "Already taken")
         .result();
   }
 
@@ -130,11 +130,16 @@ class InstalledTest extends InShell {
   private void follow(Document page) throws Exception {
     page.saveFiles(shell.folder);
     String printed = "";
+ String exports = "";
     int checked = 0;
     for (Document.Example example : page.examples()) {
       switch ((example.language() + " " + example.mark()).strip()) {
         case "sh background" -> run(example.text()).awaitOutput("ready");
-        case "sh" -> printed = run(example.text()).result();
+        case "sh" -> {
+          printed = run(exports + example.text()).result();
+          // Each example has a shell of its own, where a reader has one for all.
+          exports += example.text().lines().filter(line -> line.startsWith("export ")).map(line -> line + "\n").collect(Collectors.joining());
+        }
         case "text" -> {
           assertThat(printed).containsSubsequence(example.text().lines().toList());
           checked++;

@@ -33,8 +33,9 @@ final class BenchConsolesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    new ConsoleHost(options.target(), options.folder(), Share.parse(share), options.host())
-        .run(BenchOptions.address(coordinator));
+    var host = new ConsoleHost(options.target(), options.folder(), Share.parse(share), options.host());
+ options.defineNames(host);
+ host.run(BenchOptions.address(coordinator));
     return Exit.OK;
   }
 }

@@ -1,5 +1,13 @@
 package dev.abreast.cli;
 
+import java.time.InstantSource;
+import java.time.Duration;
+import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.server.access.Role;
+import dev.abreast.server.access.Secret;
+import dev.abreast.server.access.Tokens;
+import dev.abreast.bench.consoles.Naming;
+import dev.abreast.bench.consoles.ConsoleHost;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -51,6 +59,9 @@ final class BenchOptions {
       description = "Pushes a second to compare with reads, at most (default: 30).")
   private double checks = 30;
 
+  @Option(names = "--by-name", paramLabel = "SECRET_FILE", description = "Define the queries, and give each console a token of its own, with its parameters as claims. It needs an admin token.")
+  private @Nullable Path secretFile;
+
   static int defaultThreads() {
     return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   }
@@ -91,6 +102,16 @@ final class BenchOptions {
     return new WorkloadFolder(workload);
   }
 
+  /** With {@code --by-name}, readies the consoles and the cluster for it. */
+  void defineNames(ConsoleHost host) throws IOException, InterruptedException {
+    if (secretFile != null) {
+      Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
+      var naming = new Naming((subject, claims) -> tokens.mint(Role.CONSOLE, subject, Duration.ofDays(1), claims));
+      host.useNames(naming);
+      var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(naming.definitions()));
+    }
+  }
+
   HostOptions host() {
     return new HostOptions(threads, connecting, late, checks);
   }
@@ -110,7 +131,10 @@ final class BenchOptions {
             "--connecting=" + Math.ceilDiv(connecting, shares),
             "--late=" + Math.ceilDiv(late, shares),
             "--checks=" + checks / shares);
-    if (target.trusted() != null) {
+    if (secretFile != null) {
+ process.command().add("--by-name=" + secretFile);
+ }
+ if (target.trusted() != null) {
       process.command().add("--ca-cert=" + target.trusted());
     }
     if (target.token() != null) {

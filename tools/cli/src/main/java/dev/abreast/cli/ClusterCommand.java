@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 final class ClusterCommand implements Callable<Integer> {
   private static final Layout DEFAULT = new Layout(3, 0, 7400);
   private static final Set<String> FILE_OPTIONS =
-      Set.of("--secret-file", "--tls-cert", "--tls-key");
+      Set.of("--secret-file", "--tls-cert", "--tls-key", "--jwks");
 
   @Option(
       names = "--dir",
@@ -108,7 +108,7 @@ final class ClusterCommand implements Callable<Integer> {
       words.addAll(FILE_OPTIONS.contains(parts[0]) ? List.of(parts) : List.of(option));
     }
     for (int i = 1; i < words.size(); i++) {
-      if (FILE_OPTIONS.contains(words.get(i - 1))) {
+      if (FILE_OPTIONS.contains(words.get(i - 1)) && !words.get(i).contains("://")) {
         words.set(i, Path.of(words.get(i)).toAbsolutePath().toString());
       }
     }

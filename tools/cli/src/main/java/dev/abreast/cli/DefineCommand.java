@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
       "  abreast define --json > names.json"
     })
 final class DefineCommand implements Callable<Integer> {
-  private static final String PATH = "/v1/definitions";
+  static final String PATH = "/v1/definitions";
 
   @Parameters(
       arity = "0..1",

@@ -1,5 +1,7 @@
 package dev.abreast.server.port;
 
+import dev.abreast.live.budget.Account;
+import org.jspecify.annotations.Nullable;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -20,14 +22,19 @@ import java.util.SequencedSet;
 final class Seats {
   private static final long RETRY_MILLIS = 1000;
 
+  private static final class Share {
+    final Account account = new Account();
+    int connections;
+  }
+
   private final int capacity;
   private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
   private final int subjectCapacity;
 
-  /** The subject of each console's connection, and how many connections each has. */
+  /** The subject of each console's connection, and what those of one subject share. */
   private final Map<Channel, String> subjects = new HashMap<>();
 
-  private final Map<String, Integer> counts = new HashMap<>();
+  private final Map<String, Share> shares = new HashMap<>();
   private int open;
 
   Seats(int capacity, int subjectCapacity) {
@@ -51,14 +58,19 @@ final class Seats {
   }
 
   /**
-   * Takes a connection's newest token.
+   * Takes a connection's newest token, and gives the account of its subject if it is a console's.
+   * Other roles often share one token among many screens, so each connection has its own.
    *
    * @throws AbreastException {@code overloaded} if it is a console's, whose subject has no room
    */
-  synchronized void admit(Channel channel, Grant grant) {
-    leaveSubject(channel);
-    if (grant.role() == Role.CONSOLE && channel.isOpen()) {
-      if (counts.getOrDefault(grant.subject(), 0) >= subjectCapacity) {
+  synchronized @Nullable Account admit(Channel channel, Grant grant) {
+    boolean isConsole = grant.role() == Role.CONSOLE && channel.isOpen();
+    Share share = isConsole ? shares.computeIfAbsent(grant.subject(), _ -> new Share()) : null;
+    if (share == null || !grant.subject().equals(subjects.get(channel))) {
+      leaveSubject(channel);
+    }
+    if (share != null && !subjects.containsKey(channel)) {
+      if (share.connections >= subjectCapacity) {
         String problem =
             "this token's subject has its limit of %d connections to this node; give each user a sub of their own"
                 .formatted(subjectCapacity);
@@ -66,15 +78,16 @@ final class Seats {
             new Failure(ErrorCode.OVERLOADED, problem).retryAfter(RETRY_MILLIS));
       }
       subjects.put(channel, grant.subject());
-      counts.merge(grant.subject(), 1, Integer::sum);
-    }
-    strangers.remove(channel);
+      share.connections++;
+}
+strangers.remove(channel);
+return share == null ? null : share.account;
   }
 
   private void leaveSubject(Channel channel) {
     String subject = subjects.remove(channel);
     if (subject != null) {
-      counts.computeIfPresent(subject, (_, count) -> count == 1 ? null : count - 1);
+      shares.computeIfPresent(subject, (_, share) -> --share.connections == 0 ? null : share);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.abreast.server.port;
 
+import dev.abreast.live.budget.Account;
+import java.util.Objects;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.Console;
 import dev.abreast.live.Outlet;
@@ -45,9 +47,10 @@ final class Session {
     /**
      * The client has a new grant: it may send long requests, and its timer must see the expiry.
      *
+     * @return the account that it shares with its subject's other connections, if it does
      * @throws AbreastException if its subject has no room for another connection
      */
-    void trust(Grant grant);
+    @Nullable Account trust(Grant grant);
 
     void close(WebSocketCloseStatus status);
   }
@@ -177,7 +180,7 @@ final class Session {
   void accept(Grant accepted) {
     try {
       accepted.require(Role.CONSOLE);
-      socket.trust(accepted);
+      console.account = Objects.requireNonNullElse(socket.trust(accepted), console.account);
     } catch (AbreastException e) {
       fail(
           e.failure(),

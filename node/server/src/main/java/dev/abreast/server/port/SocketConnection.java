@@ -1,5 +1,7 @@
 package dev.abreast.server.port;
 
+import dev.abreast.live.budget.Account;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.graph.CommitCodec;
@@ -239,10 +241,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   @Override
-  public void trust(Grant grant) {
-    backend.traffic().seats.admit(channel, grant);
+  public @Nullable Account trust(Grant grant) {
+ Account shared = backend.traffic().seats.admit(channel, grant);
     intake.onLongRequest(null);
     thread.silences().visitSoon(timerSlot);
+ return shared;
   }
 
   @Override

@@ -1,0 +1,154 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Definitions, claims, data and members all change while the engine's threads run in random order. */
+class NamesTest {
+  @Test
+  void everyPushIsByTheDefinitionOfItsRevisionAndTheNewestClaims() {
+    for (int seed = 0; seed < 60; seed++) {
+      try (Graph graph = new Graph()) {
+        new Run(new Random(seed), graph).play();
+      }
+    }
+  }
+
+  /** The query gives its definition's mark, the console's claim and a counter in the graph. */
+  private static final class Run implements Outlet {
+    private final Random random;
+    private final Graph graph;
+    private final Threads threads;
+    private final FakeCluster cluster;
+    private final LiveEngine engine;
+    private final Console console;
+    private final TreeMap<Long, Long> marks = new TreeMap<>();
+    private final TreeMap<Long, Long> counters = new TreeMap<>();
+    private final Map<String, MemberResult> shown = new HashMap<>();
+    private final List<Long> versions = new ArrayList<>();
+    private long claim;
+    private long revision;
+    private long modifies;
+    private boolean writable = true;
+
+    Run(Random random, Graph graph) {
+      this.random = random;
+      this.graph = graph;
+      threads = new Threads(random);
+      cluster = new FakeCluster(graph::revision);
+      var host = new Host(threads.pool(1), threads.pool(3), 3, threads.pool(2), 2, () -> 0, () -> TestNode.START_MILLIS);
+      engine = new LiveEngine(graph, TestNode.OPTIONS, host, cluster);
+      console = engine.lane(threads.pool(1)).open(this);
+    }
+
+    void play() {
+      count();
+      define();
+      renew();
+      console.handle(new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
+      for (int step = 0; step < 150; step++) {
+        switch (random.nextInt(8)) {
+          case 0 -> define();
+          case 1 -> renew();
+          case 2 -> {
+            modifies++;
+            console.handle(new Request.Modify(1, Map.of("b", Member.named("q")), List.of()));
+          }
+          case 3 -> setWritable(random.nextInt(4) > 0);
+          case 4 -> engine.onTimer();
+          default -> count();
+        }
+        threads.run(random.nextInt(25));
+      }
+      setWritable(true);
+      engine.onTimer();
+      threads.runUntilIdle();
+      while (cluster.commitsAsked.getAndSet(0) > 0) {
+        apply(CommitCodec.ownEmptyCommit());
+        threads.runUntilIdle();
+      }
+      check(graph.revision());
+      assertThat(versions).hasSize((int) modifies).isSorted().doesNotHaveDuplicates();
+    }
+
+    private void define() {
+      long mark = random.nextInt(3);
+      var query = new Member("MATCH (c:Counter) RETURN " + mark + ", $auth.tenant, c.n");
+      marks.put(graph.revision() + 1, mark);
+      apply(CommitCodec.defining(Map.of("q", new Definition.Query(query, true)), false));
+    }
+
+    private void count() {
+      long n = graph.revision() + 1;
+      counters.put(n, n);
+      apply(CommitCodec.encode(Commit.of(new Change.Put(new VertexId("Counter", 1), new Update(Map.of("n", n), Map.of(), false, false)))));
+    }
+
+    private void apply(byte[] commit) {
+      graph.apply(TestNode.START_MILLIS, List.of(commit));
+      engine.onRevision();
+    }
+
+    private void renew() {
+      claim = random.nextInt(3);
+      console.setCaller(new Caller(Map.of("tenant", claim), true));
+    }
+
+    private void setWritable(boolean now) {
+      writable = now;
+      console.onWritable();
+    }
+
+    private void check(long at) {
+      List<Object> row = List.of(marks.floorEntry(at).getValue(), claim, counters.floorEntry(at).getValue());
+      assertThat(shown).hasSize(2).allSatisfy((_, member) -> assertThat(((Rows) member).rows()).containsExactly(row));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return writable;
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+      Response response = ResponseJson.decode(bytes, offset, length);
+      assertThat(response).isNotInstanceOf(Response.Refused.class);
+      if (response instanceof Response.Push push) {
+        switch (push) {
+          case Response.Snapshot snapshot -> shown.putAll(snapshot.members());
+          case Response.Delta delta -> delta.members().forEach((name, to) -> shown.put(name, to.applyTo(shown.get(name))));
+        }
+        assertThat(push.revision()).isGreaterThan(revision);
+        revision = push.revision();
+        if (push.version() != Protocol.NONE) {
+          versions.add(push.version());
+        }
+        check(revision);
+      }
+    }
+
+    @Override
+    public void flush() {}
+  }
+}
