@@ -23,7 +23,7 @@ final class Console implements Link.Owner {
   private final int number;
   private final Group group;
   private final Naming.Login login;
-private final Link link;
+  private final Link link;
   private final Auditor auditor;
   private final Consumer<Sample> samples;
   private final GroupState state;
@@ -37,10 +37,16 @@ private final Link link;
   private boolean auditNext;
 
   Console(
-      int number, int place, Group group, Naming.Login login, Lane lane, Auditor auditor, Consumer<Sample> samples) {
+      int number,
+      int place,
+      Group group,
+      Naming.Login login,
+      Lane lane,
+      Auditor auditor,
+      Consumer<Sample> samples) {
     this.number = number;
     this.group = group;
- this.login = login;
+    this.login = login;
     this.auditor = auditor;
     this.samples = samples;
     state = new GroupState(group.members().keySet());
@@ -106,7 +112,11 @@ private final Link link;
     if (login.token() != null) {
       link.write(RequestJson.encode(new Request.Auth(Protocol.NO_ID, login.token())));
     }
-    link.send(RequestJson.encode(new Request.Subscribe(GROUP_ID, login.members(),
+    link.send(
+        RequestJson.encode(
+            new Request.Subscribe(
+                GROUP_ID,
+                login.members(),
                 Protocol.NONE,
                 state.revision(),
                 state.fingerprint(),

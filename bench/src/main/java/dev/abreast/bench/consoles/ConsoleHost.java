@@ -28,7 +28,7 @@ public final class ConsoleHost {
   private final HostOptions options;
   private final List<Group> groups = new ArrayList<>();
   private final List<Naming.Login> logins = new ArrayList<>();
- private final List<Crew> crews = new ArrayList<>();
+  private final List<Crew> crews = new ArrayList<>();
   private final int consolesInFile;
 
   public ConsoleHost(Target target, WorkloadFolder folder, Share share, HostOptions options)
@@ -41,7 +41,7 @@ public final class ConsoleHost {
       for (byte[] line; (line = lines.next()) != null; console++) {
         if (share.holds(console)) {
           groups.add(TaggedLine.parseGroup(line, lines));
- logins.add(new Naming.Login(null, groups.getLast().members()));
+          logins.add(new Naming.Login(null, groups.getLast().members()));
         }
       }
     }
@@ -84,9 +84,11 @@ public final class ConsoleHost {
       crews.add(new Crew(dialer, share.number() * count + i, uplink::send));
     }
     for (int i = 0; i < groups.size(); i++) {
-      
+
       boolean late = i >= groups.size() - options.late();
-      crews.get(i % count).add(numberOf(i), i + share.number() - 1, groups.get(i), logins.get(i), late);
+      crews
+          .get(i % count)
+          .add(numberOf(i), i + share.number() - 1, groups.get(i), logins.get(i), late);
     }
   }
 

@@ -51,8 +51,12 @@ public final class Naming {
     for (var parameter : member.params().entrySet()) {
       String claim = CLAIM_PREFIX + parameter.getKey();
       Object value = parameter.getValue();
-      if ((value instanceof Long || value instanceof String) && value.equals(claims.computeIfAbsent(claim, _ -> value))) {
-        text = text.replaceAll(Pattern.quote("$" + parameter.getKey()) + "\\b", Matcher.quoteReplacement("$auth." + claim));
+      if ((value instanceof Long || value instanceof String)
+          && value.equals(claims.computeIfAbsent(claim, _ -> value))) {
+        text =
+            text.replaceAll(
+                Pattern.quote("$" + parameter.getKey()) + "\\b",
+                Matcher.quoteReplacement("$auth." + claim));
       } else {
         rest.put(parameter.getKey(), value);
       }

@@ -24,7 +24,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Definitions, claims, data and members all change while the engine's threads run in random order. */
+/**
+ * Definitions, claims, data and members all change while the engine's threads run in random order.
+ */
 class NamesTest {
   @Test
   void everyPushIsByTheDefinitionOfItsRevisionAndTheNewestClaims() {
@@ -57,7 +59,15 @@ class NamesTest {
       this.graph = graph;
       threads = new Threads(random);
       cluster = new FakeCluster(graph::revision);
-      var host = new Host(threads.pool(1), threads.pool(3), 3, threads.pool(2), 2, () -> 0, () -> TestNode.START_MILLIS);
+      var host =
+          new Host(
+              threads.pool(1),
+              threads.pool(3),
+              3,
+              threads.pool(2),
+              2,
+              () -> 0,
+              () -> TestNode.START_MILLIS);
       engine = new LiveEngine(graph, TestNode.OPTIONS, host, cluster);
       console = engine.lane(threads.pool(1)).open(this);
     }
@@ -66,7 +76,8 @@ class NamesTest {
       count();
       define();
       renew();
-      console.handle(new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
+      console.handle(
+          new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
       for (int step = 0; step < 150; step++) {
         switch (random.nextInt(8)) {
           case 0 -> define();
@@ -102,7 +113,12 @@ class NamesTest {
     private void count() {
       long n = graph.revision() + 1;
       counters.put(n, n);
-      apply(CommitCodec.encode(Commit.of(new Change.Put(new VertexId("Counter", 1), new Update(Map.of("n", n), Map.of(), false, false)))));
+      apply(
+          CommitCodec.encode(
+              Commit.of(
+                  new Change.Put(
+                      new VertexId("Counter", 1),
+                      new Update(Map.of("n", n), Map.of(), false, false)))));
     }
 
     private void apply(byte[] commit) {
@@ -121,8 +137,11 @@ class NamesTest {
     }
 
     private void check(long at) {
-      List<Object> row = List.of(marks.floorEntry(at).getValue(), claim, counters.floorEntry(at).getValue());
-      assertThat(shown).hasSize(2).allSatisfy((_, member) -> assertThat(((Rows) member).rows()).containsExactly(row));
+      List<Object> row =
+          List.of(marks.floorEntry(at).getValue(), claim, counters.floorEntry(at).getValue());
+      assertThat(shown)
+          .hasSize(2)
+          .allSatisfy((_, member) -> assertThat(((Rows) member).rows()).containsExactly(row));
     }
 
     @Override
@@ -137,7 +156,8 @@ class NamesTest {
       if (response instanceof Response.Push push) {
         switch (push) {
           case Response.Snapshot snapshot -> shown.putAll(snapshot.members());
-          case Response.Delta delta -> delta.members().forEach((name, to) -> shown.put(name, to.applyTo(shown.get(name))));
+          case Response.Delta delta ->
+              delta.members().forEach((name, to) -> shown.put(name, to.applyTo(shown.get(name))));
         }
         assertThat(push.revision()).isGreaterThan(revision);
         revision = push.revision();

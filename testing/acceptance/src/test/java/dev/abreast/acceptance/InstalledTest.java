@@ -1,11 +1,11 @@
 package dev.abreast.acceptance;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,7 +104,12 @@ class InstalledTest extends InShell {
             "node",
             JS.resolve("browser/shows.js"),
             "http://localhost:" + pagePort,
-            "101: Harbour", "102: Old Town", "press from 8 to 12", "103: 8,12", "press from 11 to 14", "Already taken")
+            "101: Harbour",
+            "102: Old Town",
+            "press from 8 to 12",
+            "103: 8,12",
+            "press from 11 to 14",
+            "Already taken")
         .result();
   }
 
@@ -130,7 +135,7 @@ class InstalledTest extends InShell {
   private void follow(Document page) throws Exception {
     page.saveFiles(shell.folder);
     String printed = "";
- String exports = "";
+    String exports = "";
     int checked = 0;
     for (Document.Example example : page.examples()) {
       switch ((example.language() + " " + example.mark()).strip()) {
@@ -138,7 +143,13 @@ class InstalledTest extends InShell {
         case "sh" -> {
           printed = run(exports + example.text()).result();
           // Each example has a shell of its own, where a reader has one for all.
-          exports += example.text().lines().filter(line -> line.startsWith("export ")).map(line -> line + "\n").collect(Collectors.joining());
+          exports +=
+              example
+                  .text()
+                  .lines()
+                  .filter(line -> line.startsWith("export "))
+                  .map(line -> line + "\n")
+                  .collect(Collectors.joining());
         }
         case "text" -> {
           assertThat(printed).containsSubsequence(example.text().lines().toList());

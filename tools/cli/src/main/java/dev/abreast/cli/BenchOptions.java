@@ -1,24 +1,24 @@
 package dev.abreast.cli;
 
-import java.time.InstantSource;
-import java.time.Duration;
+import static java.util.stream.Collectors.joining;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.abreast.bench.consoles.ConsoleHost;
+import dev.abreast.bench.consoles.HostOptions;
+import dev.abreast.bench.consoles.Naming;
+import dev.abreast.bench.net.Target;
+import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.access.Secret;
 import dev.abreast.server.access.Tokens;
-import dev.abreast.bench.consoles.Naming;
-import dev.abreast.bench.consoles.ConsoleHost;
-import static java.util.stream.Collectors.joining;
-
-import com.sun.management.UnixOperatingSystemMXBean;
-import dev.abreast.bench.consoles.HostOptions;
-import dev.abreast.bench.net.Target;
-import dev.abreast.bench.workload.WorkloadFolder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,11 @@ final class BenchOptions {
       description = "Pushes a second to compare with reads, at most (default: 30).")
   private double checks = 30;
 
-  @Option(names = "--by-name", paramLabel = "SECRET_FILE", description = "Define the queries, and give each console a token of its own, with its parameters as claims. It needs an admin token.")
+  @Option(
+      names = "--by-name",
+      paramLabel = "SECRET_FILE",
+      description =
+          "Define the queries, and give each console a token of its own, with its parameters as claims. It needs an admin token.")
   private @Nullable Path secretFile;
 
   static int defaultThreads() {
@@ -106,7 +110,9 @@ final class BenchOptions {
   void defineNames(ConsoleHost host) throws IOException, InterruptedException {
     if (secretFile != null) {
       Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
-      var naming = new Naming((subject, claims) -> tokens.mint(Role.CONSOLE, subject, Duration.ofDays(1), claims));
+      var naming =
+          new Naming(
+              (subject, claims) -> tokens.mint(Role.CONSOLE, subject, Duration.ofDays(1), claims));
       host.useNames(naming);
       var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(naming.definitions()));
     }
@@ -132,9 +138,9 @@ final class BenchOptions {
             "--late=" + Math.ceilDiv(late, shares),
             "--checks=" + checks / shares);
     if (secretFile != null) {
- process.command().add("--by-name=" + secretFile);
- }
- if (target.trusted() != null) {
+      process.command().add("--by-name=" + secretFile);
+    }
+    if (target.trusted() != null) {
       process.command().add("--ca-cert=" + target.trusted());
     }
     if (target.token() != null) {

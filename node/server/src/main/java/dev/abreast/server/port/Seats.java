@@ -1,7 +1,6 @@
 package dev.abreast.server.port;
 
 import dev.abreast.live.budget.Account;
-import org.jspecify.annotations.Nullable;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a node's open connections. One that has not yet been admitted is a stranger: it does not
@@ -79,9 +79,9 @@ final class Seats {
       }
       subjects.put(channel, grant.subject());
       share.connections++;
-}
-strangers.remove(channel);
-return share == null ? null : share.account;
+    }
+    strangers.remove(channel);
+    return share == null ? null : share.account;
   }
 
   private void leaveSubject(Channel channel) {

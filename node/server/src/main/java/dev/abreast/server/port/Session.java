@@ -1,10 +1,9 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.budget.Account;
-import java.util.Objects;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.Console;
 import dev.abreast.live.Outlet;
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -19,6 +18,7 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,9 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.budget.Account;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -41,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Session.Socket {
@@ -242,10 +242,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public @Nullable Account trust(Grant grant) {
- Account shared = backend.traffic().seats.admit(channel, grant);
+    Account shared = backend.traffic().seats.admit(channel, grant);
     intake.onLongRequest(null);
     thread.silences().visitSoon(timerSlot);
- return shared;
+    return shared;
   }
 
   @Override

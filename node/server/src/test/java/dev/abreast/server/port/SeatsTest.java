@@ -19,9 +19,13 @@ class SeatsTest {
   void aConsolesConnectionsShareOneAccountAndOneLimit() {
     Channel first = connect();
     Account ann = seats.admit(first, grant(Role.CONSOLE, "ann"));
-    assertThat(seats.admit(first, grant(Role.CONSOLE, "ann"))).as("after a renewal").isNotNull().isSameAs(ann);
+    assertThat(seats.admit(first, grant(Role.CONSOLE, "ann")))
+        .as("after a renewal")
+        .isNotNull()
+        .isSameAs(ann);
     assertThat(seats.admit(connect(), grant(Role.CONSOLE, "ann"))).isSameAs(ann);
-    assertThatThrownBy(() -> seats.admit(connect(), grant(Role.CONSOLE, "ann"))).hasMessageContaining("limit of 2");
+    assertThatThrownBy(() -> seats.admit(connect(), grant(Role.CONSOLE, "ann")))
+        .hasMessageContaining("limit of 2");
     assertThat(seats.admit(connect(), grant(Role.READ, "ann"))).isNull();
 
     assertThat(seats.admit(first, grant(Role.CONSOLE, "bob"))).isNotNull().isNotSameAs(ann);
