@@ -8,11 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import java.io.IOException;
 import java.util.List;
+import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +85,44 @@ class LimitTest {
     assertThat(graph.stats().writers()).isEqualTo(2);
     restart();
     assertThat(graph.stats().writers()).isEqualTo(2);
+  }
+
+  @Test
+  void aGraphThatTakesMoreMemoryThanItsSizeGetsLessRoom() {
+    long capacity = 100 << 20;
+    var options = new GraphOptions(0, 0, capacity);
+    graph = new Graph(options);
+    Map<String, Object> flags = new HashMap<>();
+    IntStream.range(0, 1500).forEach(i -> flags.put("p" + i, true));
+    Outcome outcome;
+    int id = 0;
+    do {
+      if (id % 100 == 0) {
+        setLimit(options.roomBytes(graph.stats()));
+      }
+      Commit commit = Commit.of(new Change.Put(truck(id++), Update.setting(flags)));
+      outcome = graph.apply(now, commit);
+    } while (outcome instanceof Committed);
+    assertFull(outcome);
+    assertThat(graph.stats().sizeBytes()).isLessThan(capacity);
+    assertThat(graph.stats().memoryBytes()).isBetween(capacity * 3 / 2, capacity * 2);
+    graph.close();
+  }
+
+  @Test
+  void theRowsThatCommitsReturnCannotFillTheRetryTable() throws IOException {
+    var returning = new Member("RETURN $text", Map.of("text", "x".repeat(15_000)));
+    Commit commit = Commit.of(new Change.Cypher(returning));
+    long seq = 0;
+    for (; graph.stats().memoryBytes() < 80 << 20 && seq < 6000; now += 5) {
+      apply(by("w", ++seq, commit));
+    }
+    assertThat(graph.stats().memoryBytes()).isBetween(64L << 20, 79L << 20);
+    restart();
+    assertThat(((Failure) apply(by("w", ++seq, commit))).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(apply(by("w", ++seq, Commit.of()))).isInstanceOf(Committed.class);
+    pass(70);
+    assertThat(apply(by("w", ++seq, commit))).isInstanceOf(Committed.class);
   }
 
   /** Returns how many documents fitted. */

@@ -46,6 +46,14 @@ public final class RetryTable {
   /** About 100 million outcomes. The index can tell apart positions in twice this. */
   private static final long MAX_BYTES = 1L << 32;
 
+  /**
+   * What outcomes hold past this many bytes each, such as the rows that commits returned, may take
+   * an eighth of the graph's limit, or else {@link #LEAST_LONG_BYTES}.
+   */
+  private static final int SHORT_BYTES = 128;
+
+  private static final long LEAST_LONG_BYTES = 64 << 20;
+
   private static final int PLACE_MASK = (1 << 30) - 1;
 
   // An outcome is five longs: the key's hash and the writer; the seq; the commit's hash, over the
@@ -96,6 +104,7 @@ public final class RetryTable {
   private long leaderTimeMillis;
   private long tail;
   private long size;
+  private long longBytes;
 
   /** The writer of the commit that was last looked up. */
   private int currentWriter;
@@ -185,7 +194,7 @@ public final class RetryTable {
           "seq %d is too old to look up: this writer's outcomes up to seq %d have been forgotten"
               .formatted(commit.seq, forgotten));
     }
-    if (outcomes.head() - tail > MAX_BYTES) {
+    if (outcomes.head() - tail > MAX_BYTES || (commit.hasQueries && longBytes > Math.max(LEAST_LONG_BYTES, limit.bytes() / 8))) {
       return new Failure(ErrorCode.OVERLOADED, "the table of recent outcomes is full")
           .retryAfter(MAX_AGEING_MILLIS);
     }
@@ -254,6 +263,7 @@ public final class RetryTable {
   private void addToIndex(long position) {
     index.add(hashAt(position), place(position));
     size++;
+    longBytes += longBytesAt(position);
   }
 
   private Outcome recall(long position, EncodedCommit commit) {
@@ -281,8 +291,13 @@ public final class RetryTable {
   private void forgetOldest() {
     names.forget(writerOf(tail), outcomes.get(tail + SEQ_AT));
     index.remove(hashAt(tail), place(tail));
+    longBytes -= longBytesAt(tail);
     tail = after(tail);
     size--;
+  }
+
+  private int longBytesAt(long position) {
+    return Math.max(0, messageLength(position) - SHORT_BYTES);
   }
 
   private int writerOf(long position) {

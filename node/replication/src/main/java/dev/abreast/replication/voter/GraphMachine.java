@@ -55,7 +55,7 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public Abilities abilities() {
-    return new Abilities(FeatureLevel.NEWEST.number(), options.capacityBytes());
+    return new Abilities(FeatureLevel.NEWEST.number(), options.roomBytes(graph().stats()));
   }
 
   /** The newest revision that the listener has heard of. Any thread may ask. */
