@@ -93,3 +93,16 @@ one for the late sweep. One overload run ended when its machine ran out of memor
 
 Overload is counted at the writers. A node stops reading a connection that has 8,192 commits open, so the excess waits
 there, and the suite's writers then skip turns. Voters with a core each took 57,000 of 150,000, which is only 2.6 times.
+
+## Measuring a leak
+
+Resident memory can't show a leak for a long time, because a JVM keeps the heap that it once used: nodes that held 90 MiB of live
+data stood at 800 MiB. So the suite counts the objects that survive a full collection, and adds buffers and the graph. One node's samples,
+20 s apart, went 27, 33, 55, 65, 71, 71, 80, 80, 82, 91 MiB while history and the retry table filled, and then stayed between 80 and 96.
+A limit on the total rise would have had to allow for that warm-up, so the check wants a rise in each of four minutes instead.
+
+## The audit on two cores
+
+Most of its time was spent waiting for 64 MiB of log, three times. Commits that a guard refuses fill the log without a revision, so they
+now bring on checkpoints without adding to the record. Running the nodes without the optimizing compiler saved almost no CPU time, and made
+the runaway query outlast its minute, so that was dropped.

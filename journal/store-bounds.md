@@ -91,6 +91,13 @@ The first guess was that any mass delete doubles memory. Values of 100 KB delete
 Counting the allocator's rounding in the graph's size would have mended the first row too, but it would have tied a replicated number to
 one layout for good. So long values now share slabs of a few pages, which waste at most a fifth.
 
+Other shapes still take more memory than their size. Measured as the rise in `graph_bytes` over that in `graph_size_bytes`: 1,000 small
+integers on each vertex 3.4, edges of 100 types at random 2.0, strings of 64 bytes 1.4, doubles 1.1 and bare vertices 0.75. Indexes
+count for nothing. A better formula would have missed the next shape, so each voter instead scales the room that it reports by what
+its graph really takes, and the leader logs that as before. Under a cap of 1,400 MiB, the first shape then got `graph_full` at a size
+of 182 MiB, where the limit had been 416, with 628 MiB in use. Returned rows took 115 MiB of the retry table in 10 s, and may now
+take an eighth of the limit.
+
 ## Limits
 
 - Edges of the 128th type still take a record. A handle has no bit to spare, and stored edges would have to be found both ways.

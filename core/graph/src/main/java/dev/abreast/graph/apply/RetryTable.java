@@ -194,7 +194,8 @@ public final class RetryTable {
           "seq %d is too old to look up: this writer's outcomes up to seq %d have been forgotten"
               .formatted(commit.seq, forgotten));
     }
-    if (outcomes.head() - tail > MAX_BYTES || (commit.hasQueries && longBytes > Math.max(LEAST_LONG_BYTES, limit.bytes() / 8))) {
+    if (outcomes.head() - tail > MAX_BYTES
+        || (commit.hasQueries && longBytes > Math.max(LEAST_LONG_BYTES, limit.bytes() / 8))) {
       return new Failure(ErrorCode.OVERLOADED, "the table of recent outcomes is full")
           .retryAfter(MAX_AGEING_MILLIS);
     }
