@@ -45,10 +45,29 @@ final class SharingTest {
       Screen screen = watch(node, 0);
       screen.read();
 
-      node.commit("{'unlink':[['Driver',0],'DRIVES',['Truck',1]]}", drives(0, 2), load(500, 0, 2));
+      node.commit(leaves(0, 1), drives(0, 2), load(500, 0, 2));
 
       assertThat(screen.read()).hasSize(1);
       assertThat(screen.rows(1, "m")).containsExactly(List.of(1500L * 499 / 2));
+    }
+  }
+
+  @Test
+  void aDriverWhoBrieflyTakesATruckWhoseTotalIsBehindLetsGoOfIt() {
+    try (var node = twoTrucks()) {
+      node.commit(leaves(1, 1), drives(1, 2));
+      Screen screen = watch(node, 0);
+      watch(node, 1);
+      node.workers.paused = true;
+      node.commit(loads(1000, 2000, 2));
+
+      node.commit(leaves(0, 1), drives(0, 2));
+      node.commit(leaves(0, 2));
+      watch(node, 0);
+      node.workers.paused = false;
+      node.settle();
+
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(0L));
     }
   }
 
@@ -84,6 +103,10 @@ final class SharingTest {
 
   private static String drives(int driver, int truck) {
     return "{'link':[['Driver',%d],'DRIVES',['Truck',%d]]}".formatted(driver, truck);
+  }
+
+  private static String leaves(int driver, int truck) {
+    return "{'unlink':[['Driver',%d],'DRIVES',['Truck',%d]]}".formatted(driver, truck);
   }
 
   private static Screen watch(TestNode node, long driver) {

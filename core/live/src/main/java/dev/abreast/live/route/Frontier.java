@@ -2,6 +2,7 @@ package dev.abreast.live.route;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.model.BrokenInvariant;
 
 /** How far the coordinator has routed changes to views. Only it uses this. */
 public final class Frontier {
@@ -28,6 +29,9 @@ public final class Frontier {
 
   /** The graph at some revision from {@code least} to {@code most}. */
   public Snapshot pinBetween(long least, long most) {
+    if (least > most) {
+      throw new BrokenInvariant("no revision lies from %d to %d".formatted(least, most));
+    }
     if (least <= revision() && revision() <= most) {
       return newest;
     }

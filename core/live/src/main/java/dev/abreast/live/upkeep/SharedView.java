@@ -60,6 +60,12 @@ public final class SharedView {
   /** The last revision before {@link #advancedTo} at which the view was known. */
   public long knownBefore = -1;
 
+  /**
+   * Up to here, the inbox may name revisions inside a merged batch, since a scan of history merges
+   * nothing. The view is known to be true only at the ends of such a batch.
+   */
+  private long scannedThrough = -1;
+
   /** The time from which the version no longer holds, whatever the data does. */
   long thresholdMillis = Long.MAX_VALUE;
 
@@ -151,13 +157,16 @@ public final class SharedView {
     return holds ? version : null;
   }
 
-  /** Notes that the version is not known to hold after a revision. */
+  /**
+   * Notes that the version is not known to hold after a revision. A part that the view has just
+   * come to may be further behind than the view's own state, which stays where it is.
+   */
   void fallBehind(long revision) {
     if (isCurrent() && !parts.isEmpty()) {
       partResults = HashMap.newHashMap(parts.size());
       parts.forEach(part -> partResults.put(part.key, requireNonNull(part.version).result));
     }
-    knownThrough = Math.min(knownThrough, revision);
+    knownThrough = Math.min(knownThrough, Math.max(advancedTo, revision));
   }
 
   /** Whether these results of the parts hold at the node's revision. */
@@ -188,7 +197,11 @@ public final class SharedView {
     // A second advance in one batch must not hide the gap that the first one left.
     knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
     advancedTo = advance.to.revision();
-    if (state != ViewState.FOLLOWING || partsMoved || outcome == null) {
+    scannedThrough = Math.max(scannedThrough, advance.checkedThrough);
+    if (state != ViewState.FOLLOWING
+        || partsMoved
+        || outcome == null
+        || (inbox != null && inbox.oldestRevision() <= scannedThrough)) {
       knownThrough = advancedTo;
     } else {
       knownThrough = inbox == null ? CURRENT : inbox.oldestRevision() - 1;

@@ -1,0 +1,46 @@
+package dev.abreast.live;
+
+import static dev.abreast.live.Freight.load;
+import static dev.abreast.live.Freight.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Member;
+import dev.abreast.view.operator.Tuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A view that makes watches on another thread catches up with what was routed meanwhile. */
+final class NewWatchesTest {
+  /** Every advance goes to the workers, and any two revisions in a batch are merged. */
+  private static final LiveOptions OPTIONS =
+      TestNode.OPTIONS.withPacing(
+          new LiveOptions.Pacing(1, 0, 5_000, 16, 1 << 10, 128, 1, Tuning.DEFAULT));
+
+  @Test
+  void aValueThatWentAndCameBackInAMergedBatchIsNeverTakenForTheViewsOwn() {
+    try (var node = new TestNode(OPTIONS)) {
+      node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));
+      Screen screen = node.connect();
+      String query =
+          "MATCH (d:Driver {id: 0})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN d.name, l.kg";
+      screen.subscribe(1, Map.of("m", new Member(query)));
+      node.settle();
+      node.workers.paused = true;
+      node.commit("{'link':[['Driver',0],'DRIVES',['Truck',1]]}");
+
+      node.apply(driver("Bo"));
+      node.apply(load(1, 20, 1));
+      node.commit(driver("Ann"));
+      node.commit(driver("Cy"));
+      node.workers.paused = false;
+      node.settle();
+
+      assertThat(screen.rows(1, "m")).containsExactly(List.of("Cy", 20L));
+    }
+  }
+
+  private static String driver(String name) {
+    return "{'put':['Driver',0],'set':{'name':'%s'}}".formatted(name);
+  }
+}
