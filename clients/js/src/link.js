@@ -165,7 +165,8 @@ export class Link {
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;
         const loss = { name: this.nodeName, heardAt: connection.heardAt };
-        if (connection === this.#current) this.#move(reason, { loss });
+        // A late node makes every query wait, so no query is to blame for that.
+        if (connection === this.#current) this.#move(reason, this.#lookout.isLate ? {} : { loss });
         else if (connection === this.#spare) this.#spare = undefined;
       },
     });

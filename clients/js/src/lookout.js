@@ -41,6 +41,11 @@ export class Lookout {
     this.#follow = follow;
   }
 
+  /** Whether the node in use has said that it is late, and not yet that it has recovered. */
+  get isLate() {
+    return this.#lagMs >= LATE_MS;
+  }
+
   /** The client has left its node. */
   stop() {
     this.onLag(0);
@@ -66,7 +71,7 @@ export class Lookout {
 
   #review() {
     clearTimeout(this.#timer);
-    if (this.#lagMs < LATE_MS) return this.recall();
+    if (!this.isLate) return this.recall();
     const now = performance.now();
     if (this.#scout && now - this.#wellSince >= PROOF_MS) {
       // If the load that made the node lag moves with its clients, they must not go round.

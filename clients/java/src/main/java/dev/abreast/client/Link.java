@@ -379,7 +379,8 @@ final class Link {
   void onEnd(Connection connection, String reason) {
     if (connection == current) {
       Response.Hello hello = connection.hello;
-      Loss loss = hello == null ? null : new Loss(hello.node(), connection.heardAtMillis);
+      // A late node makes every query wait, so no query is to blame for that.
+      Loss loss = hello == null || scouting.isLate() ? null : new Loss(hello.node(), connection.heardAtMillis);
       move(reason, 0, null, loss, false);
     } else if (connection == spare) {
       dropSpare();

@@ -33,6 +33,10 @@ final class Scouting implements Lookout.Client {
     lookout.stop();
   }
 
+  boolean isLate() {
+    return lookout.isLate();
+  }
+
   void onLag(long millis) {
     lookout.onLag(millis);
   }

@@ -79,10 +79,15 @@ public final class Lookout {
     recall();
   }
 
+  /** Whether the node in use has said that it is late, and not yet that it has recovered. */
+  public boolean isLate() {
+    return lagMillis >= LATE_MILLIS;
+  }
+
   /** Looks at the node in use, and at the scout's. */
   public void review() {
     long now = client.monotonicMillis();
-    if (lagMillis < LATE_MILLIS) {
+    if (!isLate()) {
       recall();
       return;
     }
