@@ -380,7 +380,10 @@ final class Link {
     if (connection == current) {
       Response.Hello hello = connection.hello;
       // A late node makes every query wait, so no query is to blame for that.
-      Loss loss = hello == null || scouting.isLate() ? null : new Loss(hello.node(), connection.heardAtMillis);
+      Loss loss =
+          hello == null || scouting.isLate()
+              ? null
+              : new Loss(hello.node(), connection.heardAtMillis);
       move(reason, 0, null, loss, false);
     } else if (connection == spare) {
       dropSpare();
