@@ -27,6 +27,10 @@ the revisions between. The next push is a snapshot, which every client already a
 A map of all claims would differ for each token, by `sub` and `exp`. So the checker turns `$auth.carrier` into a parameter of its own. The
 plan and the view's key are then the same as for `$carrier`, and a renewal that changes no claim in use costs one comparison for each member.
 
+Freight ran with and without `abreast bench --by-name`, three times each in turn, on one node: 1M edges, 4,000 consoles and 5,000 commits/s. Every run had
+13,849 views. The node's CPU time for a whole run was 89, 96 and 96 s by text, and 91, 101 and 101 s by names and claims. The machine was overloaded by other
+work, so the latencies show nothing: the p99 of `fresh` ranged from 29 to 381 ms by text, and from 50 to 175 ms by name.
+
 ## Named writes
 
 The node that takes the call puts in the text and the claims, and notes the revision of the definitions that it used. The log refuses the commit, with an

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,7 @@ class InstalledTest extends InShell {
   void theTutorialLeadsToALivePage() throws Exception {
     installPackage();
     followToThePage("docs/tutorial.md");
+    expectOnPage("press from 8 to 12", "103: 8,12", "press from 11 to 14", "Already taken");
   }
 
   @Test
@@ -99,18 +101,13 @@ class InstalledTest extends InShell {
 
   private void followToThePage(String document) throws Exception {
     follow(Document.read(document, port, pagePort));
-    shell
-        .start(
-            "node",
-            JS.resolve("browser/shows.js"),
-            "http://localhost:" + pagePort,
-            "101: Harbour",
-            "102: Old Town",
-            "press from 8 to 12",
-            "103: 8,12",
-            "press from 11 to 14",
-            "Already taken")
-        .result();
+    expectOnPage("101: Harbour", "102: Old Town");
+  }
+
+  private void expectOnPage(String... steps) throws Exception {
+    Stream<Object> command =
+        Stream.of("node", JS.resolve("browser/shows.js"), "http://localhost:" + pagePort);
+    shell.start(Stream.concat(command, Stream.of(steps)).toArray()).result();
   }
 
   @Test
