@@ -44,6 +44,7 @@ class RolesTest extends WithTenants {
       wa   commit 'name':'wipe','if':[{'none':{'name':'mine'}}]
       wa   commit 'if':[{'some':{'name':'mine'}}]
       wa   commit 'do':[]
+      wa   commit 'stage':{'name':'s','part':0,'last':true},'do':[]
       wa   commit 'do':[{'put':['Load',2]}]
       wa   commit 'do':[{'cypher':'MATCH (l:Load) RETURN l'}]
       crwa subscribe 'members':{'m':{'name':'mine'}}
