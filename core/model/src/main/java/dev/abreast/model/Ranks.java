@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * different ranks need not be compared, and a range of values lies within the ranks of its ends.
  * Ranks are never stored.
  *
- * <p>Numbers take the upper half of a long. Each kind of temporal value, and then strings, has a
- * <em>band</em> of 2^60 ranks in the lower half. There a date counts days, and the others
- * microseconds, which tells them apart for 18,000 years either side of 1970.
+ * <p>Numbers take the upper half of a long, and at most four neighbouring floats or integers share
+ * a rank. Each kind of temporal value, and then strings, has a <em>band</em> of 2^60 ranks in the
+ * lower half. There a date counts days, and the others microseconds, which tells them apart for
+ * 18,000 years either side of 1970.
  */
 @SuppressWarnings({
   "JavaLocalDateTimeGetNano",
@@ -30,12 +31,21 @@ public final class Ranks {
   private static final long MICROS = 1_000_000;
   private static final long MOST_SECONDS = BAND / 2 / MICROS - 2;
 
+  private static final long ZERO = 1L << 62;
+  private static final int DROPPED_BITS = 2;
+
+  /** From here up to 2^63, floats are too sparse for the integers, which get ranks of their own. */
+  private static final long LARGE = 1L << 53;
+
+  private static final long FIRST_LARGE = Double.doubleToLongBits((double) LARGE) >>> DROPPED_BITS;
+  private static final long LARGE_RANKS = 1L << 61;
+
   private Ranks() {}
 
   /** Maps, vertices, edges, lists, paths and points all have the least rank. */
   public static long of(@Nullable Object value) {
     if (value instanceof Long integer) {
-      return ofNumber(integer.doubleValue());
+      return ofInteger(integer);
     }
     if (value instanceof Number number) {
       return ofNumber(number.doubleValue());
@@ -52,16 +62,35 @@ public final class Ranks {
 
   /** About the number that has this rank, or NaN if none has. */
   public static double numberAt(long rank) {
-    long bits = rank << 1;
-    return rank < 0
-        ? Double.NaN
-        : Double.longBitsToDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
+    if (rank < 0) {
+      return Double.NaN;
+    }
+    long size = Math.abs(rank - ZERO);
+    boolean isLarge = size >= FIRST_LARGE && size <= ofLarge(Long.MAX_VALUE);
+    double magnitude =
+        isLarge
+            ? (double) (LARGE + ((size - FIRST_LARGE) << DROPPED_BITS))
+            : Double.longBitsToDouble(
+                (size < FIRST_LARGE ? size : size - LARGE_RANKS) << DROPPED_BITS);
+    return rank < ZERO ? -magnitude : magnitude;
+  }
+
+  public static long ofInteger(long integer) {
+    long size = integer == Long.MIN_VALUE ? Long.MAX_VALUE : Math.abs(integer);
+    return size < LARGE ? ofNumber((double) integer) : ZERO + Long.signum(integer) * ofLarge(size);
   }
 
   public static long ofNumber(double number) {
-    // Adding 0.0 turns -0.0 into 0.0. The shifts make the bits ascend, in the upper half of a long.
-    long bits = Double.doubleToLongBits(number + 0.0);
-    return (bits ^ ((bits >> 63) | Long.MIN_VALUE)) >>> 1;
+    double magnitude = Math.abs(number);
+    long size = Double.doubleToLongBits(magnitude) >>> DROPPED_BITS;
+    if (size >= FIRST_LARGE) {
+      size = magnitude <= 0x1p63 ? ofLarge((long) magnitude) : size + LARGE_RANKS;
+    }
+    return number < 0 ? ZERO - size : ZERO + size;
+  }
+
+  private static long ofLarge(long magnitude) {
+    return FIRST_LARGE + ((magnitude - LARGE) >>> DROPPED_BITS);
   }
 
   private static long ofOther(Object value) {

@@ -64,6 +64,7 @@ class RangesTest {
                 "WHERE t.url < '" + STEM + "4' RETURN t.url ORDER BY t.url DESC LIMIT 5",
                 "WHERE t.id > 'fleet-truck-00005000' RETURN t.id ORDER BY t.id LIMIT 20",
                 "RETURN t.id ORDER BY t.id DESC LIMIT 20",
+                "WHERE t.serial > 4611686018427390000 RETURN t.serial ORDER BY t.serial LIMIT 5",
                 "WHERE t.due > timestamp() AND t.due < timestamp() + 2000 RETURN t.id",
                 "WHERE t.due < timestamp() - 60000 RETURN count(*)",
                 "WHERE t.day >= date() AND t.day < date() + duration('P7D') RETURN t.id",
@@ -148,6 +149,7 @@ class RangesTest {
     Map<String, Object> values = new HashMap<>();
     values.put("seen", MICROS + random.nextInt(TRUCKS));
     values.put("due", MICROS / 1000 + random.nextInt(3_600_000));
+    values.put("serial", (1L << 62) + random.nextInt(TRUCKS));
     values.put("day", LocalDate.of(2010, 1, 1).plusDays(random.nextInt(TRUCKS)));
     values.put("url", STEM + "%d/truck-%010d".formatted(random.nextInt(9), random.nextInt(TRUCKS)));
     values.put("lat", number % 50 == 0 ? null : latitude);

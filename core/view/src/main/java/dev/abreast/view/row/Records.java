@@ -36,7 +36,7 @@ final class Records {
     int tag = data[at] & 0xFF;
     if (tag > Packer.INTEGER) {
       long integer = integer(data, at);
-      return isBoxed(data, record) ? integer : Ranks.ofNumber((double) integer);
+      return isBoxed(data, record) ? integer : Ranks.ofInteger(integer);
     }
     return tag == Packer.DOUBLE ? Ranks.ofNumber(real(data, at)) : Ranks.of(value(data, at));
   }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.Interval;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.TextRanks;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
@@ -95,6 +97,38 @@ class WatchIndexTest {
     }
     assertThat(router.probe.candidates / 500).isLessThan(boxes.size() / 20);
     assertThat(index.sieves.size()).isEqualTo(boxes.size());
+  }
+
+  @Test
+  void aStringReachesItsOwnPrefixesHoweverLongAStartTheyShare() {
+    var index = new WatchIndex();
+    var router = new Router(index.interest);
+    List<String> prefixes = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      String prefix = "https://fleet.example/order-" + i;
+      prefixes.add(prefix);
+      var interval =
+          new Interval(Ranks.of(prefix), TextRanks.lastWithPrefix(prefix), prefix, prefix);
+      var span = new Region.Span(AXES.getFirst(), interval, Region.Width.SOME_VALUES, 0);
+      int sieve =
+          index.sieves.hold(new Sieve(PASSES_ALL, new Object[] {i}, new Object[0], 0, span));
+      index.add(Keys.label(LABEL), -1, sieve, i + 1);
+    }
+    try (Graph graph = new Graph()) {
+      graph.apply(
+          0,
+          Commit.of(
+              new Change.Put(
+                  new VertexId("P", 1), Update.setting(Map.of("x", prefixes.get(4321) + "9")))));
+      Batch batch = Batch.of(0, graph.pinNewest(), false);
+      router.route(batch, 0, batch.size(), index);
+    }
+    Set<Integer> reached = new HashSet<>();
+    for (int i = 0; i < router.hits.size(); i += 2) {
+      reached.add(router.hits.getInt(i) - 1);
+    }
+    assertThat(reached).containsExactlyInAnyOrder(4, 43, 432, 4321);
+    assertThat(router.probe.candidates).isLessThan(100);
   }
 
   @Test
