@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,9 @@ final class Crowd {
 
   private final Map<Entry, Entry> entries = new Object2ObjectOpenHashMap<>(2);
   private final List<Grid> grids = new ArrayList<>(1);
+
+  /** Each grid's masks and the names that it needs, side by side, so that most are never read. */
+  private long[] gates = new long[2];
 
   /** Some views that wait for the same thing. */
   static final class Entry {
@@ -63,7 +67,11 @@ final class Crowd {
       entries.put(entry, entry);
       List<List<Region.Span>> boxes = boxes(entry);
       entry.hasOneBox = boxes.size() == 1;
-      boxes.forEach(box -> gridFor(box).add(box, sought));
+      for (List<Region.Span> box : boxes) {
+        int at = gridFor(box);
+        grids.get(at).add(box, entry);
+        setGate(at);
+      }
     }
     entry.views = ViewBag.add(entry.views, view);
   }
@@ -76,9 +84,11 @@ final class Crowd {
     if (ViewBag.size(entry.views) == 0) {
       entries.remove(entry);
       for (List<Region.Span> box : boxes(entry)) {
-        Grid grid = gridFor(box);
-        if (grid.remove(box, entry)) {
-          grids.remove(grid);
+        int at = gridFor(box);
+        if (grids.get(at).remove(box, entry)) {
+          grids.set(at, grids.getLast());
+          setGate(at);
+          grids.removeLast();
         }
       }
     }
@@ -87,8 +97,12 @@ final class Crowd {
 
   void collect(Probe probe) {
     List<Entry> reached = probe.reached;
+    boolean asksForNames = grids.size() > FEW_GRIDS;
     for (int i = 0; i < grids.size(); i++) {
-      grids.get(i).search(probe, grids.size() > FEW_GRIDS);
+      long names = asksForNames ? gates[2 * i + 1] : 0;
+      if ((gates[2 * i] & probe.mask) != 0 && (names == 0 || probe.event().mayHave(names))) {
+        grids.get(i).search(probe);
+      }
     }
     Set<Entry> seen = null;
     for (int i = 0; i < reached.size(); i++) {
@@ -106,14 +120,20 @@ final class Crowd {
     reached.clear();
   }
 
-  private Grid gridFor(List<Region.Span> box) {
-    for (Grid grid : grids) {
-      if (grid.files(box)) {
-        return grid;
+  private int gridFor(List<Region.Span> box) {
+    for (int at = 0; at < grids.size(); at++) {
+      if (grids.get(at).files(box)) {
+        return at;
       }
     }
     grids.add(new Grid(box));
-    return grids.getLast();
+    gates = LongArrays.grow(gates, 2 * grids.size());
+    return grids.size() - 1;
+  }
+
+  private void setGate(int at) {
+    gates[2 * at] = grids.get(at).masks;
+    gates[2 * at + 1] = grids.get(at).neededNames;
   }
 
   private static List<List<Region.Span>> boxes(Entry entry) {

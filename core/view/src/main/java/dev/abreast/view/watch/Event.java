@@ -74,8 +74,8 @@ public final class Event {
     return newest;
   }
 
-  /** Whether the vertex may have had a property on either side. It is cheap when asked often. */
-  boolean mayHave(Name property) {
+  /** Whether the vertex may have had the properties with these {@link #bits}. It is cheap when asked often. */
+ boolean mayHave(long wanted) {
     if (names == 0) {
       names = 1;
       for (Side side : new @Nullable Side[] {before, after}) {
@@ -84,10 +84,10 @@ public final class Event {
         }
       }
     }
-    return (bits(property) & ~names) == 0;
+    return (wanted & ~names) == 0;
   }
 
-  private static long bits(Name name) {
+  static long bits(Name name) {
     return (1L << name.hash()) | (1L << (name.hash() >> Byte.SIZE));
   }
 

@@ -27,10 +27,12 @@ final class Grid {
   private final @Nullable Measure first;
   private final @Nullable Measure second;
 
-  /** Whether all its boxes leave out a vertex that lacks the first measure's property. */
-  private boolean needsValue;
+  /** The properties without which a vertex is in none of its boxes, as {@link Event#bits}. */
+  long neededNames = -1;
 
-  private long masks;
+  /** The aspects that any of its boxes has waited for. */
+  long masks;
+
   private int size;
   private final Cell few = new Cell();
   private @Nullable Long2ObjectOpenHashMap<Cell> cells;
@@ -111,8 +113,7 @@ final class Grid {
   Grid(List<Region.Span> box) {
     first = measure(box, 0);
     second = measure(box, 1);
-    needsValue = first != null && first.load().kind() == Load.Kind.VERTEX_PROPERTY;
-  }
+    }
 
   boolean files(List<Region.Span> box) {
     return Objects.equals(first, measure(box, 0)) && Objects.equals(second, measure(box, 1));
@@ -121,7 +122,16 @@ final class Grid {
   void add(List<Region.Span> spans, Crowd.Entry entry) {
     long[] box = pack(spans, entry.mask);
     masks |= entry.mask;
-    needsValue = needsValue && spans.getFirst().needsValue();
+    long needed = 0;
+    for (Region.Span span : spans) {
+      Load load = span.measure().load();
+      if (span.needsValue() && load.kind() == Load.Kind.VERTEX_PROPERTY) {
+        needed |= Event.bits(requireNonNull(load.name())); }
+      if (span.measure().axis().hasOddValues()) {
+        break;
+      }
+    }
+    neededNames &= needed;
     size++;
     if (few.entries.size() < FEW || first == null) {
       few.add(box, entry);
@@ -152,18 +162,13 @@ final class Grid {
   }
 
   /** Adds the entries that an event may concern to those that the probe has reached. */
-  void search(Probe probe, boolean asksForNames) {
-    if ((masks & probe.mask) == 0) {
-      return;
-    }
+  void search(Probe probe) {
     if (first == null) {
       few.search(probe, new Point(0, 0, false), null, false);
       return;
     }
     Event event = probe.event();
-    if (asksForNames && needsValue && !event.mayHave(requireNonNull(first.load().name()))) {
-      return;
-    }
+    
     Point before = pointOf(event.before());
     Point after = pointOf(event.after());
     if (after != null) {
