@@ -32,8 +32,8 @@ final class PartKeys implements PartStep.Keys {
     int used = parameters.isEmpty() ? 0 : parameters.getLast() + 1;
     @Nullable Object[] shared = new Object[used + (sharing.vertex() == null ? 0 : 1)];
     parameters.forEach(index -> shared[index] = arguments[index]);
-    if (vertex != null) {
-      shared[used] = vertex.id();
+    sharing.widenLimit(arguments, shared);
+ if (vertex != null) { shared[used] = vertex.id();
     }
     Shape shape =
         shapes.computeIfAbsent(

@@ -111,7 +111,7 @@ final class CutVertices {
         spread(match);
         for (Node node : match.nodes()) {
           for (Hop hop : match.hops()) {
-            if (isWorthSharing(node.variable(), hop) && !searches(match)) {
+            if (isWorthSharing(node.variable(), hop, match) && !searches(match)) {
               cutWithin(index, match, node, hop);
             }
           }
@@ -121,7 +121,7 @@ final class CutVertices {
           when body.imports().size() == 1
               && body.clauses().getFirst() instanceof Clause.Match match -> {
         Variable vertex = body.imports().getFirst();
-        if (match.hops().stream().anyMatch(hop -> isWorthSharing(vertex, hop))) {
+        if (match.hops().stream().anyMatch(hop -> isWorthSharing(vertex, hop, match))) {
           add(clauses.subList(0, index), vertex, clauses.subList(index, clauses.size()));
         }
       }
@@ -169,12 +169,23 @@ final class CutVertices {
             || (right.equals(id) && left instanceof Expr.Parameter));
   }
 
-  private boolean isWorthSharing(Variable vertex, Hop hop) {
+  private boolean isWorthSharing(Variable vertex, Hop hop, Clause.Match match) {
     Reach reach = reached.get(vertex);
     int least = statistics.tuning.sharedEdges();
     return reach != null
         && (hop.left().equals(vertex) || hop.right().equals(vertex))
-        && (least == 0 || (reach.rows <= FEW_ROWS && degree(vertex, hop) >= least));
+        && (least == 0 || (reach.rows <= FEW_ROWS && fanOut(vertex, hop, match) >= least)); }
+
+  /** The paths that begin with a hop, and may take one more. */
+  private double fanOut(Variable vertex, Hop first, Clause.Match match) {
+    Variable far = farEnd(first, vertex);
+    double degree = degree(vertex, first);
+    double onward =
+        match.hops().stream()
+            .filter(hop -> !hop.equals(first) && (hop.left().equals(far) || hop.right().equals(far)))
+            .mapToDouble(hop -> degree(far, hop))
+            .reduce(1, Math::max);
+    return degree < POPULAR ? degree : degree * onward;
   }
 
   /** Cuts a pattern so that all that lies beyond one hop from a node is in the tail. */

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import java.util.BitSet;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Where each view comes to one vertex, as through a check of its user's permission, all the
  *       rest of the query is shared.
  *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up.
+ *   <li>A query that only ranks does so for each vertex, and each view merges those rankings.
  * </ul>
  */
 public final class KeyedSplit {
@@ -31,6 +33,9 @@ public final class KeyedSplit {
 
   /** A query with more parts than this is not looked at. */
   private static final int MOST_EXPRESSIONS = 512;
+
+  /** A ranking with more values in its conditions, or with a bound, is taken to be a user's own. */
+  private static final int FEW_PARAMETERS = 2;
 
   /** Slots for the variables that this makes up, which are apart from all others. */
   private static final int FIRST_SLOT = -(1 << 20);
@@ -59,6 +64,7 @@ public final class KeyedSplit {
       var split = new KeyedSplit(query, cut);
       Sharing sharing = cut.isCommon() && cut.rows() <= ONE_ROW ? split.ofAllTheRest() : null;
       sharing = sharing != null ? sharing : split.ofAggregation();
+ sharing = sharing != null || !cut.isCommon() ? sharing : split.ofRanking();
       if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
         return sharing;
       }
@@ -68,15 +74,16 @@ public final class KeyedSplit {
 
   /** Bounds on both sides, as of a map's viewport, are as a rule each view's own. */
   private static boolean hasWindow(Block part) {
-    List<Expr> bounded =
-        Syntax.within(part)
-            .flatMap(each ->
-                each instanceof Expr.Binary(var operator, var left, Expr.Parameter _)
-                        && Syntax.isOrder(operator)
+    List<Expr> bounded = bounded(Syntax.within(part));
+    return Set.copyOf(bounded).size() < bounded.size();
+  }
+
+  private static List<Expr> bounded(Stream<Expr> exprs) {
+    return exprs.flatMap(each ->
+                each instanceof Expr.Binary(var operator, var left, Expr.Parameter _) && Syntax.isOrder(operator)
                     ? Stream.of(left)
                     : Stream.of())
             .toList();
-    return Set.copyOf(bounded).size() < bounded.size();
   }
 
   private @Nullable Sharing ofAllTheRest() {
@@ -98,6 +105,26 @@ public final class KeyedSplit {
     }
     return new Sharing(
         head, cut.vertex(), Sharing.partOf(cut.tail(), List.copyOf(columns)), rest, Map.of(), true);
+  }
+
+  private @Nullable Sharing ofRanking() {
+    List<Clause> shared = new ArrayList<>(cut.tail());
+    if (!(shared.removeLast() instanceof Clause.Slice ranking) || ranking.limit() == null) {
+      return null;
+    }
+    var rest = new Block(List.of(), List.of(ranking), query.columns(), query.order());
+    Set<Variable> columns = Syntax.variables(Syntax.within(rest));
+    BitSet parameters = Syntax.parameters(Syntax.within(shared));
+    if (shared.stream().anyMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice)
+        || readsOwn(Syntax.within(shared))
+        || !Collections.disjoint(columns, own)
+        || parameters.get(ranking.limit().index())
+        || parameters.cardinality() > FEW_PARAMETERS
+        || !bounded(Syntax.within(shared)).isEmpty()) {
+      return null;
+    }
+    shared.add(new Clause.Slice(ranking.stage(), ranking.order(), null, ranking.limit()));
+    return new Sharing(cut.head(), cut.vertex(), Sharing.partOf(shared, List.copyOf(columns)), rest, Map.of(), false, ranking);
   }
 
   private static boolean reduces(Clause clause) {

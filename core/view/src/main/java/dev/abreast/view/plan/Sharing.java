@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param rest the view's own again, which starts from the joined rows
  * @param properties the part's columns that are properties of its other columns
  * @param takesOneRow whether this is right only while {@code before} gives at most one row
+ * @param ranking the ranking that merges those of the parts, if there is one
  */
 public record Sharing(
     List<Clause> before,
@@ -30,7 +32,22 @@ public record Sharing(
     Block part,
     Block rest,
     Map<Variable, Expr.Property> properties,
-    boolean takesOneRow) {
+    boolean takesOneRow,
+    Clause.@Nullable Slice ranking) {
+
+  public Sharing(List<Clause> before, @Nullable Variable vertex, Block part, Block rest, Map<Variable, Expr.Property> properties, boolean takesOneRow) {
+    this(before, vertex, part, rest, properties, takesOneRow, null);
+  }
+
+  /** Raises the part's limit by the rows that the view's own ranking skips. */
+  public void widenLimit(@Nullable Object[] arguments, @Nullable Object[] ofPart) {
+    if (ranking != null && ranking.skip() != null && ranking.limit() != null) {
+      long skip = (Long) requireNonNull(arguments[ranking.skip().index()]);
+      long limit = (Long) requireNonNull(arguments[ranking.limit().index()]);
+      ofPart[ranking.limit().index()] = skip + Math.min(limit, Long.MAX_VALUE - skip);
+    }
+  }
+
 
   /** The indexes of the arguments that the part reads, ascending. */
   public List<Integer> partParameters() {
