@@ -29,4 +29,13 @@ We expected memory to fall too. It didn't, because that workload's memory is in 
 The gain came from somewhere else: a property of the queue that every commit raises was carried on each row of a count, and the
 cut moves it behind the count. So a query is now cut for that reason alone, even where nothing is shared.
 
+Rankings were at first shared only where a view comes to one vertex with many edges. Generated workloads then showed tenants with
+a few boards of many items each, so the cut now looks two hops ahead. A view that comes to several vertices merges their rankings.
+
+| Member | First evaluations, private | Shared | For each commit, private | Shared |
+| --- | ---: | ---: | ---: | ---: |
+| a ranking behind a tenant's check, 4,000 views at 2M edges | 3.3 s | 0.4 s | 15 µs | 8 µs |
+| the support desk's overflow, 2,413 views | 2.7 s | 0.4 s | 2.7 µs | 1.0 µs |
+| its saved filters, 10,000 views that mostly differ | 17 s | 18 s | 37 µs | 31 µs |
+
 A part first sought its vertex by label and id, which also finds a vertex that has that label as its second. The random test found it.

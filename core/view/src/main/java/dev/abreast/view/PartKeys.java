@@ -33,7 +33,8 @@ final class PartKeys implements PartStep.Keys {
     @Nullable Object[] shared = new Object[used + (sharing.vertex() == null ? 0 : 1)];
     parameters.forEach(index -> shared[index] = arguments[index]);
     sharing.widenLimit(arguments, shared);
- if (vertex != null) { shared[used] = vertex.id();
+    if (vertex != null) {
+      shared[used] = vertex.id();
     }
     Shape shape =
         shapes.computeIfAbsent(

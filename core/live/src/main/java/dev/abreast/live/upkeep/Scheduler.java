@@ -46,6 +46,9 @@ final class Scheduler {
 
   private static final int MOST_SETBACKS = 3;
 
+  /** The slow lane is given enough first evaluations to last until the coordinator's next turn. */
+  private static final int CHUNKS_A_THREAD = 4;
+
   /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
   private static final int MOST_UNUSED_CHANGES = 16;
 
@@ -304,7 +307,8 @@ final class Scheduler {
 
   /** Gives the next views in line their turn, if the slow lane has room. */
   private boolean admit() {
-    if (line.isEmpty() || toSlowLane.chunksOut() > context.host.slowLaneThreads()) {
+    if (line.isEmpty()
+        || toSlowLane.chunksOut() > CHUNKS_A_THREAD * context.host.slowLaneThreads()) {
       return false;
     }
     for (int i = 0; i < pacing.chunkViews() && !line.isEmpty(); i++) {

@@ -174,7 +174,8 @@ final class CutVertices {
     int least = statistics.tuning.sharedEdges();
     return reach != null
         && (hop.left().equals(vertex) || hop.right().equals(vertex))
-        && (least == 0 || (reach.rows <= FEW_ROWS && fanOut(vertex, hop, match) >= least)); }
+        && (least == 0 || (reach.rows <= FEW_ROWS && fanOut(vertex, hop, match) >= least));
+  }
 
   /** The paths that begin with a hop, and may take one more. */
   private double fanOut(Variable vertex, Hop first, Clause.Match match) {
@@ -182,7 +183,8 @@ final class CutVertices {
     double degree = degree(vertex, first);
     double onward =
         match.hops().stream()
-            .filter(hop -> !hop.equals(first) && (hop.left().equals(far) || hop.right().equals(far)))
+            .filter(
+                hop -> !hop.equals(first) && (hop.left().equals(far) || hop.right().equals(far)))
             .mapToDouble(hop -> degree(far, hop))
             .reduce(1, Math::max);
     return degree < POPULAR ? degree : degree * onward;

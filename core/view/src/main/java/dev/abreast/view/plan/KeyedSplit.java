@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import java.util.BitSet;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -8,6 +7,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Entities;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +64,7 @@ public final class KeyedSplit {
       var split = new KeyedSplit(query, cut);
       Sharing sharing = cut.isCommon() && cut.rows() <= ONE_ROW ? split.ofAllTheRest() : null;
       sharing = sharing != null ? sharing : split.ofAggregation();
- sharing = sharing != null || !cut.isCommon() ? sharing : split.ofRanking();
+      sharing = sharing != null || !cut.isCommon() ? sharing : split.ofRanking();
       if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
         return sharing;
       }
@@ -79,11 +79,13 @@ public final class KeyedSplit {
   }
 
   private static List<Expr> bounded(Stream<Expr> exprs) {
-    return exprs.flatMap(each ->
-                each instanceof Expr.Binary(var operator, var left, Expr.Parameter _) && Syntax.isOrder(operator)
-                    ? Stream.of(left)
-                    : Stream.of())
-            .toList();
+    return exprs
+        .flatMap(each ->
+            each instanceof Expr.Binary(var operator, var left, Expr.Parameter _)
+                    && Syntax.isOrder(operator)
+                ? Stream.of(left)
+                : Stream.of())
+        .toList();
   }
 
   private @Nullable Sharing ofAllTheRest() {
@@ -115,7 +117,8 @@ public final class KeyedSplit {
     var rest = new Block(List.of(), List.of(ranking), query.columns(), query.order());
     Set<Variable> columns = Syntax.variables(Syntax.within(rest));
     BitSet parameters = Syntax.parameters(Syntax.within(shared));
-    if (shared.stream().anyMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice)
+    if (shared.stream()
+            .anyMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice)
         || readsOwn(Syntax.within(shared))
         || !Collections.disjoint(columns, own)
         || parameters.get(ranking.limit().index())
@@ -124,7 +127,14 @@ public final class KeyedSplit {
       return null;
     }
     shared.add(new Clause.Slice(ranking.stage(), ranking.order(), null, ranking.limit()));
-    return new Sharing(cut.head(), cut.vertex(), Sharing.partOf(shared, List.copyOf(columns)), rest, Map.of(), false, ranking);
+    return new Sharing(
+        cut.head(),
+        cut.vertex(),
+        Sharing.partOf(shared, List.copyOf(columns)),
+        rest,
+        Map.of(),
+        false,
+        ranking);
   }
 
   private static boolean reduces(Clause clause) {

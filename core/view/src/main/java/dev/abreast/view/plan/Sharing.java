@@ -1,6 +1,7 @@
 package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -35,7 +36,13 @@ public record Sharing(
     boolean takesOneRow,
     Clause.@Nullable Slice ranking) {
 
-  public Sharing(List<Clause> before, @Nullable Variable vertex, Block part, Block rest, Map<Variable, Expr.Property> properties, boolean takesOneRow) {
+  public Sharing(
+      List<Clause> before,
+      @Nullable Variable vertex,
+      Block part,
+      Block rest,
+      Map<Variable, Expr.Property> properties,
+      boolean takesOneRow) {
     this(before, vertex, part, rest, properties, takesOneRow, null);
   }
 
@@ -47,7 +54,6 @@ public record Sharing(
       ofPart[ranking.limit().index()] = skip + Math.min(limit, Long.MAX_VALUE - skip);
     }
   }
-
 
   /** The indexes of the arguments that the part reads, ascending. */
   public List<Integer> partParameters() {

@@ -3,9 +3,9 @@ package dev.abreast.view.watch;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

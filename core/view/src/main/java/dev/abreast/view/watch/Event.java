@@ -74,8 +74,11 @@ public final class Event {
     return newest;
   }
 
-  /** Whether the vertex may have had the properties with these {@link #bits}. It is cheap when asked often. */
- boolean mayHave(long wanted) {
+  /**
+   * Whether the vertex may have had the properties with these {@link #bits}. It is cheap when asked
+   * often.
+   */
+  boolean mayHave(long wanted) {
     if (names == 0) {
       names = 1;
       for (Side side : new @Nullable Side[] {before, after}) {

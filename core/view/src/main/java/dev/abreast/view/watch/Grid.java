@@ -113,7 +113,7 @@ final class Grid {
   Grid(List<Region.Span> box) {
     first = measure(box, 0);
     second = measure(box, 1);
-    }
+  }
 
   boolean files(List<Region.Span> box) {
     return Objects.equals(first, measure(box, 0)) && Objects.equals(second, measure(box, 1));
@@ -126,7 +126,8 @@ final class Grid {
     for (Region.Span span : spans) {
       Load load = span.measure().load();
       if (span.needsValue() && load.kind() == Load.Kind.VERTEX_PROPERTY) {
-        needed |= Event.bits(requireNonNull(load.name())); }
+        needed |= Event.bits(requireNonNull(load.name()));
+      }
       if (span.measure().axis().hasOddValues()) {
         break;
       }
@@ -168,7 +169,7 @@ final class Grid {
       return;
     }
     Event event = probe.event();
-    
+
     Point before = pointOf(event.before());
     Point after = pointOf(event.after());
     if (after != null) {
