@@ -94,6 +94,10 @@ one for the late sweep. One overload run ended when its machine ran out of memor
 Overload is counted at the writers. A node stops reading a connection that has 8,192 commits open, so the excess waits
 there, and the suite's writers then skip turns. Voters with a core each took 57,000 of 150,000, which is only 2.6 times.
 
+The runs with churn shared 24 cores with other work, at load averages of 25 to 115. The support desk ran at 3 voters just before 620d8e8a
+was landed, and at 5 just before ba54b03d, with 1.8M commits each. Every fault once, at 3 and at 5 voters and `--rate 500 --consoles 100`,
+ran just before 2f2a952e. No promise broke.
+
 ## Measuring a leak
 
 Resident memory can't show a leak for a long time, because a JVM keeps the heap that it once used: nodes that held 90 MiB of live
