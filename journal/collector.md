@@ -55,7 +55,7 @@ All at 20M edges, 40,000 consoles and 30,000 commits/s, one run each. Steady run
 | allocate large arrays until the heap has grown (`57d072c`) | 30, 79 | 986 | 12.4 to 16.2 s |
 | one array, only when it fits in no free range; not committed | not run | not recorded; consoles moved 33,500 times, not 9,900, which suggests stalls of seconds | 16.6 s |
 | read ahead in the heap's file, by 0.75 times the views (`3d0d9c8`) | 33, 100, on a host a third slower | 264 | 10.1 to 10.8 s |
-| **the same, by 1.5 times** | [in the manual](../docs/performance.md) | 35 | 6.1 to 11.2 s |
+| **the same, by 1.5 times** | [among the figures of 0.2.0](figures-0.2.0.md) | 35 | 6.1 to 11.2 s |
 
 The arrays cured the steady state, and we nearly stopped there. But an array holds the same lock for as long as it takes to
 commit, which hurts most when a failed node's consoles arrive. A page fault takes no such lock. ZGC's heap is a file in memory,

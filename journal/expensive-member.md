@@ -43,7 +43,7 @@ repeat it. At 40,000 consoles and 30,000 commits/s on an idle machine, the group
 had a p99 of 25 ms, and the others 29. No run had a violation.
 
 A later comparison at 40,000 consoles, three runs each on a machine that ran nothing else, is
-[in the manual](../docs/performance.md#the-expensive-member). So it was not only the machine: a second member with a view of its
+[among the figures of 0.2.0](figures-0.2.0.md#the-expensive-member). So it was not only the machine: a second member with a view of its
 own costs the others 26%. Each takes about 1.5 cores over the four nodes, and the hot commit's tail grows as the spare cores shrink.
 
 Our wrong guess was that these groups would live in the slow lane. Only their first evaluation

@@ -110,3 +110,9 @@ A limit on the total rise would have had to allow for that warm-up, so the check
 Most of its time was spent waiting for 64 MiB of log, three times. Commits that a guard refuses fill the log without a revision, so they
 now bring on checkpoints without adding to the record. Running the nodes without the optimizing compiler saved almost no CPU time, and made
 the runaway query outlast its minute, so that was dropped.
+
+## Other workloads
+
+| run | result |
+| --- | --- |
+| `--workload` with a support desk of 2M edges and 300 consoles, `--rate 3000 --minutes 10`: churn, kills, and old and empty disks. Once at 3 voters and once at 5, on a busy machine | no violation, and no console lost |

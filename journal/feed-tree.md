@@ -108,7 +108,7 @@ So on one core it starts at a fifth of the machine and never shrinks, which cost
 
 ## 600 replicas
 
-[Sizing](../docs/sizing.md#sizes-that-have-run) has the figures, at cf5cf2c. The tree filled exactly: 12, 120 and 468
+[Sizing](figures-0.2.0.md#sizes-that-have-run) has the figures, at cf5cf2c. The tree filled exactly: 12, 120 and 468
 replicas by depth. Each replica copied the graph once, and none copied again after a failure. Killing 60 orphaned 54, and 73
 changes of parent followed. Killing the leader brought 155. Each time, all came within a second. The 540 survivors ended at the
 voters' revision.

@@ -9,7 +9,7 @@ that Abreast is the fastest product.
 
 `bench/peers/run --seconds 8`, on an otherwise idle 32-core AMD EPYC virtual machine. The servers had 12
 cores, and the writer and consoles the other 20. Each cell is the median and range of three runs on fresh
-servers, with 8 s of warm-up. Times are in ms, from when a write was due. The [present figures](../docs/performance.md#against-other-systems) are in the manual;
+servers, with 8 s of warm-up. Times are in ms, from when a write was due. The [figures of 0.2.0](figures-0.2.0.md#against-other-systems) are apart;
 these are the first, of version 0.1.0. `hot` is the worst of three
 writes that each reach 60% of the consoles. Every system kept up with its rate of writes, and none tore.
 
