@@ -72,6 +72,19 @@ final class SharingTest {
   }
 
   @Test
+  void aTotalWhoseLoadsHaveAllLostTheirWeightsTakesNewOnes() {
+    try (var node = twoTrucks()) {
+      Screen screen = watch(node, 0);
+      node.commit(truck(3, 0), load(1000, 5, 3), leaves(0, 1), drives(0, 3));
+
+      node.commit("{'put':['Load',1000],'set':{'kg':null}}");
+      node.commit(load(1001, 7, 3));
+
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(7L));
+    }
+  }
+
+  @Test
   void aViewThatOpenedOnAnEmptyGraphIsPlannedAgain() {
     try (var node = new TestNode()) {
       Screen screen = watch(node, 0);

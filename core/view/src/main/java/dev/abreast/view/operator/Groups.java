@@ -63,7 +63,9 @@ final class Groups extends Variants {
     }
     Accumulator accumulator = accumulator(group, aggregate);
     if (accumulator != null || count == 0) {
-      return accumulator != null ? accumulator.value(run) : aggregator.ofNothing();
+      // An empty accumulator is about to be dropped, and the group must give the same without it.
+      Object value = accumulator == null ? null : accumulator.value(run);
+      return count == 0 ? aggregator.ofNothing() : value;
     }
     long sum = word(group, firstWords[aggregate] + 1);
     return aggregator.kind() == Kind.AVG ? (Object) ((double) sum / (double) count) : (Object) sum;

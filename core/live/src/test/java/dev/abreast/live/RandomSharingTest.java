@@ -1,0 +1,137 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.Response;
+import dev.abreast.view.operator.Tuning;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * As {@link RandomScheduleTest}, where views keep moving between shared parts, values keep coming
+ * back, and batches are often merged.
+ */
+final class RandomSharingTest {
+  private static final int STEPS = 400;
+  private static final int DRIVERS = 3;
+  private static final int TRUCKS = 4;
+  private static final int LOADS = 12;
+  private static final int CONSOLES = 5;
+  private static final String START = "MATCH (d:Driver {id: $me})-[r:DRIVES]->(t:Truck)";
+  private static final List<String> ENDS =
+      List.of(
+          "<-[:ON]-(l:Load) RETURN sum(l.kg) AS kg",
+          "<-[:ON]-(l:Load) RETURN d.x AS x, t.x AS y, count(l) AS n, max(l.kg) AS most",
+          "<-[:ON]-(l:Load) WHERE r.x > 0 RETURN l.id AS id, l.kg AS kg ORDER BY kg, id LIMIT 2",
+          "<-[:ON]-(l:Load) WHERE l.kg > 1 RETURN t, avg(6 / (l.kg - 2)) AS mean",
+          "<-[o:ON]-(l:Load) WHERE l.kg >= d.x RETURN d.x AS x, r.x AS y, o.x AS z, l.kg AS kg",
+          "<-[:ON]-(l:Load) WHERE d.x < 3 RETURN count(l) + timestamp() / 300 AS n");
+
+  static LongStream seeds() {
+    return RandomScheduleTest.seeds().limit(Long.getLong("seeds", 40));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyPushEqualsTheOracleAndEveryGroupEndsUpToDate(long seed) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var history = new GraphOptions(random.nextInt(4) == 0 ? 500 : 60_000, 1 << 30);
+    try (var node = new TestNode(random, options(random), history)) {
+      for (int i = 0; i < 3 * LOADS; i++) {
+        node.apply(change(random));
+      }
+      List<Screen> screens = new ArrayList<>();
+      int pace = 1 << random.nextInt(1, 6);
+      for (int step = 0; step < STEPS; step++) {
+        int roll = random.nextInt(100);
+        if (roll < 70) {
+          node.wallMillis += random.nextInt(20);
+          node.apply(change(random));
+        } else if (roll < 82) {
+          screens.add(watch(node, random));
+        } else if (roll < 90) {
+          node.tick();
+        } else {
+          node.threads.pools().forEach(pool -> pool.paused = random.nextInt(4) == 0);
+        }
+        if (screens.size() > CONSOLES) {
+          screens.remove(random.nextInt(screens.size())).close();
+        }
+        node.threads.run(random.nextInt(pace));
+      }
+      node.threads.pools().forEach(pool -> pool.paused = false);
+      node.settle();
+      screens.forEach(screen -> checkUpToDate(node, screen));
+    }
+  }
+
+  private static void checkUpToDate(TestNode node, Screen screen) {
+    if (screen.isWatching(1)) {
+      node.history.checkUnchangedAt(node.revision(), screen.state(1));
+    } else {
+      var refused = (Response.Refused) screen.read().getLast();
+      assertThat(refused.failure().message()).containsAnyOf("history", "cannot keep");
+    }
+  }
+
+  private static LiveOptions options(Random random) {
+    return TestNode.OPTIONS.withPacing(
+        new LiveOptions.Pacing(
+            1L << random.nextInt(8),
+            1L << random.nextInt(4, 12),
+            1L << random.nextInt(3, 11),
+            random.nextInt(1, 6),
+            1 << random.nextInt(3, 12),
+            random.nextInt(1, 5),
+            random.nextInt(1, 4),
+            Tuning.small(random.nextInt())));
+  }
+
+  private static Screen watch(TestNode node, Random random) {
+    Map<String, Member> members = new HashMap<>();
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      String query = START + ENDS.get(random.nextInt(ENDS.size()));
+      members.put("m" + i, new Member(query, Map.of("me", (long) random.nextInt(DRIVERS))));
+    }
+    Screen screen = node.connect();
+    screen.subscribe(1, members);
+    return screen;
+  }
+
+  private static String[] change(Random random) {
+    String driver = "['Driver',%d]".formatted(random.nextInt(DRIVERS));
+    String truck = "['Truck',%d]".formatted(random.nextInt(TRUCKS));
+    String load = "['Load',%d]".formatted(random.nextInt(LOADS));
+    int value = random.nextInt(4);
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2, 3 -> move(driver, "DRIVES", truck, value, random.nextInt(8) > 0);
+      case 4, 5, 6 -> move(load, "ON", truck, value, true);
+      case 7, 8 -> set(driver, "x", value);
+      case 9 -> set(truck, "x", value);
+      case 10 -> new String[] {"{'delete':%s}".formatted(value == 0 ? truck : load)};
+      default -> set(load, "kg", value);
+    };
+  }
+
+  private static String[] set(String vertex, String property, int value) {
+    return new String[] {"{'put':%s,'set':{'%s':%d}}".formatted(vertex, property, value)};
+  }
+
+  private static String[] move(String from, String type, String to, int value, boolean leaves) {
+    List<String> changes = new ArrayList<>();
+    for (int truck = 0; leaves && truck < TRUCKS; truck++) {
+      changes.add("{'unlink':[%s,'%s',['Truck',%d]]}".formatted(from, type, truck));
+    }
+    changes.add("{'put':%s},{'put':%s}".formatted(from, to));
+    changes.add("{'link':[%s,'%s',%s],'set':{'x':%d}}".formatted(from, type, to, value));
+    return changes.toArray(String[]::new);
+  }
+}
