@@ -1,5 +1,9 @@
 package dev.abreast.view.operator;
 
+import java.util.List;
+import dev.abreast.view.operator.PathSearch.Found;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
@@ -17,10 +21,23 @@ import org.jspecify.annotations.Nullable;
  * vertex by less than its distance</b>, and along the paths found the distances are exact. An edge
  * off those paths that goes or gets dearer leaves that true. One that comes or gets cheaper lowers
  * the distances beyond it, and only if that reaches a path is the search run again.
+ *
+ * <p>Where only the ends matter, it holds the tree that a {@link Regrowth} repairs, or just the one path to the target.
  */
 final class Distances {
-  /** A repair is not sliced, so past this much work it gives way to a search. */
-  private static final int MOST_WORK = 4096;
+  /** The paths that a repair has added and removed. */
+record Repaired(List<Found> came, List<Found> went) {
+static final Repaired NOTHING = new Repaired(List.of(), List.of());
+}
+
+/** A repair gives way to a search past this much work, and one more for each distance. */
+private static final int LEAST_WORK = 4096;
+
+/** Since a repair is not sliced, it never takes more than this. */
+private static final int MOST_WORK = 65_536;
+
+/** How many watches a tree may hold on vertices that it has lost, beyond one for each that it has. */
+private static final int SPARE_WATCHES = 64;
 
   private static final int BYTES = 600;
   private static final int ELEMENT_BYTES = 16;
@@ -41,6 +58,9 @@ final class Distances {
 
   private long trails;
 
+/** Whether the source would be an end too if edges of no direction made a cycle through it. */
+private boolean awaitsCycle;
+
   Distances(SearchStep step, Explorer explorer, Trail root, int target, boolean needsOnlyEnds) {
     this.step = step;
     this.explorer = explorer;
@@ -54,12 +74,13 @@ final class Distances {
     pathVertices.add(last.vertex);
   }
 
-  boolean isOnPath(int vertex) {
+  private boolean isOnPath(int vertex) {
     return pathVertices.contains(vertex);
   }
 
   /** Takes the distances of the sweep that found the paths. */
-  void adopt(Sweep sweep) {
+  void adopt(Sweep sweep, boolean soughtCycle) {
+awaitsCycle = soughtCycle && !isOnPath(root.vertex);
     best = sweep.best;
     trails = sweep.trails;
   }
@@ -70,126 +91,94 @@ final class Distances {
         + (long) ELEMENT_BYTES * (pathEdges.size() + pathVertices.size());
   }
 
-  /**
-   * Whether the paths are the same after some of the run's touches. If not, this is of no more use.
-   */
-  boolean outlast(Run run, IntList touches) {
-    Repair repair = new Repair(run);
-    for (int i = 0; i < touches.size(); i++) {
-      long detail = run.touches.detail(touches.getInt(i));
-      if (!(Keys.concernsEdges(run.touches.key(touches.getInt(i)))
-          ? repair.ofEdge(detail)
-          : repair.ofVertex((int) detail))) {
-        return false;
-      }
-    }
-    return repair.spread();
-  }
-
-  private @Nullable Trail bestTo(int vertex) {
-    return best == null ? null : best.get(vertex);
-  }
-
-  /** Each method returns false if the paths may have changed. */
-  private final class Repair {
-    private final Run run;
-    private final Snapshot graph;
-    private final Edges edges = step.rules.edges();
-    private final long lastWork;
-
-    /** The vertices to go on from, and all that have been among them. */
-    private final PriorityQueue<Trail> lowered = new PriorityQueue<>(1, Trail::compareLength);
-
-    private final IntOpenHashSet seen = new IntOpenHashSet(0);
-
-    Repair(Run run) {
-      this.run = run;
-      this.graph = run.graph();
-      this.lastWork = run.work() + MOST_WORK;
-    }
-
-    boolean ofEdge(long edge) {
-      run.charge(1);
-      if (run.work() > lastWork || pathEdges.contains(edge)) {
-        return false;
-      }
-      if (best == null || !edges.hasTypeOf(edge, graph)) {
-        return true;
-      }
-      int from = graph.from(edge);
-      int to = graph.to(edge);
-      return (!edges.has(Direction.OUT) || ofStep(from, edge, to))
-          && (!edges.has(Direction.IN) || ofStep(to, edge, from));
-    }
-
-    /** A vertex's properties are read by the steps to it and from it. */
-    boolean ofVertex(int vertex) {
-      return vertex != root.vertex
-          && !isOnPath(vertex)
-          && ofEdges(vertex, edges)
-          && ofEdges(vertex, edges.reversed());
-    }
-
-    boolean spread() {
-      for (Trail from = lowered.poll(); from != null; from = lowered.poll()) {
-        if (from.equals(bestTo(from.vertex)) && from.hops < step.wanted.length().max()) {
-          for (Explorer.Onward onward = explorer.from(from); onward.advance(run); ) {
-            if (run.work() > lastWork || !relax(onward.take(run))) {
-              return false;
-            }
-          }
-        }
-      }
-      return true;
-    }
-
-    private boolean ofEdges(int vertex, Edges around) {
-      Walk walk = Walk.take();
-      boolean lasts = true;
-      while (lasts && around.advance(walk, vertex, Snapshot.NONE, graph)) {
-        lasts = ofEdge(walk.edge);
-      }
-      walk.giveBack();
-      return lasts;
-    }
-
-    private boolean ofStep(int near, long edge, int far) {
-      // With no target every vertex is an end, so the last step to each is on a path.
-      Trail last = target == Snapshot.NONE ? bestTo(far) : null;
-      if (last != null && last.edge == edge) {
-        return false;
-      }
-      Trail from = near == root.vertex ? root : bestTo(near);
-      return from == null
-          || from.hops >= step.wanted.length().max()
-          || !graph.hasEdge(edge)
-          || relax(explorer.extend(run, from, edge, far, null));
-    }
-
-    private boolean relax(@Nullable Trail trail) {
-      if (trail == null || best == null) {
-        return true;
-      }
-      Trail old = bestTo(trail.vertex);
-      int order = old == null ? -1 : trail.compareLength(old);
-      Trail limit = bestTo(target);
-      if (order > 0 || (limit != null && trail.compareLength(limit) > 0)) {
-        return true;
-      }
-      if (target == Snapshot.NONE) {
-        return old != null && needsOnlyEnds && (order == 0 || step.wanted.length().isUnbounded());
-      }
-      if (trail.vertex == target || isOnPath(trail.vertex)) {
-        return false;
-      }
-      // A tie is followed too, since it may lead to a path that comes first by its edges.
-      if (seen.add(trail.vertex) || order < 0) {
-        trails += old == null ? 1 : 0;
-        Trail distance = trail.alone();
-        best.put(trail.vertex, distance);
-        lowered.add(distance);
-      }
-      return true;
+  /** Takes in some of the run's touches. If it returns null, the search must run again. */
+@Nullable Repaired repair(Run run, IntList touches) {
+  long lastWork = run.work() + Math.min(MOST_WORK, LEAST_WORK + trails);
+  LongArrayList touched = new LongArrayList(touches.size());
+  Edges edges = step.rules.edges();
+  for (int i = 0; i < touches.size(); i++) {
+    run.charge(1);
+    long detail = run.touches.detail(touches.getInt(i));
+    if (Keys.concernsEdges(run.touches.key(touches.getInt(i)))) {
+      touched.add(detail);
+    } else {
+      // A vertex's properties are read by the steps to it and from it.
+      edges.forEach((int) detail, run, lastWork, (_, edge, _) -> touched.add(edge));
+      edges.reversed().forEach((int) detail, run, lastWork, (_, edge, _) -> touched.add(edge));
     }
   }
+  if (run.work() > lastWork || touched.longStream().anyMatch(pathEdges::contains)) {
+    return null;
+  }
+  if (best == null) {
+    return Repaired.NOTHING;
+  }
+  if (needsOnlyEnds && target == Snapshot.NONE) {
+    return regrow(new Regrowth(run, step, explorer, root, best, lastWork), touched, best);
+  }
+  return new Lowering(run, best, lastWork).leavesPaths(touched) ? Repaired.NOTHING : null;
+}
+
+private @Nullable Repaired regrow(Regrowth growth, LongList touched, Long2ObjectOpenHashMap<Trail> tree) {
+  if (!growth.repair(touched) || (awaitsCycle && growth.metCycle) || explorer.verticesPassed() > 2L * tree.size() + SPARE_WATCHES) {
+    return null;
+  }
+  trails = tree.size();
+  return new Repaired(growth.came.intStream().mapToObj(Found::new).toList(), growth.went.intStream().mapToObj(Found::new).toList());
+}
+
+/** Lowers the distances beyond some edges, until it comes to a path. */
+private final class Lowering {
+  private final Run run;
+  private final Long2ObjectOpenHashMap<Trail> distances;
+  private final long lastWork;
+
+  /** The vertices to go on from, and all that have been among them. */
+  private final PriorityQueue<Trail> lowered = new PriorityQueue<>(1, Trail::compareLength);
+
+  private final IntOpenHashSet seen = new IntOpenHashSet(0);
+  private boolean metPath;
+
+  Lowering(Run run, Long2ObjectOpenHashMap<Trail> distances, long lastWork) {
+    this.run = run;
+    this.distances = distances;
+    this.lastWork = lastWork;
+  }
+
+  boolean leavesPaths(LongList touched) {
+    Edges edges = step.rules.edges();
+    touched.forEach(edge -> edges.eachWay(edge, run.graph(), this::relax));
+    for (Trail from = lowered.poll(); from != null && !metPath; from = lowered.poll()) {
+      if (from.equals(distances.get(from.vertex)) && from.hops < step.wanted.length().max()) {
+        explorer.noteEdges(from.vertex);
+        edges.forEach(from.vertex, run, lastWork, this::relax);
+      }
+    }
+    return !metPath && run.work() <= lastWork;
+  }
+
+  private void relax(int near, long edge, int far) {
+    Trail from = near == root.vertex ? root : distances.get(near);
+    if (from == null || from.hops >= step.wanted.length().max() || !run.graph().hasEdge(edge)) {
+      return;
+    }
+    Trail trail = explorer.extend(run, from, edge, far, null);
+    Trail old = distances.get(far);
+    if (trail == null || isLonger(trail, old) || isLonger(trail, distances.get(target))) {
+      return;
+    }
+    metPath |= target == Snapshot.NONE || far == target || isOnPath(far);
+    // A tie is followed too, since it may lead to a path that comes first by its edges.
+    if (seen.add(far) || old == null || isLonger(old, trail)) {
+      trails += old == null ? 1 : 0;
+      Trail distance = trail.alone();
+      distances.put(far, distance);
+      lowered.add(distance);
+    }
+  }
+
+  private static boolean isLonger(Trail trail, @Nullable Trail other) {
+    return other != null && trail.compareLength(other) > 0;
+  }
+}
 }

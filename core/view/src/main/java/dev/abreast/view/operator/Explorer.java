@@ -100,7 +100,11 @@ final class Explorer {
     }
   }
 
-  /** How many reads {@link #takeReads} would give. */
+  int verticesPassed() {
+return passed.size();
+}
+
+/** How many reads {@link #takeReads} would give. */
   int readCount() {
     return reads == null ? 0 : reads.size();
   }
@@ -134,7 +138,7 @@ final class Explorer {
     return new Trail(from, edge, far, from.hops + 1, cost, least);
   }
 
-  private void noteEdges(int vertex) {
+  void noteEdges(int vertex) {
     Reads log = reads;
     if (log != null && passed.add(vertex)) {
       step.rules

@@ -1,5 +1,7 @@
 package dev.abreast.view.operator;
 
+import java.util.Collection;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
@@ -22,12 +24,16 @@ import org.jspecify.annotations.Nullable;
  * sweeps from the prefixes that branch off it, as in Yen's algorithm. Most searches need neither.
  */
 final class PathSearch {
-  private static final int FOUND_BYTES = 32;
+  private static final int FOUND_BYTES = 48;
   private static final int END_BYTES = 120;
 
   /** One path. Its edges are null unless a later step reads them. */
   record Found(int end, @Nullable List<EdgeRef> edges, @Nullable QueryError error) {
-    long bytes() {
+    Found(int end) {
+this(end, null, null);
+}
+
+long bytes() {
       return FOUND_BYTES + Sizes.of(edges);
     }
   }
@@ -45,7 +51,7 @@ final class PathSearch {
   private record Suffix(Trail first, @Nullable Suffix rest) {}
 
   /** The view has been charged for their memory. */
-  final List<Found> found = new ArrayList<>(1);
+  final Collection<Found> found;
 
   final Explorer explorer;
 
@@ -73,7 +79,9 @@ final class PathSearch {
     this.root = new Trail(source);
     this.target = target;
     this.count = step.wanted.count().applyAsLong(run);
-    this.explorer = new Explorer(step, run);
+    // A repair adds and removes single ends.
+this.found = needsOnlyEnds() && target == Snapshot.NONE ? new ObjectLinkedOpenHashSet<>(1) : new ArrayList<>(1);
+this.explorer = new Explorer(step, run);
     this.distances = new Distances(step, explorer, root, target, needsOnlyEnds());
     if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
       jobs.push(this::takeNext);
@@ -104,11 +112,10 @@ final class PathSearch {
       explorer.keepOnly(lastTaken);
       return distances;
     }
-    boolean cycleLasts = needsOnlyEnds() && distances.isOnPath(root.vertex);
-    if (onlySweep == null || !onlySweep.isByVertex() || (soughtCycleApart && !cycleLasts)) {
-      return null;
-    }
-    distances.adopt(onlySweep);
+    if (onlySweep == null || !onlySweep.isByVertex() || (soughtCycleApart && !needsOnlyEnds())) {
+return null;
+}
+distances.adopt(onlySweep, soughtCycleApart);
     return distances;
   }
 
@@ -232,7 +239,7 @@ final class PathSearch {
       jobs.push(() -> branchOff(option, option.trail, Lookup.NO_EDGE));
     }
     if (needsOnlyEnds() && target == Snapshot.NONE && option.trail.vertex != root.vertex) {
-      add(new Found(option.trail.vertex, null, null));
+      add(new Found(option.trail.vertex));
     } else {
       spell(option.trail, null);
     }

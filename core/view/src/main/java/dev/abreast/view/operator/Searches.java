@@ -1,5 +1,8 @@
 package dev.abreast.view.operator;
 
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
@@ -21,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the paths of a {@link SearchStep} with what they were read from. Rows that ask for the same
- * search share one entry. When a read is touched, the entry's {@link Distances} mostly show that
- * its paths stand; otherwise it searches again, and emits the difference.
+ * search share one entry. When a read is touched, the entry's {@link Distances} mostly bring its paths up to date; otherwise it searches again, and emits the difference.
  */
 final class Searches extends Operator {
   /** With the watch that it needs. */
@@ -49,7 +51,7 @@ final class Searches extends Operator {
     /** Those of its search, and then those of each repair. */
     final List<long[]> reads = new ArrayList<>(1);
 
-    List<Found> found = List.of();
+    Collection<Found> found = List.of();
     @Nullable Distances distances;
     long expiryMillis = Long.MAX_VALUE;
     long readCount;
@@ -68,16 +70,29 @@ final class Searches extends Operator {
   private static final class Change {
     final @Nullable Object[] key;
     final List<Row> rows;
-    final List<Found> paths;
-    final int sign;
-    long done;
+final Iterator<Found> paths;
+final int sign;
 
-    Change(@Nullable Object[] key, List<Row> rows, List<Found> paths, int sign) {
-      this.key = key;
-      this.rows = rows;
-      this.paths = paths;
-      this.sign = sign;
-    }
+/** The path that is being joined, and the rows that it has yet to be joined with. */
+@Nullable Found path;
+
+Iterator<Row> untold = Collections.emptyIterator();
+
+Change(@Nullable Object[] key, List<Row> rows, Collection<Found> paths, int sign) {
+this.key = key;
+this.rows = rows;
+this.paths = paths.iterator();
+this.sign = sign;
+}
+
+/** Whether there is another row for {@link #path}, which it moves on if need be. */
+boolean hasNext() {
+while (!untold.hasNext() && paths.hasNext()) {
+path = paths.next();
+untold = rows.iterator();
+}
+return untold.hasNext();
+}
   }
 
   Searches(SearchStep step) {
@@ -209,16 +224,18 @@ final class Searches extends Operator {
       run.restore(step.given, key);
       long oldBytes = entry.bytes();
       Distances distances = entry.distances;
-      boolean stands = distances != null && distances.outlast(run, touches);
-      if (distances != null && stands) {
-        addReads(run, entry, distances.explorer.takeReads());
-      } else {
-        entry.distances = null;
-      }
-      run.hold(entry.bytes() - oldBytes);
-      if (!stands) {
-        search(run, entry);
-      }
+      Distances.Repaired repaired = distances == null ? null : distances.repair(run, touches);
+if (distances == null || repaired == null) {
+entry.distances = null;
+run.hold(entry.bytes() - oldBytes);
+search(run, entry);
+return;
+}
+addReads(run, entry, distances.explorer.takeReads());
+entry.found.addAll(repaired.came());
+repaired.went().forEach(entry.found::remove);
+run.hold(entry.bytes() - oldBytes + bytesOf(repaired.came()) - bytesOf(repaired.went()));
+announce(entry, repaired.came(), repaired.went());
     }
 
     private void search(Run run, Entry entry) {
@@ -236,20 +253,24 @@ final class Searches extends Operator {
       entry.distances = done.distances();
       replaceReads(run, entry, done.explorer.takeReads());
       run.hold(entry.bytes() - oldBytes - bytesOf(entry.found));
-      if (!rows.isEmpty(entry.number) && !entry.found.equals(done.found)) {
-        List<Row> all = rows.rows(entry.number);
-        changes.add(new Change(key, all, without(done.found, entry.found), 1));
-        changes.add(new Change(key, all, without(entry.found, done.found), -1));
-      }
-      entry.found = done.found;
-    }
+      if (!rows.isEmpty(entry.number)) {
+announce(entry, without(done.found, entry.found), without(entry.found, done.found));
+}
+entry.found = done.found;
+}
+
+private void announce(Entry entry, List<Found> came, List<Found> went) {
+if (!came.isEmpty() || !went.isEmpty()) {
+List<Row> all = rows.rows(entry.number);
+changes.add(new Change(key, all, came, 1));
+changes.add(new Change(key, all, went, -1));
+}
+}
 
     private void tell(Run run, Change change) {
-      int paths = change.paths.size();
-      long total = (long) change.rows.size() * paths;
-      for (long end = run.sliceEnd(); run.work() < end && change.done < total; change.done++) {
-        Row row = change.rows.get((int) (change.done / paths));
-        Found path = change.paths.get((int) (change.done % paths));
+      for (long end = run.sliceEnd(); run.work() < end && change.hasNext(); ) {
+Row row = change.untold.next();
+Found path = requireNonNull(change.path);
         run.charge(1);
         run.restore(step.given, change.key);
         run.restore(step.carried, row.values());
@@ -258,7 +279,7 @@ final class Searches extends Operator {
         run.set(step.slots.error(), path.error());
         step.emit(run, change.sign * row.weight());
       }
-      if (change.done == total) {
+      if (!change.hasNext()) {
         changes.removeFirst();
       }
     }
@@ -293,12 +314,12 @@ final class Searches extends Operator {
     expiryMillis = Math.min(expiryMillis, entry.expiryMillis);
   }
 
-  private static long bytesOf(List<Found> paths) {
+  private static long bytesOf(Collection<Found> paths) {
     return paths.stream().mapToLong(Found::bytes).sum();
   }
 
   /** Paths whose edges nobody reads can be equal, so each of {@code others} cancels only one. */
-  private static List<Found> without(List<Found> paths, List<Found> others) {
+  private static List<Found> without(Collection<Found> paths, Collection<Found> others) {
     var counts = new Object2IntOpenHashMap<Found>(others.size());
     others.forEach(path -> counts.addTo(path, 1));
     List<Found> rest = new ArrayList<>();

@@ -47,9 +47,9 @@ final class Trail {
     this.error = error;
   }
 
-  /** Its length and its vertex, which keep no other trail alive. */
+  /** Its length and its last step, which keep no other trail alive. */
   Trail alone() {
-    return new Trail(null, Lookup.NO_EDGE, vertex, hops, cost, null);
+    return new Trail(null, edge, vertex, hops, cost, null);
   }
 
   /** By cost, and then by the number of edges. */
