@@ -63,7 +63,7 @@ public final class RandomQueries {
 
   /** A query with a few tokens changed. Most are refused, and the rest are often odd. */
   public Member nextDamaged() {
-    Member whole = next();
+    Member whole = dice.chance(15) ? nextOfPaths() : next();
     return new Member(Damage.to(whole.query(), dice), whole.params());
   }
 }

@@ -1,0 +1,51 @@
+# Paths: one search, and distances that show a change is harmless
+
+## The problem
+
+A chain was planned as one hop for each of its edges, which keeps every path. On a ring of 15 vertices and 36 edges,
+`*1..12` under `count(DISTINCT)` ran for 21 s and then failed. Shortest, cheapest and unbounded paths were refused.
+
+## What a search means
+
+Every form became one thing: the best chains between each pair of ends. Reachability is the case in which nothing reads
+the chain or counts its rows. It is a field of a hop and not a clause, so the planner still chooses the end to start from.
+
+That choice forced three rules, since the answer must not depend on it.
+
+- Costs are added exactly. Sums of floats differ with the order of adding.
+- Ties go by the ids of the edges from left to right, which either direction can work out.
+- A bad cost counts as 0, and fails the query only on the chosen path. Failing on any bad edge that the search meets would
+  depend on the direction, and failing on any in the graph would make each view read all of it. The price is that a negative
+  edge far from the path goes unnoticed.
+
+A match uses no edge twice, which a breadth-first search knows nothing of. It matters for a cycle back to the start, for
+lower bounds, and for the second-best path. All three are met by searching on from a fixed prefix without its edges.
+
+## Keeping it live
+
+| Option | Outcome |
+| --- | --- |
+| Search again whenever anything read changes | What the rarer forms do. On a grid of 3,600 depots it is over 20 times the work of the next, for each wake. |
+| Keep each distance as a lower bound, and search again only when a change reaches the path | Chosen for paths. A dearer or lost edge off the path costs one look-up, and needs no repair at all. |
+| Keep a tree, and grow again what a lost edge cuts off | Chosen for all that one vertex reaches, where every vertex is part of the answer. |
+| Keep exact distances for paths too | Not built. Each dearer edge in the tree would need a repair that changes no answer. |
+| Search from both ends, or share a tree between views | Not built. The first would about halve the memory on a grid. |
+
+Short bounded chains keep the old operator, for which a change costs only the paths that it is on.
+
+## Measured
+
+One node, a grid of 99,856 depots with costs from 1 to 100, routes of 27 edges on average that avoid closed depots, and
+1,000 changes of cost a second. The machine had other work, with a load average near 90 on 32 cores.
+
+| Consoles | Commit to push, p50 | p99 | Cores | Counted memory | Closing the busiest depot |
+| ---: | ---: | ---: | ---: | ---: | --- |
+| 1,000 | 12 ms | 39 ms | 1.6 | 595 MB | 64 ms for its 7 routes |
+
+A change wakes about one view in a hundred, and 99% of those wakes alter nothing. They and the memory are what stand in the way of
+10,000 consoles on a small node. A sieve that knew each view's distances would hold most of the wakes back.
+
+## What went wrong
+
+A lower bound of `n` first took a search from each prefix of `n` edges, and a random query with `*3..` ran into the limit of
+work on a dozen vertices. Prefixes of `n - 1` edges are enough, since a search adds at least one.
