@@ -30,9 +30,9 @@ class SearchTest {
         "MATCH p = ANY CHEAPEST (a)-[r:ROAD COST r.km]->+(:Depot {id: $to}) RETURN a.id, p",
         "MATCH (:Depot {id: $from})-[r:ROAD* WHERE r.km > 1]->(b) RETURN DISTINCT b.id",
         "MATCH (:Depot {id: $from})-[r:ROAD*..6 WHERE r.km > 2]-(b) RETURN DISTINCT b.id",
-"MATCH (:Depot {id: $from})-[r:ROAD* WHERE r.km > 2]-(b) RETURN DISTINCT b.id",
-"MATCH (:Depot {id: $from})-[r:ROAD*..7 WHERE r.km > 0]->(b) RETURN DISTINCT b.id",
-"MATCH p = (:Depot {id: $from})<-[r:ROAD*0.. WHERE r.km > 0]-(b) WHERE all(d IN nodes(p) WHERE d.closed = false) RETURN DISTINCT b.id",
+        "MATCH (:Depot {id: $from})-[r:ROAD* WHERE r.km > 2]-(b) RETURN DISTINCT b.id",
+        "MATCH (:Depot {id: $from})-[r:ROAD*..7 WHERE r.km > 0]->(b) RETURN DISTINCT b.id",
+        "MATCH p = (:Depot {id: $from})<-[r:ROAD*0.. WHERE r.km > 0]-(b) WHERE all(d IN nodes(p) WHERE d.closed = false) RETURN DISTINCT b.id",
       })
   void aRepairedSearchGivesWhatAFreshOneDoes(String query) {
     try (Roads roads = new Roads(9, 3)) {
@@ -70,22 +70,24 @@ class SearchTest {
   }
 
   @Test
-void aRoadThatGoesOrComesCostsFarLessWorkThanReachingEveryDepot() {
-try (Roads roads = new Roads(60, 9)) {
-Watched watched = roads.watch(new Member("MATCH (:Depot {id: 0})-[:ROAD*]->(b) RETURN count(DISTINCT b)"));
-long search = watched.view.work();
-for (int i = 0; i < 200; i++) {
-int[] ends = roads.anyRoad();
-roads.commit(Warehouse.unlink(depot(ends[0]), "ROAD", depot(ends[1])));
-watched.catchUp();
-roads.commit(road(ends[0], ends[1], 1L), Roads.setClosed(-1 - i, false), road(ends[0], -1 - i, 1L));
-assertThat(watched.catchUp().rows()).containsExactly(List.of(3601L + i));
-}
-assertThat((watched.view.work() - search) / watched.advances).isLessThan(search / 20);
-}
-}
+  void aRoadThatGoesOrComesCostsFarLessWorkThanReachingEveryDepot() {
+    try (Roads roads = new Roads(60, 9)) {
+      Watched watched =
+          roads.watch(new Member("MATCH (:Depot {id: 0})-[:ROAD*]->(b) RETURN count(DISTINCT b)"));
+      long search = watched.view.work();
+      for (int i = 0; i < 200; i++) {
+        int[] ends = roads.anyRoad();
+        roads.commit(Warehouse.unlink(depot(ends[0]), "ROAD", depot(ends[1])));
+        watched.catchUp();
+        roads.commit(
+            road(ends[0], ends[1], 1L), Roads.setClosed(-1 - i, false), road(ends[0], -1 - i, 1L));
+        assertThat(watched.catchUp().rows()).containsExactly(List.of(3601L + i));
+      }
+      assertThat((watched.view.work() - search) / watched.advances).isLessThan(search / 20);
+    }
+  }
 
-@Test
+  @Test
   void aRouteGoesRoundADepotThatCloses() {
     try (Roads roads = new Roads(3, 0)) {
       Watched watched = roads.watch(between(ROUTE, 0, 2));

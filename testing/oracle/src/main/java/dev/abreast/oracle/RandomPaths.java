@@ -39,7 +39,12 @@ final class RandomPaths {
               + "(b)"
               + dice.pick("-[:R]->", "<-[:S]-", "-[:S*1..2]->")
               + "(c) RETURN DISTINCT a.id, c.id";
-      case 5 -> "MATCH (a:B) WITH a, null AS b MATCH p = (a)" + edge + "(a)" + where + " RETURN collect(DISTINCT a)";
+      case 5 ->
+          "MATCH (a:B) WITH a, null AS b MATCH p = (a)"
+              + edge
+              + "(a)"
+              + where
+              + " RETURN collect(DISTINCT a)";
       case 6 -> "MATCH " + path + " WITH DISTINCT b RETURN b.id, b.n ORDER BY b.n DESC LIMIT 2";
       default -> "MATCH " + path + " RETURN DISTINCT a, b.id";
     };

@@ -19,11 +19,11 @@ public final class Edges {
   public static final int FEW_TYPES = 8;
 
   /** Hears of an edge, as one of its ends sees it. */
-interface Crossing {
-void visit(int near, long edge, int far);
-}
+  interface Crossing {
+    void visit(int near, long edge, int far);
+  }
 
-private final List<Name> types;
+  private final List<Name> types;
 
   /** The types, if they are too many for a segment each. */
   private final @Nullable Set<Name> sought;
@@ -107,30 +107,30 @@ private final List<Name> types;
   }
 
   /** Visits the edges of {@code near}, until the run's work passes a count. */
-void forEach(int near, Run run, long lastWork, Crossing visitor) {
-  Walk walk = Walk.take();
-  while (run.work() <= lastWork && advance(walk, near, Snapshot.NONE, run.graph())) {
-    run.charge(1);
-    visitor.visit(near, walk.edge, walk.vertex);
-  }
-  walk.giveBack();
-}
-
-/** Visits an edge once for each way that it can be followed. */
-void eachWay(long edge, Snapshot graph, Crossing visitor) {
-  if (hasTypeOf(edge, graph)) {
-    int from = graph.from(edge);
-    int to = graph.to(edge);
-    if (has(Direction.OUT)) {
-      visitor.visit(from, edge, to);
+  void forEach(int near, Run run, long lastWork, Crossing visitor) {
+    Walk walk = Walk.take();
+    while (run.work() <= lastWork && advance(walk, near, Snapshot.NONE, run.graph())) {
+      run.charge(1);
+      visitor.visit(near, walk.edge, walk.vertex);
     }
-    if (has(Direction.IN)) {
-      visitor.visit(to, edge, from);
+    walk.giveBack();
+  }
+
+  /** Visits an edge once for each way that it can be followed. */
+  void eachWay(long edge, Snapshot graph, Crossing visitor) {
+    if (hasTypeOf(edge, graph)) {
+      int from = graph.from(edge);
+      int to = graph.to(edge);
+      if (has(Direction.OUT)) {
+        visitor.visit(from, edge, to);
+      }
+      if (has(Direction.IN)) {
+        visitor.visit(to, edge, from);
+      }
     }
   }
-}
 
-/** The same edges, as their far ends see them. */
+  /** The same edges, as their far ends see them. */
   Edges reversed() {
     return new Edges(types, directions.stream().map(Direction::reverse).toList());
   }

@@ -101,10 +101,10 @@ final class Explorer {
   }
 
   int verticesPassed() {
-return passed.size();
-}
+    return passed.size();
+  }
 
-/** How many reads {@link #takeReads} would give. */
+  /** How many reads {@link #takeReads} would give. */
   int readCount() {
     return reads == null ? 0 : reads.size();
   }

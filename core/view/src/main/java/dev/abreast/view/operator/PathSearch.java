@@ -1,7 +1,5 @@
 package dev.abreast.view.operator;
 
-import java.util.Collection;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
@@ -10,8 +8,10 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.EdgeRef;
 import dev.abreast.view.eval.Sizes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +30,10 @@ final class PathSearch {
   /** One path. Its edges are null unless a later step reads them. */
   record Found(int end, @Nullable List<EdgeRef> edges, @Nullable QueryError error) {
     Found(int end) {
-this(end, null, null);
-}
+      this(end, null, null);
+    }
 
-long bytes() {
+    long bytes() {
       return FOUND_BYTES + Sizes.of(edges);
     }
   }
@@ -80,8 +80,11 @@ long bytes() {
     this.target = target;
     this.count = step.wanted.count().applyAsLong(run);
     // A repair adds and removes single ends.
-this.found = needsOnlyEnds() && target == Snapshot.NONE ? new ObjectLinkedOpenHashSet<>(1) : new ArrayList<>(1);
-this.explorer = new Explorer(step, run);
+    this.found =
+        needsOnlyEnds() && target == Snapshot.NONE
+            ? new ObjectLinkedOpenHashSet<>(1)
+            : new ArrayList<>(1);
+    this.explorer = new Explorer(step, run);
     this.distances = new Distances(step, explorer, root, target, needsOnlyEnds());
     if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
       jobs.push(this::takeNext);
@@ -113,9 +116,9 @@ this.explorer = new Explorer(step, run);
       return distances;
     }
     if (onlySweep == null || !onlySweep.isByVertex() || (soughtCycleApart && !needsOnlyEnds())) {
-return null;
-}
-distances.adopt(onlySweep, soughtCycleApart);
+      return null;
+    }
+    distances.adopt(onlySweep, soughtCycleApart);
     return distances;
   }
 

@@ -11,7 +11,8 @@ import java.util.PriorityQueue;
  * One repair of the tree that shows which vertices a source reaches. It cuts off the branches below
  * the edges that can no longer be taken, and grows the tree again from what is left.
  *
- * <p>With an upper bound, each vertex is as near to the root as it can be. Without, any place will do.
+ * <p>With an upper bound, each vertex is as near to the root as it can be. Without, any place will
+ * do.
  */
 final class Regrowth {
   /** The vertices that are now in the tree and were not, and those that are no longer. */
@@ -32,7 +33,13 @@ final class Regrowth {
   private final PriorityQueue<Trail> growing = new PriorityQueue<>(1, Trail::compareLength);
 
   /** The tree has the last step to each vertex. That to the root's own may close a cycle. */
-  Regrowth(Run run, SearchStep step, Explorer explorer, Trail root, Long2ObjectOpenHashMap<Trail> tree, long lastWork) {
+  Regrowth(
+      Run run,
+      SearchStep step,
+      Explorer explorer,
+      Trail root,
+      Long2ObjectOpenHashMap<Trail> tree,
+      long lastWork) {
     this.run = run;
     this.step = step;
     this.edges = step.rules.edges();
@@ -61,7 +68,8 @@ final class Regrowth {
 
   private void cutIfLost(int near, long edge, int far) {
     if (!leadsBy(edge, far)
-        || (run.graph().hasEdge(edge) && explorer.extend(run, new Trail(near), edge, far, null) != null)) {
+        || (run.graph().hasEdge(edge)
+            && explorer.extend(run, new Trail(near), edge, far, null) != null)) {
       return;
     }
     IntArrayList pending = IntArrayList.of(far);

@@ -1,8 +1,5 @@
 package dev.abreast.view.operator;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
@@ -19,12 +16,16 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the paths of a {@link SearchStep} with what they were read from. Rows that ask for the same
- * search share one entry. When a read is touched, the entry's {@link Distances} mostly bring its paths up to date; otherwise it searches again, and emits the difference.
+ * search share one entry. When a read is touched, the entry's {@link Distances} mostly bring its
+ * paths up to date; otherwise it searches again, and emits the difference.
  */
 final class Searches extends Operator {
   /** With the watch that it needs. */
@@ -70,29 +71,29 @@ final class Searches extends Operator {
   private static final class Change {
     final @Nullable Object[] key;
     final List<Row> rows;
-final Iterator<Found> paths;
-final int sign;
+    final Iterator<Found> paths;
+    final int sign;
 
-/** The path that is being joined, and the rows that it has yet to be joined with. */
-@Nullable Found path;
+    /** The path that is being joined, and the rows that it has yet to be joined with. */
+    @Nullable Found path;
 
-Iterator<Row> untold = Collections.emptyIterator();
+    Iterator<Row> untold = Collections.emptyIterator();
 
-Change(@Nullable Object[] key, List<Row> rows, Collection<Found> paths, int sign) {
-this.key = key;
-this.rows = rows;
-this.paths = paths.iterator();
-this.sign = sign;
-}
+    Change(@Nullable Object[] key, List<Row> rows, Collection<Found> paths, int sign) {
+      this.key = key;
+      this.rows = rows;
+      this.paths = paths.iterator();
+      this.sign = sign;
+    }
 
-/** Whether there is another row for {@link #path}, which it moves on if need be. */
-boolean hasNext() {
-while (!untold.hasNext() && paths.hasNext()) {
-path = paths.next();
-untold = rows.iterator();
-}
-return untold.hasNext();
-}
+    /** Whether there is another row for {@link #path}, which it moves on if need be. */
+    boolean hasNext() {
+      while (!untold.hasNext() && paths.hasNext()) {
+        path = paths.next();
+        untold = rows.iterator();
+      }
+      return untold.hasNext();
+    }
   }
 
   Searches(SearchStep step) {
@@ -225,17 +226,17 @@ return untold.hasNext();
       long oldBytes = entry.bytes();
       Distances distances = entry.distances;
       Distances.Repaired repaired = distances == null ? null : distances.repair(run, touches);
-if (distances == null || repaired == null) {
-entry.distances = null;
-run.hold(entry.bytes() - oldBytes);
-search(run, entry);
-return;
-}
-addReads(run, entry, distances.explorer.takeReads());
-entry.found.addAll(repaired.came());
-repaired.went().forEach(entry.found::remove);
-run.hold(entry.bytes() - oldBytes + bytesOf(repaired.came()) - bytesOf(repaired.went()));
-announce(entry, repaired.came(), repaired.went());
+      if (distances == null || repaired == null) {
+        entry.distances = null;
+        run.hold(entry.bytes() - oldBytes);
+        search(run, entry);
+        return;
+      }
+      addReads(run, entry, distances.explorer.takeReads());
+      entry.found.addAll(repaired.came());
+      repaired.went().forEach(entry.found::remove);
+      run.hold(entry.bytes() - oldBytes + bytesOf(repaired.came()) - bytesOf(repaired.went()));
+      announce(entry, repaired.came(), repaired.went());
     }
 
     private void search(Run run, Entry entry) {
@@ -254,23 +255,23 @@ announce(entry, repaired.came(), repaired.went());
       replaceReads(run, entry, done.explorer.takeReads());
       run.hold(entry.bytes() - oldBytes - bytesOf(entry.found));
       if (!rows.isEmpty(entry.number)) {
-announce(entry, without(done.found, entry.found), without(entry.found, done.found));
-}
-entry.found = done.found;
-}
+        announce(entry, without(done.found, entry.found), without(entry.found, done.found));
+      }
+      entry.found = done.found;
+    }
 
-private void announce(Entry entry, List<Found> came, List<Found> went) {
-if (!came.isEmpty() || !went.isEmpty()) {
-List<Row> all = rows.rows(entry.number);
-changes.add(new Change(key, all, came, 1));
-changes.add(new Change(key, all, went, -1));
-}
-}
+    private void announce(Entry entry, List<Found> came, List<Found> went) {
+      if (!came.isEmpty() || !went.isEmpty()) {
+        List<Row> all = rows.rows(entry.number);
+        changes.add(new Change(key, all, came, 1));
+        changes.add(new Change(key, all, went, -1));
+      }
+    }
 
     private void tell(Run run, Change change) {
       for (long end = run.sliceEnd(); run.work() < end && change.hasNext(); ) {
-Row row = change.untold.next();
-Found path = requireNonNull(change.path);
+        Row row = change.untold.next();
+        Found path = requireNonNull(change.path);
         run.charge(1);
         run.restore(step.given, change.key);
         run.restore(step.carried, row.values());
