@@ -67,6 +67,10 @@ final class TestNode implements AutoCloseable {
     return graph.revision();
   }
 
+  int indexes() {
+    return graph.stats().indexes();
+  }
+
   Screen connect() {
     screens.add(new Screen(lanes.get(screens.size() % lanes.size()), Runnable::run));
     return screens.getLast();

@@ -1,0 +1,37 @@
+package dev.abreast.live;
+
+import static dev.abreast.live.Freight.load;
+import static dev.abreast.live.Freight.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.index.Indexes;
+import dev.abreast.model.Member;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class IndexUpkeepTest {
+  @AutoClose private final TestNode node = new TestNode();
+  private final Screen screen = node.connect();
+
+  @Test
+  void anIdleIndexIsDroppedUnderARunningViewWhichHasItBuiltAgain() {
+    node.commit(truck(1, 50), truck(2, 60), load(1, 50, 1));
+    var matched =
+        new Member(
+            "MATCH (l:Load) WITH l.kg AS kg, count(*) AS n MATCH (t:Truck {fuel: kg}) RETURN t.id");
+    screen.subscribe(1, Map.of("m", matched));
+    node.settle();
+    assertThat(screen.rows(1, "m")).containsExactly(List.of(1L));
+    assertThat(node.indexes()).isEqualTo(1);
+
+    node.pass(Indexes.IDLE_MILLIS + 5000);
+    assertThat(node.indexes()).isZero();
+
+    node.commit(load(2, 60, 1));
+    assertThat(screen.rows(1, "m")).containsExactly(List.of(1L), List.of(2L));
+    node.pass(2000);
+    assertThat(node.indexes()).isEqualTo(1);
+  }
+}
