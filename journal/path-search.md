@@ -36,14 +36,16 @@ Short bounded chains keep the old operator, for which a change costs only the pa
 ## Measured
 
 One node, a grid of 99,856 depots with costs from 1 to 100, routes of 27 edges on average that avoid closed depots, and
-1,000 changes of cost a second. The machine had other work, with a load average near 90 on 32 cores.
+1,000 changes of cost a second. Each row is one run of 15 s after 10 s of warming up, on 24 cores of a machine that had other
+work: its load average was near 90 for the first row, and 20 to 50 for the second.
 
 | Consoles | Commit to push, p50 | p99 | Cores | Counted memory | Closing the busiest depot |
 | ---: | ---: | ---: | ---: | ---: | --- |
 | 1,000 | 12 ms | 39 ms | 1.6 | 595 MB | 64 ms for its 7 routes |
+| 10,000 | 1,200 ms | 5,000 ms | 11.7 | about 6 GB, in a heap of 9 | 2,800 ms for its 36 routes |
 
-A change wakes about one view in a hundred, and 99% of those wakes alter nothing. They and the memory are what stand in the way of
-10,000 consoles on a small node. A sieve that knew each view's distances would hold most of the wakes back.
+A change wakes about one view in a hundred, and 99% of those wakes alter nothing. So one node does not keep up with
+10,000 consoles. That run was not profiled, so the collector's share is not known. A sieve that knew each view's distances would hold most of the wakes back.
 
 ## What went wrong
 
