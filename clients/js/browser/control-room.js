@@ -13,16 +13,24 @@ await withPage(pageUrl, async (page) => {
   await shows("#live", "live");
 
   // The writers may move the same load first, and then the guard refuses.
+  await page.locator("#loads button").last().hover();
+  await shows("#live", "held");
   await page.locator("#loads button").last().click();
   await page.locator("#choices button:enabled").first().click();
-  await shows("#notice", /moved to TW-\d+ at revision|Nothing was changed: .*Load/);
+  await shows("#notice", /moved to TW-\d+ at revision|Nothing was changed: someone else/);
+  await page.hover("h1");
   await shows("#torn", /of \d\d/);
   await shoot("control-room");
 
   await shows("#reroutes td", "Mainland hub");
+  await shows("#route-text", "minutes");
+  await page.locator("#places g").first().focus();
+  await page.keyboard.press("Tab");
+  await page.locator("#places g:nth-child(2):focus").waitFor();
   await page.locator("#places g", { hasText: "Mainland hub" }).locator("circle").click();
   await shows("#places .closed", "Mainland hub");
   assert.doesNotMatch(await page.textContent("#reroutes"), /Mainland hub/);
+  assert.doesNotMatch(await page.textContent("#route-text"), /Mainland hub/);
 
   await page.selectOption("#desk", { value: "3" });
   await shows("#trucks td", "TW-1024");
@@ -45,7 +53,9 @@ await withPage(pageUrl, async (page) => {
   client.close();
   await shows("#places text", MARKUP);
 
+  const last = await revision();
   await page.click("#show-own");
+  assert.ok((await revision()) >= last);
   await shows("#results td", "delivered");
   await shoot("own-queries");
   await page.fill("#queries", "MATCH (d:Depot {id: 1}) RETURN d.name");
@@ -55,4 +65,5 @@ await withPage(pageUrl, async (page) => {
   await page.fill("#queries", "MATCH (d RETURN d");
   await page.click("#editor button");
   await shows("#problem", "line 1");
+  await shows("#live", "stopped");
 });

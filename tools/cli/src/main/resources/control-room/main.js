@@ -19,12 +19,19 @@ const states = new Map();
 /** @type {GroupState[]} */
 let recent = [];
 let tab = "room";
+let shownRevision = 0;
+let hasStopped = false;
 
 /**
  * @param {string} source the tab whose group this is
- * @param {GroupState} state
+ * @param {GroupState | string} state or why the tab has none that is up to date
  */
 function onState(source, state) {
+  if (typeof state === "string") {
+    states.delete(source);
+    if (source === tab) showStatus(state);
+    return;
+  }
   const isNew = state.revision !== states.get(source)?.revision;
   states.set(source, state);
   if (source !== tab) return;
@@ -41,9 +48,19 @@ function onState(source, state) {
 
 /** @param {GroupState} state */
 function showRevision({ revision, live, staleReason }) {
+  if (revision < shownRevision) {
+    showStatus("updating");
+    return;
+  }
+  shownRevision = revision;
   byId("revision").textContent = revision.toLocaleString("en");
-  Object.assign(byId("live"), { textContent: live ? "live" : "stale", title: staleReason ?? "" });
-  document.body.dataset.live = String(live);
+  showStatus(live ? "live" : "stale", staleReason ?? "");
+}
+
+/** @param {string} status */
+function showStatus(status, title = "") {
+  Object.assign(byId("live"), { textContent: status, title });
+  document.body.dataset.status = status;
 }
 
 /** @param {string} name */
@@ -52,6 +69,16 @@ function showTab(name) {
   for (const each of ["room", "own"]) byId(`show-${each}`).ariaPressed = String(each === name);
   const state = states.get(name);
   if (state) showRevision(state);
+  else showStatus("stopped");
+  // A group that fails says so itself.
+  syncs
+    .get(name)?.(shownRevision)
+    ?.catch(() => {});
+}
+
+/** @param {string} which a node's name, or "leader" */
+async function kill(which) {
+  notify(await (await fetch(`kill?${which}`, { method: "POST" })).text());
 }
 
 const showNodes = keyedList(
@@ -59,14 +86,18 @@ const showNodes = keyedList(
   (/** @type {NodeCard} */ { name }) => name,
   () => {
     const card = element("li");
-    const title = card.appendChild(element("b"));
+    const title = card.appendChild(element("button", "", "name"));
     const detail = card.appendChild(element("span"));
     return [
       card,
       ({ name, url, role, ready }) => {
         const doing = ready || role === "down" ? role : "joining";
         card.className = doing;
-        title.textContent = name;
+        Object.assign(title, {
+          textContent: name,
+          title: `Kill ${name}`,
+          onclick: () => kill(name),
+        });
         detail.textContent = url === client.node ? `${doing} · serves you` : doing;
       },
     ];
@@ -74,15 +105,20 @@ const showNodes = keyedList(
 );
 
 async function pollNodes() {
-  await fetchNodes().then(showNodes, () => notify("The demo has stopped."));
+  const nodes = await fetchNodes().catch(() => null);
+  if (hasStopped !== !nodes) notify(nodes ? "The demo is running again." : "The demo has stopped.");
+  hasStopped = !nodes;
+  if (nodes) showNodes(nodes);
   setTimeout(pollNodes, POLL_MS);
 }
 
-byId("kill").onclick = async () =>
-  notify(await (await fetch("kill-leader", { method: "POST" })).text());
+byId("kill").onclick = () => kill("leader");
 byId("show-room").onclick = () => showTab("room");
 byId("show-own").onclick = () => showTab("own");
+const syncs = new Map([
+  ["room", startRoom(client, (state) => onState("room", state))],
+  ["own", startOwnQueries(client, (state) => onState("own", state))],
+]);
 showTab("room");
-startRoom(client, (state) => onState("room", state));
-startOwnQueries(client, (state) => onState("own", state));
+showStatus("connecting");
 void pollNodes();

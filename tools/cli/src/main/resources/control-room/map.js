@@ -5,6 +5,7 @@ import { byId, keyedList } from "./dom.js";
 
 const CENTRE = { x: 330, y: 250 };
 const RING = { x: 238, y: 212 };
+const REACH = 60;
 
 /**
  * @template {keyof SVGElementTagNameMap} Tag
@@ -15,7 +16,7 @@ const shape = (tag) => document.createElementNS("http://www.w3.org/2000/svg", ta
 /**
  * Draws the depots on a ring around their hubs, with the best reroutes from the home depot.
  * @param {(depot: Depot) => void} onClick
- * @returns {(depots: Depot[], reroutes: Reroute[], full: Set<number>) => void}
+ * @returns {(depots: Depot[], reroutes: Reroute[], full: Set<number>, route: number[]) => void}
  */
 export function networkMap(onClick) {
   /** @typedef {Depot & { x: number, y: number, full: boolean }} Place */
@@ -35,8 +36,9 @@ export function networkMap(onClick) {
           group.classList.toggle("closed", !place.open);
           group.classList.toggle("full", place.full);
           group.classList.toggle("home", place.home);
-          group.onclick = () => onClick(place);
-          group.onkeydown = ({ key }) => key === "Enter" && onClick(place);
+          group.onkeydown = ({ key }) => {
+            if (key === "Enter" || key === " ") onClick(place);
+          };
           dot.setAttribute("r", place.hub ? "13" : "7");
           if (label.textContent !== place.name) label.textContent = place.name;
           const side = place.hub ? 0 : (place.x - CENTRE.x) / RING.x;
@@ -62,7 +64,8 @@ export function networkMap(onClick) {
       return [line, (points) => line.setAttribute("points", points)];
     },
   );
-  return (depots, reroutes, full) => {
+  const drawing = /** @type {SVGSVGElement} */ (byId("places").closest("svg"));
+  return (depots, reroutes, full, route) => {
     const ring = depots.filter(({ hub }) => !hub);
     const places = depots.map((depot, position) => {
       const angle = (2 * Math.PI * (position + 0.25)) / ring.length;
@@ -73,6 +76,14 @@ export function networkMap(onClick) {
     const points = new Map(places.map(({ id, x, y }) => [id, `${x},${y}`]));
     const home = points.get(depots.find((depot) => depot.home)?.id ?? 0);
     showPlaces(places);
+    // On a phone the depots are smaller than a finger, so a tap goes to the nearest.
+    drawing.onclick = ({ clientX, clientY }) => {
+      const at = new DOMPoint(clientX, clientY).matrixTransform(drawing.getScreenCTM()?.inverse());
+      const distance = (/** @type {Place} */ { x, y }) => Math.hypot(x - at.x, y - at.y);
+      const [nearest] = [...places].sort((one, other) => distance(one) - distance(other));
+      if (nearest && distance(nearest) < REACH) onClick(nearest);
+    };
+    byId("route").setAttribute("points", route.map((id) => points.get(id)).join(" "));
     showLegs(reroutes.map((way) => `${home} ${points.get(way.viaId)} ${points.get(way.destId)}`));
   };
 }

@@ -7,7 +7,8 @@ const SHOWN_ROWS = 200;
 /**
  * Watches the queries that the visitor types, as one group.
  * @param {Client} client
- * @param {(state: GroupState) => void} onState
+ * @param {(state: GroupState | string) => void} onState
+ * @returns {(revision: number) => Promise<unknown> | undefined} brings the group up to a revision
  */
 export function startOwnQueries(client, onState) {
   const editor = /** @type {HTMLTextAreaElement} */ (byId("queries"));
@@ -21,6 +22,7 @@ export function startOwnQueries(client, onState) {
     byId("results").replaceChildren();
     const panels = new Map(Object.keys(members).map((name) => [name, resultPanel(name)]));
     group?.close();
+    onState("updating");
     group = client.watch(
       members,
       (state) => {
@@ -30,6 +32,7 @@ export function startOwnQueries(client, onState) {
       ({ message }) => {
         byId("problem").textContent = message;
         byId("results").replaceChildren();
+        onState("stopped");
       },
     );
   }
@@ -42,6 +45,7 @@ export function startOwnQueries(client, onState) {
     if (key === "Enter" && (ctrlKey || metaKey)) watch();
   };
   watch();
+  return (revision) => group?.sync(revision);
 }
 
 /**

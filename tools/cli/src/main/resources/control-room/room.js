@@ -1,6 +1,6 @@
 /** @import { Client, Commit, GroupState } from "./abreast/index.js" */
 /** @import { Depot, Reroute } from "./map.js" */
-import { records } from "./abreast/index.js";
+import { AbreastError, records } from "./abreast/index.js";
 import { byId, element, notify } from "./dom.js";
 import { networkMap } from "./map.js";
 import { deskGroup } from "./queries.js";
@@ -15,6 +15,7 @@ import { table } from "./table.js";
  * @property {{ id: number, plate: string, minutes: number }[]} late
  * @property {{ id: number, name: string, pallets: number, over: number }[]} full
  * @property {(Reroute & { via: string, dest: string, minutes: number })[]} reroutes
+ * @property {{ stops: number[], names: string[], minutes: number }[]} route
  * @property {Depot[]} depots
  */
 
@@ -29,7 +30,8 @@ const loadName = (id) => `L${id}`;
 /**
  * Watches one dispatcher's desk, and lets the visitor act on it.
  * @param {Client} client
- * @param {(state: GroupState) => void} onState
+ * @param {(state: GroupState | string) => void} onState
+ * @returns {(revision: number) => Promise<unknown> | undefined} brings the group up to a revision
  */
 export function startRoom(client, onState) {
   /** @type {Truck[]} */
@@ -44,10 +46,9 @@ export function startRoom(client, onState) {
   async function act(commit, done) {
     try {
       const { revision } = await client.commit(commit);
-      await group.sync(revision);
       notify(`${done} at revision ${revision.toLocaleString("en")}.`);
     } catch (error) {
-      notify(`Nothing was changed: ${error instanceof Error ? error.message : error}`);
+      notify(describeFailure(error));
     }
   }
 
@@ -85,6 +86,11 @@ export function startRoom(client, onState) {
   const group = client.watch(
     deskGroup(0),
     (state) => {
+      // The whole desk stands still, so that no row moves away from under a click.
+      if (document.querySelector("#loads button:hover") && matchMedia("(hover: hover)").matches) {
+        onState("held");
+        return;
+      }
       const members = Object.entries(state.members).map(([name, rows]) => [name, records(rows)]);
       const desk = /** @type {Desk} */ (Object.fromEntries(members));
       trucks = desk.trucks;
@@ -94,12 +100,31 @@ export function startRoom(client, onState) {
       byId("torn").textContent = `${disagreements} of ${pushes.toLocaleString("en")} updates`;
       onState(state);
     },
-    ({ message }) => notify(message),
+    ({ message }) => {
+      notify(message);
+      onState("stopped");
+    },
   );
 
   const desks = /** @type {HTMLSelectElement} */ (byId("desk"));
   desks.append(...Array.from({ length: DESKS }, (_, id) => new Option(`${id + 1}`, `${id}`)));
-  desks.onchange = () => group.modify({ set: deskGroup(Number(desks.value)) });
+  desks.onchange = async () => {
+    const desk = desks.value;
+    byId("room").ariaBusy = "true";
+    await group.modify({ set: deskGroup(Number(desk)) });
+    if (desk === desks.value) byId("room").ariaBusy = "false";
+  };
+  return (revision) => group.sync(revision);
+}
+
+/** @param {unknown} error */
+function describeFailure(error) {
+  const code = error instanceof AbreastError ? error.code : null;
+  if (code === "guard_failed") return "Nothing was changed: someone else has just moved that load.";
+  if (code === "unknown_outcome" || code === "outcome_forgotten") {
+    return "No answer came in time. The panels will show whether the change was made.";
+  }
+  return `Nothing was changed: ${error instanceof Error ? error.message : error}`;
 }
 
 /**
@@ -120,7 +145,7 @@ function panels(reassign, toggle) {
   /** @type {(rows: Desk["loads"]) => void} */
   const showLoads = table(byId("loads"), idOf, [
     { title: "Load", text: ({ id }) => loadName(id), style: "code" },
-    { title: "Bound for", text: ({ depot }) => depot },
+    { title: "Bound for", text: ({ depot }) => depot, style: "wide" },
     { title: "Pallets", text: ({ pallets }) => `${pallets}`, style: "number" },
     { title: "Truck", text: ({ plate }) => plate, style: "code" },
     { title: "", text: () => "Reassign", style: "number", onClick: reassign },
@@ -128,7 +153,7 @@ function panels(reassign, toggle) {
   /** @type {(rows: Desk["trucks"]) => void} */
   const showTrucks = table(byId("trucks"), idOf, [
     { title: "Truck", text: ({ plate }) => plate, style: "code" },
-    { title: "Carrying", text: (t) => t.loads.map(loadName).join(" ") || "–", style: "code wide" },
+    { title: "Carrying", text: (t) => t.loads.map(loadName).join(" ") || "–", style: "code wraps" },
     { title: "Pallets", text: (t) => `${t.pallets}`, style: "bar", fill: (t) => t.pallets / 120 },
   ]);
   /** @type {(rows: Desk["late"]) => void} */
@@ -166,6 +191,10 @@ function panels(reassign, toggle) {
     showLate(desk.late);
     showFull(desk.full);
     showReroutes(desk.reroutes);
-    showMap(desk.depots, desk.reroutes, new Set(desk.full.map(idOf)));
+    const [route] = desk.route;
+    showMap(desk.depots, desk.reroutes, new Set(desk.full.map(idOf)), route?.stops ?? []);
+    byId("route-text").textContent = route
+      ? `${route.names.join(" → ")}, ${route.minutes} minutes`
+      : "Every way is closed";
   };
 }

@@ -19,7 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Serves the demo's page, and lets it see the nodes and kill the leader. */
+/** Serves the demo's page, and lets it see the nodes and kill one. */
 final class ControlRoom implements AutoCloseable {
   private static final Duration DOWNTIME = Duration.ofSeconds(4);
   private static final Pattern FILE = Pattern.compile("/(abreast/)?[a-z-]+\\.(html|css|js|svg)");
@@ -66,7 +66,7 @@ final class ControlRoom implements AutoCloseable {
         case "GET /" -> sendFile(exchange, "/index.html");
         case "GET /nodes" ->
             send(exchange, 200, "application/json", Json.MAPPER.writeValueAsBytes(cards()));
-        case "POST /kill-leader" -> send(exchange, 200, "text/plain", killLeader().getBytes(UTF_8));
+        case "POST /kill" -> send(exchange, 200, "text/plain", kill(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
         default -> sendFile(exchange, path);
       }
     }
@@ -92,13 +92,13 @@ final class ControlRoom implements AutoCloseable {
   }
 
   /** One node at a time, or the cluster would have no majority. */
-  private synchronized String killLeader() {
+  private synchronized String kill(String nameOrRole) {
     List<NodeCard> cards = cards();
-    int leader = cards.stream().map(NodeCard::role).toList().indexOf("leader");
-    if (leader < 0 || !cards.stream().allMatch(NodeCard::ready)) {
+    int victim = cards.stream().map(card -> card.name().equals(nameOrRole) || card.role().equals(nameOrRole)).toList().indexOf(true);
+    if (victim < 0 || !cards.stream().allMatch(NodeCard::ready)) {
       return "Wait until every node is back.";
     }
-    LocalCluster.Node node = cluster.nodes().get(leader);
+    LocalCluster.Node node = cluster.nodes().get(victim);
     cluster.process(node).destroyForcibly().onExit().join();
     Thread.startVirtualThread(() -> {
       try {
