@@ -1,5 +1,5 @@
 # Untried: it has not been built. Build it in the unpacked archive:
-#   docker build -f deploy/Dockerfile -t abreast:0.2.0 .
+#   docker build -f deploy/Dockerfile -t abreast:0.3.0 .
 FROM eclipse-temurin:25-jre
 COPY bin /opt/abreast/bin
 COPY lib /opt/abreast/lib

@@ -57,7 +57,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.2.0
+          image: abreast:0.3.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -112,7 +112,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.2.0
+          image: abreast:0.3.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}

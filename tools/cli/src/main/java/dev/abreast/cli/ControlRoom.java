@@ -66,7 +66,12 @@ final class ControlRoom implements AutoCloseable {
         case "GET /" -> sendFile(exchange, "/index.html");
         case "GET /nodes" ->
             send(exchange, 200, "application/json", Json.MAPPER.writeValueAsBytes(cards()));
-        case "POST /kill" -> send(exchange, 200, "text/plain", kill(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
+        case "POST /kill" ->
+            send(
+                exchange,
+                200,
+                "text/plain",
+                kill(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
         default -> sendFile(exchange, path);
       }
     }
@@ -94,7 +99,11 @@ final class ControlRoom implements AutoCloseable {
   /** One node at a time, or the cluster would have no majority. */
   private synchronized String kill(String nameOrRole) {
     List<NodeCard> cards = cards();
-    int victim = cards.stream().map(card -> card.name().equals(nameOrRole) || card.role().equals(nameOrRole)).toList().indexOf(true);
+    int victim =
+        cards.stream()
+            .map(card -> card.name().equals(nameOrRole) || card.role().equals(nameOrRole))
+            .toList()
+            .indexOf(true);
     if (victim < 0 || !cards.stream().allMatch(NodeCard::ready)) {
       return "Wait until every node is back.";
     }
