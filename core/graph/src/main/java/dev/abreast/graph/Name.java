@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * graph needs to have seen it yet, so make it once, when a query is planned.
  */
 public final class Name {
-  private final String text;
-  private final long hash;
+  /** Names made lately, so that thousands of plans read one object. A race costs only a copy. */
+  private static final @Nullable Name[] RECENT = new Name[1 << 12];
+
+  private final String text; private final long hash;
   private final int keyedHash;
 
   private Name(String text) {
@@ -24,7 +26,13 @@ public final class Name {
   }
 
   public static Name of(String text) {
-    return new Name(text);
+    int slot = text.hashCode() & (RECENT.length - 1);
+    Name name = RECENT[slot];
+    if (name == null || !name.text.equals(text)) {
+      name = new Name(text);
+      RECENT[slot] = name;
+    }
+    return name;
   }
 
   public String text() {
@@ -42,7 +50,7 @@ public final class Name {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Name name && hash == name.hash && text.equals(name.text);
+    return this == other || (other instanceof Name name && hash == name.hash && text.equals(name.text));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.abreast.view.watch;
 
+import java.util.Objects;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -30,7 +31,7 @@ public final class Event {
     @Override
     public @Nullable Object read(Load load) {
       for (int i = Math.min(count, REMEMBERED) - 1; i >= 0; i--) {
-        if (load.equals(known[2 * i])) {
+        if (known[2 * i] instanceof Load other && other.kind() == load.kind() && Objects.equals(other.name(), load.name())) {
           return known[2 * i + 1];
         }
       }
