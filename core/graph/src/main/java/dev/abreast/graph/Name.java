@@ -14,7 +14,8 @@ public final class Name {
   /** Names made lately, so that thousands of plans read one object. A race costs only a copy. */
   private static final @Nullable Name[] RECENT = new Name[1 << 12];
 
-  private final String text; private final long hash;
+  private final String text;
+  private final long hash;
   private final int keyedHash;
 
   private Name(String text) {
@@ -50,7 +51,8 @@ public final class Name {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other || (other instanceof Name name && hash == name.hash && text.equals(name.text));
+    return this == other
+        || (other instanceof Name name && hash == name.hash && text.equals(name.text));
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.abreast.view.watch;
 
-import java.util.Objects;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One of some {@link Events}, with its element before and after. For one thread. */
@@ -31,7 +31,9 @@ public final class Event {
     @Override
     public @Nullable Object read(Load load) {
       for (int i = Math.min(count, REMEMBERED) - 1; i >= 0; i--) {
-        if (known[2 * i] instanceof Load other && other.kind() == load.kind() && Objects.equals(other.name(), load.name())) {
+        if (known[2 * i] instanceof Load other
+            && other.kind() == load.kind()
+            && Objects.equals(other.name(), load.name())) {
           return known[2 * i + 1];
         }
       }
