@@ -29,6 +29,11 @@ A large batch is routed by all cores at once, into one index with many locks, an
 cores. Cutting stays on one thread, since a group's members and a shared part's dependents may be anywhere. We did not build
 shards with a coordinator each, so we have no figure for them. They would have to keep a copy of each shared view in every shard.
 
+A support desk with 10,000 consoles at 30,000 commits/s keeps that thread 92% busy, mostly with routing. So we tried cutting a
+batch by its measured work and not by its number of changes (`b534b570`), which spreads even small batches. In one run each, routing
+took 1.07 cores instead of 0.67, the coordinator was as busy as before, and p99 went from 42 ms to 80. Routing is nearly all cache
+misses, and we suppose that each worker misses afresh. It was taken out.
+
 ## Figures
 
 `scripts/cliffs` on one thread of a busy machine, at 20M edges with 10,000 consoles and 30 commits a batch, at `6ce0691`.
@@ -40,7 +45,9 @@ shards with a coordinator each, so we have no figure for them. They would have t
 | a support desk | 1,011 µs | 2.1 | 2,229 MiB | 34.5 s |
 | a game | 94 µs | 17.8 | 508 MiB | 70 s |
 
-[sharing-by-key.md](sharing-by-key.md) deals with the support desk.
+[sharing-by-key.md](sharing-by-key.md) deals with the support desk. The game's waste came from one hop that ranked its edges and
+also read the name of each far vertex, so it had to hear of every edge. Reading the name in a later step brought the whole workload
+to 1.6 advances and 47 µs.
 
 ## Wrong guesses
 

@@ -27,22 +27,11 @@ public final class Dispatcher {
   /** How many stretches are routed before their events are handed out, which bounds those. */
   private static final int STRETCHES = 64;
 
-  /** A stretch should take about a tenth of a millisecond, as {@link Router#work} counts. */
-  private static final long STRETCH_WORK = 800;
-
-  private static final int LEAST_STRETCH = 8;
-  private static final int FADING = 8;
-
   private final Context context;
   private final Views views;
   private final RecentChanges recent;
   private final Listener listener;
   private final Router[] routers = new Router[STRETCHES];
-
-  /** Of the last batches, fading. Where changes are costly, even a small batch is spread out. */
-  private long recentWork = 1;
-
-  private long recentChanges = 1;
 
   public Dispatcher(Context context, Views views, RecentChanges recent, Listener listener) {
     this.context = context;
@@ -55,13 +44,10 @@ public final class Dispatcher {
   /** Routes some revisions, or returns false if they have left history. */
   public boolean route(long after, Snapshot upTo) {
     LiveOptions.Pacing pacing = context.options.pacing();
-    long affordable = Math.max(LEAST_STRETCH, STRETCH_WORK * recentChanges / recentWork);
-    int stretch = (int) Math.min(pacing.stretchChanges(), affordable);
+    int stretch = pacing.stretchChanges();
     try {
       recent.beginBatch(after);
       Batch batch = Batch.of(after, upTo, upTo.revision() - after > pacing.mergedRevisions());
-      recentChanges += batch.size() - recentChanges / FADING;
-      recentWork -= recentWork / FADING;
       for (int start = 0; start < batch.size(); start += STRETCHES * stretch) {
         int first = start;
         int parts = Math.min(STRETCHES, Math.ceilDiv(batch.size() - start, stretch));
@@ -104,7 +90,6 @@ public final class Dispatcher {
             events.before(event) + 1);
       }
     }
-    recentWork += router.work();
     context.counters.routed(router);
   }
 }

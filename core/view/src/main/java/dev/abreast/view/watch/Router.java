@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
   private static final int RUN = 64;
-  private static final long EVENT_WORK = 4;
-  private static final long SIFT_WORK = 7;
 
   /** The events of the last stretch, in the order of their revisions. */
   public final Events events = new Events(RUN);
@@ -62,11 +60,6 @@ public final class Router {
     for (int start = 0; start < events.size(); start += RUN) {
       probe(start, Math.min(start + RUN, events.size()), index, batch.upTo);
     }
-  }
-
-  /** About what the last stretch cost, in looks at one candidate. */
-  public long work() {
-    return probe.candidates + EVENT_WORK * events.size() + SIFT_WORK * probe.sifts;
   }
 
   private void probe(int start, int end, WatchIndex index, Snapshot newest) {
