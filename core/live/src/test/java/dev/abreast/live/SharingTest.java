@@ -74,13 +74,17 @@ final class SharingTest {
   @Test
   void aTotalWhoseLoadsHaveAllLostTheirWeightsTakesNewOnes() {
     try (var node = twoTrucks()) {
-      Screen screen = watch(node, 0);
+      Screen screen = node.connect();
+      String query =
+          "MATCH (d:Driver {id: $me})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN d.id, sum(l.kg)";
+      screen.subscribe(1, Map.of("m", new Member(query, Map.of("me", 0L))));
+      node.settle();
       node.commit(truck(3, 0), load(1000, 5, 3), leaves(0, 1), drives(0, 3));
 
       node.commit("{'put':['Load',1000],'set':{'kg':null}}");
       node.commit(load(1001, 7, 3));
 
-      assertThat(screen.rows(1, "m")).containsExactly(List.of(7L));
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(0L, 7L));
     }
   }
 
