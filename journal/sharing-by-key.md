@@ -39,3 +39,9 @@ a few boards of many items each, so the cut now looks two hops ahead. A view tha
 | its saved filters, 10,000 views that mostly differ | 17 s | 18 s | 37 µs | 31 µs |
 
 A part first sought its vertex by label and id, which also finds a vertex that has that label as its second. The random test found it.
+
+## What the random tests missed
+
+The general random tests seldom moved a view between parts while those were behind. A reading of the scheduler found that such a
+view took the part's older revision for its own, and so kept a row whose edge had come and gone. `RandomSharingTest` was written
+for that, and failed on 46 of 300 seeds before the repairs. It also found that a part's sum of no values had two forms.
