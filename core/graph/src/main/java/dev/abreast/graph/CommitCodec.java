@@ -119,6 +119,9 @@ public final class CommitCodec {
   private int statementCount;
   private boolean hasQueries;
 
+  /** The size of the queries so far. Names can make it many times that of the request. */
+  private long queryBytes;
+
   /** The revision of the definitions that stood in for the commit's names, or 0. */
   private long definitionsRevision;
 
@@ -147,6 +150,7 @@ public final class CommitCodec {
     statements.clear();
     statementCount = 0;
     hasQueries = false;
+    queryBytes = 0;
     definitionsRevision = 0;
     identity = null;
     level = FeatureLevel.ONE;
@@ -376,8 +380,16 @@ public final class CommitCodec {
   /** Every query of a commit passes through here. */
   private void writeQuery(Member member, boolean mayWrite, Bytes out) {
     Program.check(member, mayWrite);
-    out.writeSized(utf8(member.query(), "a query", Limits.REQUEST_BYTES));
-    out.writeSized(StoredJson.encodeParameters(member.params()));
+    byte[] text = utf8(member.query(), "a query", Limits.REQUEST_BYTES);
+    byte[] params = StoredJson.encodeParameters(member.params());
+    queryBytes += (long) text.length + params.length;
+    if (queryBytes > Limits.REQUEST_BYTES) {
+      throw new AbreastException(
+          TOO_LARGE,
+          "a commit's queries, each with its text and parameters, have at most %d MiB"
+              .formatted(Limits.REQUEST_BYTES >> 20));
+    }
+    out.writeSized(text).writeSized(params);
     hasQueries = true;
     level = FeatureLevel.TWO;
   }

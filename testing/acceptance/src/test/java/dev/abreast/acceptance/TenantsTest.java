@@ -7,6 +7,7 @@ import dev.abreast.client.CommitBuilder;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.Member;
 import java.nio.file.Files;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -192,6 +193,21 @@ class TenantsTest extends WithTenants {
       send(first, "{'op':'query','id':1," + MINE + "}").expect("result");
     }
     Shell.await(() -> code(query(ann, MINE)).equals("ok"));
+  }
+
+  @Test
+  void namesCannotMakeAHugeCommitOfASmallRequest() throws Exception {
+    start(0);
+    define("{'wide':{'query':'RETURN $text','params':{'text':'" + "x".repeat(200_000) + "'}}}");
+    String bolt = token("console", "ann", "carrier=bolt");
+    assertThat(code(write(bolt, weighIf("wide", 100)))).isEqualTo("too_large");
+    assertThat(code(write(bolt, weighIf("mine", 1001)))).isEqualTo("too_large");
+    assertThat(code(write(bolt, weighIf("mine", 10)))).isEqualTo("ok");
+  }
+
+  private static String weighIf(String name, int guards) {
+    return "'name':'weigh','params':{'id':1,'kg':5},'if':"
+        + Collections.nCopies(guards, "{'some':{'name':'" + name + "'}}");
   }
 
   private JsonNode query(String token, String fields) throws Exception {

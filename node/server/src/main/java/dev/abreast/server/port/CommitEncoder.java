@@ -12,6 +12,7 @@ import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
@@ -97,9 +98,15 @@ public final class CommitEncoder {
 
   private byte[] encode(Commit rest) {
     List<Guard> guards = new ArrayList<>(ownGuards.size());
+    int named = 0;
     for (Guard guard : ownGuards) {
       if (guard instanceof Guard.ByQuery byQuery) {
-        usesNames |= byQuery.query().name() != null;
+        if (byQuery.query().name() != null && ++named > Limits.MEMBERS_IN_GROUP) {
+          throw new AbreastException(
+              ErrorCode.TOO_LARGE,
+              "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards on named queries");
+        }
+        usesNames |= named > 0;
         guards.add(byQuery.on(noteClaims(caller.resolve(byQuery.query(), definitions))));
       } else {
         grant.require(Role.WRITE);
