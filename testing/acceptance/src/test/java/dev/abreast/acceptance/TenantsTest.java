@@ -196,6 +196,22 @@ class TenantsTest extends WithTenants {
   }
 
   @Test
+  void oneSubjectCannotTakeEveryWriterName() throws Exception {
+    start(0, "--subject-connections", 1);
+    String weigh =
+        "{'op':'commit','id':1,'name':'weigh','params':{'id':1,'kg':5},'seq':1,'writer':'w-%024x'}";
+    try (Wire ann = connect(port, token("console", "ann", "carrier=bolt"));
+        Wire bob = connect(port, token("console", "bob", "carrier=bolt"))) {
+      for (int writer = 0; writer < 10; writer++) {
+        send(ann, weigh.formatted(writer)).expect("committed");
+      }
+      assertThat(code(send(ann, weigh.formatted(10)).expect("error"))).isEqualTo("overloaded");
+      send(ann, weigh.formatted(0)).expect("committed");
+      send(bob, weigh.formatted(10)).expect("committed");
+    }
+  }
+
+  @Test
   void namesCannotMakeAHugeCommitOfASmallRequest() throws Exception {
     start(0);
     define("{'wide':{'query':'RETURN $text','params':{'text':'" + "x".repeat(200_000) + "'}}}");

@@ -90,7 +90,10 @@ public record Backend(
       CommitEncoder finished, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
     Consumer<Outcome> disclose = outcome -> answer.accept(finished.disclose(outcome));
     Failure refusal = finished.refusal();
-    if (refusal != null) {
+    Failure overQuota = finished.admitWriter(traffic.writers);
+    if (overQuota != null) {
+      thread.execute(() -> answer.accept(overQuota));
+    } else if (refusal != null) {
       refuseIfCurrent(
           refusal,
           finished.definitionsRevision(),

@@ -198,6 +198,12 @@ public final class CommitEncoder {
     return refusal;
   }
 
+  /** Counts a console's writer against its subject, or says why the commit must wait. */
+  @Nullable Failure admitWriter(WriterQuota quota) {
+    String writer = caller.isConfined() && refusal == null ? CommitCodec.writerOf(bytes) : null;
+    return writer == null ? null : quota.admit(grant.subject(), writer, System.nanoTime());
+  }
+
   long definitionsRevision() {
     return definitions.revision();
   }

@@ -19,6 +19,7 @@ public final class Traffic {
   final Allowance answers = new Allowance(Runtime.getRuntime().maxMemory() / 4);
 
   final Seats seats;
+  final WriterQuota writers;
 
   private final AtomicInteger consoles = new AtomicInteger();
   private final Histogram commitSeconds;
@@ -29,6 +30,7 @@ public final class Traffic {
 
   public Traffic(int maxConnections, int subjectConnections, PrometheusRegistry registry) {
     seats = new Seats(maxConnections, subjectConnections);
+    writers = new WriterQuota(subjectConnections, System.nanoTime());
     commitSeconds =
         Histogram.builder()
             .name("abreast_commit_seconds")
