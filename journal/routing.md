@@ -32,7 +32,8 @@ shards with a coordinator each, so we have no figure for them. They would have t
 A support desk with 10,000 consoles at 30,000 commits/s keeps that thread 92% busy, mostly with routing. So we tried cutting a
 batch by its measured work and not by its number of changes (`b534b570`), which spreads even small batches. In one run each, routing
 took 1.07 cores instead of 0.67, the coordinator was as busy as before, and p99 went from 42 ms to 80. Routing is nearly all cache
-misses, and we suppose that each worker misses afresh. It was taken out.
+misses, and we suppose that each worker misses afresh. It was taken out. The runs were noisy: with other work
+on the machine, the design that stayed gave 101 ms.
 
 ## Figures
 

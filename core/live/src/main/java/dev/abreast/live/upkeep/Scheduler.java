@@ -39,12 +39,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler {
   /** What an advance costs besides the work that the view reports. */
-  private static final int WORK_TO_START = 50;
+  static final int WORK_TO_START = 50;
 
   /** What it costs to tell a group, or a dependent view, that a view has gone away. */
   private static final int WORK_TO_TELL = 4;
 
-  private static final int MOST_SETBACKS = 3;
+
 
   /** The slow lane is given enough first evaluations to last until the coordinator's next turn. */
   private static final int CHUNKS_A_THREAD = 4;
@@ -52,8 +52,7 @@ final class Scheduler {
   /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
   private static final int MOST_UNUSED_CHANGES = 16;
 
-  /** A view that more groups than this share is nobody's own. */
-  private static final int FEW_GROUPS = 4;
+
 
   /** The advances of heavy clients wait as if they were this many times as many. */
   private static final int HEAVY_RANK = 16;
@@ -65,29 +64,23 @@ final class Scheduler {
   private final LiveOptions.Pacing pacing;
   private final Frontier frontier;
   private final Views views;
-  private final Inboxes inboxes;
+  private final Backlog backlog;
+  private final Publisher publisher;
   private final Reconciler reconciler;
   private final Courier toWorkers;
   private final Courier toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
 
-  /** Parts go first, so that a dependent view never finds its part merely waiting for its turn. */
-  private final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
 
-  private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
-
-  /** Those of heavy clients come last, and get only what is left of the turn. */
-  private final ArrayDeque<SharedView> queuedHeavy = new ArrayDeque<>();
 
   private final Line line = new Line();
-  private final Consumer<SharedView> release;
   private long workInTurn;
   private long labelsVersion;
 
   /**
    * Makes a scheduler.
    *
-   * @param handBack gets, on any thread, the advances for {@link #settle}
+   * @param handBack gets, on any thread, the advances for {@link #takeBack}
    * @param fail must end the groups of a view, and drop it
    * @param release must let a view linger or drop it, if it has no user
    */
@@ -98,26 +91,26 @@ final class Scheduler {
       Consumer<List<Advance>> handBack,
       BiConsumer<SharedView, Failure> fail,
       Consumer<SharedView> release) {
-    this.release = release;
     this.context = context;
     this.frontier = frontier;
     this.views = views;
     this.fail = fail;
     pacing = context.options.pacing();
-    inboxes = new Inboxes(context.options);
+    backlog = new Backlog(context.options, frontier);
     reconciler = new Reconciler(context, frontier, handBack);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
     toWorkers = new Courier(context, context.host.workers(), handBack);
     toSlowLane = new Courier(context, context.slowLane, handBack);
     cutter = new Cutter(context, frontier, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
+    publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
   }
 
   private void touch(SharedView view, long key, long mask, long detail, long revision) {
     if (view.state().keepsChanges()) {
-      putBehind(view, revision - 1);
-      if (!inboxes.add(view, key, mask, detail, revision)) {
-        loseTrack(view);
+      backlog.putBehind(view, revision - 1);
+      if (!backlog.inboxes.add(view, key, mask, detail, revision)) {
+        backlog.loseTrack(view);
       }
     }
   }
@@ -140,8 +133,8 @@ final class Scheduler {
 
   private void startOver(Stream<SharedView> some) {
     some.forEach(view -> {
-      putBehind(view, frontier.previous.revision());
-      loseTrack(view);
+      backlog.putBehind(view, frontier.previous.revision());
+      backlog.loseTrack(view);
     });
   }
 
@@ -163,39 +156,37 @@ final class Scheduler {
         .filter(view -> view.runner.isOutdated() && view.state() == ViewState.FOLLOWING)
         .toList()
         .forEach(view -> {
-          putBehind(view, frontier.revision());
-          loseTrack(view);
+          backlog.putBehind(view, frontier.revision());
+          backlog.loseTrack(view);
         });
   }
 
   /** Advances views and cuts groups until nothing more can be done in this turn. */
   void work() {
-    boolean large = (long) queuedViews.size() * WORK_TO_START > pacing.batchWork();
+    boolean large = (long) backlog.queuedViews.size() * WORK_TO_START > pacing.batchWork();
     workInTurn = large ? pacing.batchWork() : 0;
-    toWorkers.startBatch(queuedViews.size());
+    toWorkers.startBatch(backlog.queuedViews.size());
     do {
-      readAhead(queuedViews);
-      for (SharedView view; (view = nextQueued()) != null; ) {
+      readAhead(backlog.queuedViews);
+      for (SharedView view; (view = backlog.nextQueued()) != null; ) {
         view.queued = false;
         dispatch(view);
       }
       toWorkers.flush();
-      if (!queuedHeavy.isEmpty()) {
+      if (!backlog.queuedHeavy.isEmpty()) {
         workForHeavy();
       }
     } while (admit()
         || cutter.review()
-        || !queuedParts.isEmpty()
-        || !queuedViews.isEmpty()
-        || !queuedHeavy.isEmpty());
+        || !backlog.isEmpty());
     toSlowLane.flush();
     reconciler.flush();
   }
 
   private void workForHeavy() {
-    toWorkers.startBatch(HEAVY_RANK * queuedHeavy.size());
-    readAhead(queuedHeavy);
-    for (SharedView view; queuedParts.isEmpty() && (view = queuedHeavy.poll()) != null; ) {
+    toWorkers.startBatch(HEAVY_RANK * backlog.queuedHeavy.size());
+    readAhead(backlog.queuedHeavy);
+    for (SharedView view; backlog.queuedParts.isEmpty() && (view = backlog.queuedHeavy.poll()) != null; ) {
       view.queued = false;
       dispatch(view);
     }
@@ -225,13 +216,13 @@ final class Scheduler {
     if (advance.shared.dropped) {
       discard(advance.shared);
     } else {
-      settle(advance, true);
+      publisher.settle(advance, true);
     }
   }
 
   /** Frees what a dropped view holds, as soon as no other thread has it. */
   void discard(SharedView view) {
-    inboxes.clear(view);
+    backlog.inboxes.clear(view);
     if (!view.away) {
       context.slowLane.execute(view.runner::close);
     }
@@ -239,30 +230,7 @@ final class Scheduler {
 
   private void await(SharedView view) {
     view.awaited = true;
-    putBehind(view, frontier.revision());
-  }
-
-  private void putBehind(SharedView view, long knownThrough) {
-    view.fallBehind(knownThrough);
-    if (!view.queued && !view.away) {
-      view.queued = true;
-      (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : queuedViews).add(view);
-    }
-  }
-
-  private boolean isHeavy(SharedView view) {
-    return view.groups.size() <= FEW_GROUPS && view.client.isHeavy(frontier.turnMillis);
-  }
-
-  private void loseTrack(SharedView view) {
-    inboxes.clear(view);
-    if (view.state().keepsChanges()) {
-      view.moveTo(ViewState.UNEVALUATED);
-    }
-  }
-
-  private @Nullable SharedView nextQueued() {
-    return queuedParts.isEmpty() ? queuedViews.poll() : queuedParts.poll();
+    backlog.putBehind(view, frontier.revision());
   }
 
   private void dispatch(SharedView view) {
@@ -297,7 +265,7 @@ final class Scheduler {
   }
 
   private void joinLine(SharedView view) {
-    leaveFastPath(view);
+    publisher.leaveFastPath(view);
     // A part that is evaluated from nothing may take long. It calls this view when it is done.
     if (view.parts.stream().allMatch(part -> part.version != null)) {
       view.moveTo(ViewState.IN_LINE);
@@ -321,7 +289,7 @@ final class Scheduler {
       } else {
         view.moveTo(ViewState.ADMITTED);
         view.admittedAt = frontier.revision();
-        putBehind(view, frontier.revision());
+        backlog.putBehind(view, frontier.revision());
       }
     }
     return true;
@@ -344,14 +312,14 @@ final class Scheduler {
           view.state() == ViewState.FOLLOWING
               ? frontier.pinBetween(view.advancedTo, Math.min(view.knownThrough, target))
               : null;
-      Touches touches = inboxes.takeUpTo(view, target);
+      Touches touches = backlog.inboxes.takeUpTo(view, target);
       if (view.state() == ViewState.ADMITTED) {
         view.moveTo(ViewState.FOLLOWING);
       }
       view.partsMoved = !view.areNewest(parts);
       return new Advance(view, from, to, from == null ? null : touches, parts);
     } catch (AbreastException compacted) {
-      setBack(view);
+      publisher.setBack(view);
       return null;
     }
   }
@@ -378,129 +346,21 @@ final class Scheduler {
     if (!done) {
       sendAway(advance, toWorkers);
     } else if (reconciler.reconcile(advance)) {
-      settle(advance, false);
+      publisher.settle(advance, false);
     } else {
       markAway(advance.shared);
     }
   }
 
-  private void sendAway(Advance advance, Courier errands) {
+  private void sendAway(Advance advance, Courier courier) {
     markAway(advance.shared);
-    errands.add(advance);
+    courier.add(advance);
   }
 
   private void markAway(SharedView view) {
     view.away = true;
     context.counters.viewsAway.incrementAndGet();
-    leaveFastPath(view);
+    publisher.leaveFastPath(view);
   }
 
-  private void leaveFastPath(SharedView view) {
-    cutter.fellBehind(view);
-    view.dependents().forEach(dependent -> partMoved(view, dependent));
-  }
-
-  private void partMoved(SharedView part, SharedView dependent) {
-    putBehind(dependent, part.knownThrough);
-    dependent.partsMoved = true;
-  }
-
-  private void settle(Advance advance, boolean wasAway) {
-    SharedView view = advance.shared;
-    view.lastWork = advance.from == null ? 0 : advance.work;
-    view.totalWork += advance.work;
-    if (advance.from != null && view.groups.size() <= FEW_GROUPS) {
-      view.client.addWork(advance.work + WORK_TO_START, frontier.turnMillis);
-    }
-    view.memoryBytes = advance.memoryBytes;
-    view.advances++;
-    context.counters.advances.increment();
-    if (advance.failure == null) {
-      publish(advance, wasAway);
-    } else if (advance.failure.code() == ErrorCode.COMPACTED) {
-      setBack(view);
-    } else {
-      fail.accept(view, advance.failure);
-    }
-  }
-
-  private void publish(Advance advance, boolean wasAway) {
-    SharedView view = advance.shared;
-    Version before = view.version;
-    Version version = advance.version;
-    if (version == null) {
-      awaitParts(advance);
-      return;
-    }
-    boolean changed = before == null || version.differsInDataFrom(before);
-    view.wastedAdvances += version == before ? 1 : 0;
-    takeParts(view, advance.partKeys);
-    if (wasAway || before == null) {
-      view.dependents().forEach(dependent -> partMoved(view, dependent));
-    } else if (changed && view.isPart()) {
-      view.forEachConcerned(before, version, dependent -> partMoved(view, dependent));
-    }
-    takeMissed(advance);
-    view.take(advance, version, frontier.previous.revision());
-    alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
-    cutter.advanced(view, changed && !view.isPart());
-    if (!view.isCurrent() || view.awaited) {
-      putBehind(view, frontier.revision());
-    }
-  }
-
-  /** The view has come to parts that it wasn't given. It goes on once they are known. */
-  private void awaitParts(Advance advance) {
-    SharedView view = advance.shared;
-    takeMissed(advance);
-    view.take(advance, null, frontier.previous.revision());
-    takeParts(view, advance.partKeys);
-    if (view.unwhole > Advance.MOST_UNWHOLE) {
-      loseTrack(view);
-    }
-    putBehind(view, frontier.revision());
-    leaveFastPath(view);
-  }
-
-  private void takeMissed(Advance advance) {
-    SharedView view = advance.shared;
-    if (advance.lostTrack) {
-      loseTrack(view);
-    } else if (advance.missed != null && view.state() == ViewState.FOLLOWING) {
-      inboxes.addAll(view, advance.missed);
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A view keeps its list while the parts stay.
-  private void takeParts(SharedView view, List<ViewKey> keys) {
-    if (keys == view.partKeys) {
-      return;
-    }
-    view.partKeys = keys;
-    List<SharedView> old = view.parts;
-    view.parts = keys.stream().map(key -> views.acquire(key, view.member, view.client)).toList();
-    Set<SharedView> gone = new ObjectLinkedOpenHashSet<>(old);
-    boolean hasMore = false;
-    for (SharedView part : view.parts) {
-      if (!gone.remove(part)) {
-        hasMore = true;
-        part.addDependent(view);
-      }
-    }
-    gone.forEach(part -> part.removeDependent(view));
-    if (hasMore || !gone.isEmpty()) {
-      cutter.partsChanged(view, hasMore);
-    }
-    gone.forEach(release);
-  }
-
-  /** A revision that the view needed has left history. */
-  private void setBack(SharedView view) {
-    if (++view.setbacks > MOST_SETBACKS) {
-      fail.accept(view, Refusals.overloaded("it takes longer than this node keeps history"));
-    } else {
-      loseTrack(view);
-      putBehind(view, frontier.revision());
-    }
-  }
 }

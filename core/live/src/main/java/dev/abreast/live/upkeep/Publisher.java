@@ -1,0 +1,160 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.Context;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.cut.Cutter;
+import dev.abreast.live.cut.Group;
+import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Dispatcher;
+import dev.abreast.live.route.Frontier;
+import dev.abreast.live.route.Inboxes;
+import dev.abreast.live.route.Reconciler;
+import dev.abreast.live.route.Touches;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.view.Result;
+import dev.abreast.view.ViewKey;
+import dev.abreast.view.watch.ReadAhead;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the outcome of an advance to its view, and tells all that depend on it. Coordinator only. */
+final class Publisher {
+  private static final int MOST_SETBACKS = 3;
+
+  private final Context context;
+  private final Frontier frontier;
+  private final Views views;
+  private final Backlog backlog;
+  private final Cutter cutter;
+  private final Alarms alarms;
+  private final BiConsumer<SharedView, Failure> fail;
+  private final Consumer<SharedView> release;
+
+  Publisher(Context context, Frontier frontier, Views views, Backlog backlog, Cutter cutter, Alarms alarms, BiConsumer<SharedView, Failure> fail, Consumer<SharedView> release) {
+    this.context = context;
+    this.frontier = frontier;
+    this.views = views;
+    this.backlog = backlog;
+    this.cutter = cutter;
+    this.alarms = alarms;
+    this.fail = fail;
+    this.release = release;
+  }
+
+  void settle(Advance advance, boolean wasAway) {
+    SharedView view = advance.shared;
+    view.lastWork = advance.from == null ? 0 : advance.work;
+    view.totalWork += advance.work;
+    if (advance.from != null && Backlog.isClientsOwn(view)) {
+      view.client.addWork(advance.work + Scheduler.WORK_TO_START, frontier.turnMillis);
+    }
+    view.memoryBytes = advance.memoryBytes;
+    view.advances++;
+    context.counters.advances.increment();
+    if (advance.failure == null) {
+      publish(advance, wasAway);
+    } else if (advance.failure.code() == ErrorCode.COMPACTED) {
+      setBack(view);
+    } else {
+      fail.accept(view, advance.failure);
+    }
+  }
+
+  /** A revision that the view needed has left history. */
+  void setBack(SharedView view) {
+    if (++view.setbacks > MOST_SETBACKS) {
+      fail.accept(view, Refusals.overloaded("it takes longer than this node keeps history"));
+    } else {
+      backlog.loseTrack(view);
+      backlog.putBehind(view, frontier.revision());
+    }
+  }
+
+  void leaveFastPath(SharedView view) {
+    cutter.fellBehind(view);
+    view.dependents().forEach(dependent -> backlog.partMoved(view, dependent));
+  }
+
+  private void publish(Advance advance, boolean wasAway) {
+    SharedView view = advance.shared;
+    Version before = view.version;
+    Version version = advance.version;
+    if (version == null) {
+      awaitParts(advance);
+      return;
+    }
+    boolean changed = before == null || version.differsInDataFrom(before);
+    view.wastedAdvances += version == before ? 1 : 0;
+    takeParts(view, advance.partKeys);
+    if (wasAway || before == null) {
+      view.dependents().forEach(dependent -> backlog.partMoved(view, dependent));
+    } else if (changed && view.isPart()) {
+      view.forEachConcerned(before, version, dependent -> backlog.partMoved(view, dependent));
+    }
+    takeMissed(advance);
+    view.take(advance, version, frontier.previous.revision());
+    alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
+    cutter.advanced(view, changed && !view.isPart());
+    if (!view.isCurrent() || view.awaited) {
+      backlog.putBehind(view, frontier.revision());
+    }
+  }
+
+  /** The view has come to parts that it wasn't given. It goes on once they are known. */
+  private void awaitParts(Advance advance) {
+    SharedView view = advance.shared;
+    takeMissed(advance);
+    view.take(advance, null, frontier.previous.revision());
+    takeParts(view, advance.partKeys);
+    if (view.unwhole > Advance.MOST_UNWHOLE) {
+      backlog.loseTrack(view);
+    }
+    backlog.putBehind(view, frontier.revision());
+    leaveFastPath(view);
+  }
+
+  private void takeMissed(Advance advance) {
+    SharedView view = advance.shared;
+    if (advance.lostTrack) {
+      backlog.loseTrack(view);
+    } else if (advance.missed != null && view.state() == ViewState.FOLLOWING) {
+      backlog.inboxes.addAll(view, advance.missed);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A view keeps its list while the parts stay.
+  private void takeParts(SharedView view, List<ViewKey> keys) {
+    if (keys == view.partKeys) {
+      return;
+    }
+    view.partKeys = keys;
+    List<SharedView> old = view.parts;
+    view.parts = keys.stream().map(key -> views.acquire(key, view.member, view.client)).toList();
+    Set<SharedView> gone = new ObjectLinkedOpenHashSet<>(old);
+    boolean hasMore = false;
+    for (SharedView part : view.parts) {
+      if (!gone.remove(part)) {
+        hasMore = true;
+        part.addDependent(view);
+      }
+    }
+    gone.forEach(part -> part.removeDependent(view));
+    if (hasMore || !gone.isEmpty()) {
+      cutter.partsChanged(view, hasMore);
+    }
+    gone.forEach(release);
+  }
+
+}
