@@ -199,7 +199,7 @@ public final class Link {
     @Override
     public Lookout.@Nullable Scout scout() {
       int other = nodes.besides(node);
-      return other == node
+      return other == node || !Scout.ROOM.tryAcquire()
           ? null
           : new Scout(
               lane, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));

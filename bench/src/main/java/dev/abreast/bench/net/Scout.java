@@ -3,16 +3,21 @@ package dev.abreast.bench.net;
 import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** A connection that only tells a lookout how its node is. It belongs to its lane's thread. */
 final class Scout implements Lookout.Scout, Socket.Listener {
+  /** One process stands for thousands of clients, and has no files for a scout of each. */
+  static final Semaphore ROOM = new Semaphore(500);
+
   private final Lane lane;
   private final Lookout lookout;
   private final Consumer<String> move;
   private final Socket socket;
   private boolean closed;
 
+  /** The caller must have taken a permit of {@link #ROOM}. */
   Scout(Lane lane, int node, Lookout lookout, Consumer<String> move) {
     this.lane = lane;
     this.lookout = lookout;
@@ -39,8 +44,11 @@ final class Scout implements Lookout.Scout, Socket.Listener {
 
   @Override
   public void close() {
-    closed = true;
-    socket.close();
+    if (!closed) {
+      closed = true;
+      socket.close();
+      ROOM.release();
+    }
   }
 
   @Override

@@ -1,32 +1,9 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
 import dev.abreast.live.LiveOptions;
-import dev.abreast.live.Refusals;
-import dev.abreast.live.cut.Cutter;
-import dev.abreast.live.cut.Group;
-import dev.abreast.live.cut.Version;
-import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inboxes;
-import dev.abreast.live.route.Reconciler;
-import dev.abreast.live.route.Touches;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
-import dev.abreast.view.Result;
-import dev.abreast.view.ViewKey;
-import dev.abreast.view.watch.ReadAhead;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The views that are behind and wait for the scheduler, with their changes. Coordinator only. */

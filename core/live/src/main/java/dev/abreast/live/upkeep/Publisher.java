@@ -1,35 +1,22 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
-import dev.abreast.live.LiveOptions;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cutter;
-import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
-import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
-import dev.abreast.live.route.Inboxes;
-import dev.abreast.live.route.Reconciler;
-import dev.abreast.live.route.Touches;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.view.Result;
 import dev.abreast.view.ViewKey;
-import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Takes the outcome of an advance to its view, and tells all that depend on it. Coordinator only. */
+/**
+ * Takes the outcome of an advance to its view, and tells all that depend on it. Coordinator only.
+ */
 final class Publisher {
   private static final int MOST_SETBACKS = 3;
 
@@ -42,7 +29,15 @@ final class Publisher {
   private final BiConsumer<SharedView, Failure> fail;
   private final Consumer<SharedView> release;
 
-  Publisher(Context context, Frontier frontier, Views views, Backlog backlog, Cutter cutter, Alarms alarms, BiConsumer<SharedView, Failure> fail, Consumer<SharedView> release) {
+  Publisher(
+      Context context,
+      Frontier frontier,
+      Views views,
+      Backlog backlog,
+      Cutter cutter,
+      Alarms alarms,
+      BiConsumer<SharedView, Failure> fail,
+      Consumer<SharedView> release) {
     this.context = context;
     this.frontier = frontier;
     this.views = views;
@@ -156,5 +151,4 @@ final class Publisher {
     }
     gone.forEach(release);
   }
-
 }

@@ -9,21 +9,16 @@ import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
-import dev.abreast.live.route.Inboxes;
 import dev.abreast.live.route.Reconciler;
 import dev.abreast.live.route.Touches;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.ViewKey;
 import dev.abreast.view.watch.ReadAhead;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,15 +39,11 @@ final class Scheduler {
   /** What it costs to tell a group, or a dependent view, that a view has gone away. */
   private static final int WORK_TO_TELL = 4;
 
-
-
   /** The slow lane is given enough first evaluations to last until the coordinator's next turn. */
   private static final int CHUNKS_A_THREAD = 4;
 
   /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
   private static final int MOST_UNUSED_CHANGES = 16;
-
-
 
   /** The advances of heavy clients wait as if they were this many times as many. */
   private static final int HEAVY_RANK = 16;
@@ -70,8 +61,6 @@ final class Scheduler {
   private final Courier toWorkers;
   private final Courier toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
-
-
 
   private final Line line = new Line();
   private long workInTurn;
@@ -176,9 +165,7 @@ final class Scheduler {
       if (!backlog.queuedHeavy.isEmpty()) {
         workForHeavy();
       }
-    } while (admit()
-        || cutter.review()
-        || !backlog.isEmpty());
+    } while (admit() || cutter.review() || !backlog.isEmpty());
     toSlowLane.flush();
     reconciler.flush();
   }
@@ -186,7 +173,8 @@ final class Scheduler {
   private void workForHeavy() {
     toWorkers.startBatch(HEAVY_RANK * backlog.queuedHeavy.size());
     readAhead(backlog.queuedHeavy);
-    for (SharedView view; backlog.queuedParts.isEmpty() && (view = backlog.queuedHeavy.poll()) != null; ) {
+    for (SharedView view;
+        backlog.queuedParts.isEmpty() && (view = backlog.queuedHeavy.poll()) != null; ) {
       view.queued = false;
       dispatch(view);
     }
@@ -362,5 +350,4 @@ final class Scheduler {
     context.counters.viewsAway.incrementAndGet();
     publisher.leaveFastPath(view);
   }
-
 }
