@@ -8,6 +8,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import dev.abreast.view.hub.Hubs;
 import dev.abreast.view.operator.Setting;
+import dev.abreast.view.operator.Surges;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.plan.Samples;
 import dev.abreast.view.plan.SearchRules;
@@ -71,7 +72,9 @@ public final class Planner {
   public Planner(ViewLimits limits, Tuning tuning, Interest interest) {
     this.limits = limits;
     this.interest = interest;
-    setting = new Setting(limits, tuning, new Hubs(limits.memoryBytes() / 2));
+    setting =
+        new Setting(
+            limits, tuning, new Hubs(limits.memoryBytes() / 2), new Surges(limits.memoryBytes()));
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 

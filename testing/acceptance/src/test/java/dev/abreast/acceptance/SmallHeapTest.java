@@ -53,6 +53,20 @@ class SmallHeapTest extends InShell {
   }
 
   @Test
+  void queriesThatAllGrowWithinOneSliceAreRefused() throws Exception {
+    String query = "UNWIND range(1, 100000) AS i WITH i LIMIT 100000 RETURN range(i, i + 50000)";
+    String body = "{\"members\":{\"m\":{\"query\":\"" + query + "\"}}}";
+
+    together(_ ->
+        () -> {
+          assertThat(http(port, "/v1/query", body).statusCode()).isIn(422, 429);
+          return null;
+        });
+
+    assertThat(http(port, "/v1/commit", "{\"do\":[]}").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void feedsOfOneLargeCommitTakeTurns() throws Exception {
     int edges = 150_000;
     long after = 0;

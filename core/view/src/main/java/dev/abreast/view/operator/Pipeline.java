@@ -50,6 +50,11 @@ public final class Pipeline {
   private long mostMemoryBytes;
   private boolean mayHaveChanged;
 
+  /** Within {@link #proceed}: the size up to which its growth is known to the node. */
+  private long reportedBytes = Long.MAX_VALUE;
+
+  private long surgeBytes;
+
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
       Plan plan, @Nullable Object[] arguments, Setting setting, @Nullable Watches watches) {
@@ -97,6 +102,7 @@ public final class Pipeline {
       return true;
     }
     long startWork = current.work();
+    reportedBytes = memoryBytes;
     try {
       while (workOneSlice(current)) {
         current.beginSlice();
@@ -111,6 +117,12 @@ public final class Pipeline {
     } catch (ArithmeticException _) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE, "the query has more matches than can be counted");
+    } finally {
+      reportedBytes = Long.MAX_VALUE;
+      if (surgeBytes > 0) {
+        setting.surges().release(surgeBytes);
+        surgeBytes = 0;
+      }
     }
     end(current);
     return true;
@@ -226,6 +238,11 @@ public final class Pipeline {
           "the query needs more than "
               + (setting.limits().memoryBytes() >> 20)
               + " MiB; filter its rows earlier, or add a LIMIT");
+    }
+    if (memoryBytes - Surges.LEAST_BYTES > reportedBytes) {
+      setting.surges().add(memoryBytes - reportedBytes);
+      surgeBytes += memoryBytes - reportedBytes;
+      reportedBytes = memoryBytes;
     }
   }
 
