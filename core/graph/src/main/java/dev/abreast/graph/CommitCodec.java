@@ -1,5 +1,27 @@
 package dev.abreast.graph;
 
+import static dev.abreast.graph.CommitFormat.ANY_KEY;
+import static dev.abreast.graph.CommitFormat.ANY_TO;
+import static dev.abreast.graph.CommitFormat.ANY_FROM;
+import static dev.abreast.graph.CommitFormat.UNCHANGED;
+import static dev.abreast.graph.CommitFormat.BY_QUERY;
+import static dev.abreast.graph.CommitFormat.OF_EDGES;
+import static dev.abreast.graph.CommitFormat.MUST_EXIST;
+import static dev.abreast.graph.CommitFormat.IF_EXISTS;
+import static dev.abreast.graph.CommitFormat.REPLACE;
+import static dev.abreast.graph.CommitFormat.UNLINK;
+import static dev.abreast.graph.CommitFormat.LINK;
+import static dev.abreast.graph.CommitFormat.DELETE;
+import static dev.abreast.graph.CommitFormat.PUT;
+import static dev.abreast.graph.CommitFormat.REPLACES_ALL_DEFINITIONS;
+import static dev.abreast.graph.CommitFormat.ADDS_DEFINITIONS;
+import static dev.abreast.graph.CommitFormat.USES_NAMES;
+import static dev.abreast.graph.CommitFormat.HAS_QUERIES;
+import static dev.abreast.graph.CommitFormat.HAS_FOLLOWS;
+import static dev.abreast.graph.CommitFormat.HAS_RETRY_KEY;
+import static dev.abreast.graph.CommitFormat.HAS_DEADLINE;
+import static dev.abreast.graph.CommitFormat.STAGED_VERSION;
+import static dev.abreast.graph.CommitFormat.VERSION;
 import static dev.abreast.model.ErrorCode.BAD_REQUEST;
 import static dev.abreast.model.ErrorCode.TOO_LARGE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -36,75 +58,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a commit into the bytes that travel to the leader and into the log. Any thread may call its
- * static methods, and one thread may reuse an instance.
- *
- * <pre>
- * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] size body guards [statements] [stage] trailer
- * body    = count name...  count (name id)...  count change...
- * guards  = count guard...
- * statements = count (changes-before query)...
- * stage   = name part is-last length-of-these
- * query   = text parameters
- * trailer = [follows] [origin number] [verdicts]
- * </pre>
- *
- * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
- * a batch's vertices ahead of time. A {@link Block} holds the bodies as they are.
- *
- * <p>A commit that needs a {@link FeatureLevel} above the first has an <b>envelope</b>: an empty
- * commit whose deadline is minus that level. So it may safely meet a node of any release. At too
- * low a level only the envelope is read, and it has expired. The first level never reads the
- * trailer.
+ * Turns a commit into the bytes that travel to the leader and into the log, in the {@link
+ * CommitFormat}. Any thread may call its static methods, and one thread may reuse an instance.
  */
 public final class CommitCodec {
-  public static final int VERSION = 1;
-
-  /** The version of a commit that has a stage. */
-  public static final int STAGED_VERSION = 2;
-
-  public static final int HAS_DEADLINE = 1;
-  public static final int HAS_RETRY_KEY = 2;
-  private static final int IS_ENVELOPE = 4;
-  public static final int HAS_FOLLOWS = 8;
-  public static final int HAS_ORIGIN = 16;
-  public static final int HAS_QUERIES = 32;
-  public static final int HAS_VERDICTS = 64;
-  public static final int USES_NAMES = 128;
-
-  // A body with no changes may end in one of these and a file of definitions.
-  private static final int ADDS_DEFINITIONS = 1;
-  public static final int REPLACES_ALL_DEFINITIONS = 2;
-
-  private static final int ENVELOPE_BYTES = envelope(FeatureLevel.NEWEST).length;
-
-  /** The outcome of a commit that needs a higher level than the cluster has. */
-  public static final Failure LEVEL_TOO_LOW =
-      new Failure(
-          ErrorCode.UNSUPPORTED,
-          "this commit uses a feature that the cluster gains once every voter has been upgraded");
-
-  // A change starts with one of these, and the flags of its update.
-  public static final int PUT = 0;
-  public static final int DELETE = 1;
-  public static final int LINK = 2;
-  static final int UNLINK = 3;
-  public static final int KIND_MASK = 3;
-  public static final int REPLACE = 4;
-  public static final int IF_EXISTS = 8;
-
-  // A guard starts with these flags.
-  public static final int MUST_EXIST = 1;
-  public static final int OF_EDGES = 2;
-  // A query follows. With the second of these, so do a name and a digest.
-  public static final int BY_QUERY = 4;
-  public static final int UNCHANGED = 8;
-
-  // An edge or a pattern is: these flags, from, type, to and key, less those that are open.
-  public static final int ANY_FROM = 1;
-  public static final int ANY_TO = 2;
-  public static final int ANY_KEY = 4;
-
   private Map<String, Integer> namePlaces = new HashMap<>();
   private final Bytes names = new Bytes();
   private final Listing vertices = new Listing();
@@ -175,16 +132,6 @@ public final class CommitCodec {
     return new byte[] {VERSION, 0, 4, 0, 0, 0, 0, 0};
   }
 
-  /** Whether an encoded commit has a guard by query or a Cypher change. */
-  public static boolean hasQueries(byte[] commit) {
-    return (commit[start(commit) + 1] & HAS_QUERIES) != 0;
-  }
-
-  /** Whether the log keeps an encoded commit in order among its writer's. */
-  public static boolean hasFollows(byte[] commit) {
-    return (commit[start(commit) + 1] & HAS_FOLLOWS) != 0;
-  }
-
   /** A commit that sets or removes definitions, and with {@code replacesAll} removes all others. */
   public static byte[] defining(
       Map<String, @Nullable Definition> definitions, boolean replacesAll) {
@@ -193,7 +140,7 @@ public final class CommitCodec {
     body.writeByte(replacesAll ? REPLACES_ALL_DEFINITIONS : ADDS_DEFINITIONS)
         .write(json, 0, json.length);
     Bytes commit = new Bytes().writeByte(VERSION).writeByte(0).writeSized(body.toArray());
-    return needing(FeatureLevel.TWO, commit.writeVarint(0).toArray());
+    return Envelope.needing(FeatureLevel.TWO, commit.writeVarint(0).toArray());
   }
 
   /**
@@ -205,75 +152,6 @@ public final class CommitCodec {
     definitionsRevision = definitions.revision();
     identity = request;
     level = FeatureLevel.TWO;
-  }
-
-  /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
-  public static boolean hasRetryKey(byte[] commit) {
-    return (commit[start(commit) + 1] & HAS_RETRY_KEY) != 0;
-  }
-
-  /**
-   * A copy of an encoded commit that says where it entered the cluster. The log refuses it after a
-   * commit of the same origin with a higher number.
-   *
-   * @param number from 1
-   */
-  public static byte[] withOrigin(byte[] commit, long origin, long number) {
-    Bytes out = new Bytes(0).wrap(Arrays.copyOf(commit, commit.length + 2 * Long.BYTES));
-    out.data[start(commit) + 1] |= (byte) HAS_ORIGIN;
-    out.setLong(commit.length, origin);
-    out.setLong(commit.length + Long.BYTES, number);
-    return out.data;
-  }
-
-  /**
-   * A commit's outcome, in its own terms if a leader of release 0.2.0 answered for its envelope.
-   */
-  public static Outcome explain(byte[] commit, Outcome outcome) {
-    return outcome instanceof Failure failure
-            && failure.code() == ErrorCode.EXPIRED
-            && failure.message().startsWith("the deadline was " + -levelNeeded(commit) + ",")
-        ? LEVEL_TOO_LOW
-        : outcome;
-  }
-
-  /** What a commit's Cypher changes returned, as it travels between nodes. */
-  public static byte[] encodeResults(List<Rows> results) {
-    return StoredJson.encodeResults(results);
-  }
-
-  public static List<Rows> decodeResults(byte[] results) {
-    return StoredJson.decodeResults(results, 0, results.length);
-  }
-
-  /** The writer that an encoded commit names, or null. */
-  public static @Nullable String writerOf(byte[] commit) {
-    Bytes in = new Bytes(0).wrap(commit).seek(start(commit) + 1);
-    if ((in.readByte() & HAS_DEADLINE) != 0) {
-      in.readLong();
-    }
-    return hasRetryKey(commit) ? in.readString() : null;
-  }
-
-  /** The number of the lowest feature level at which an encoded commit can be applied. */
-  public static int levelNeeded(byte[] commit) {
-    return start(commit) == 0 ? 1 : (int) -new Bytes(0).wrap(commit).longAt(2);
-  }
-
-  /** Where an encoded commit starts, after its envelope if it has one. */
-  public static int start(byte[] commit) {
-    return (commit[1] & IS_ENVELOPE) == 0 ? 0 : ENVELOPE_BYTES;
-  }
-
-  /** Makes an encoded commit, which has no envelope yet, need a level above the first. */
-  static byte[] needing(FeatureLevel level, byte[] commit) {
-    return envelope(level).write(commit, 0, commit.length).toArray();
-  }
-
-  private static Bytes envelope(FeatureLevel level) {
-    Bytes envelope = new Bytes().writeByte(VERSION).writeByte(IS_ENVELOPE | HAS_DEADLINE);
-    // A body of three empty lists, and no guards.
-    return envelope.writeLong(-level.number()).writeSized(new byte[3]).writeVarint(0);
   }
 
   /** Encodes a commit, whose changes follow those that were added. */
@@ -303,7 +181,7 @@ public final class CommitCodec {
     }
     byte[] encoded = Arrays.copyOf(header.data, header.length + content.length);
     System.arraycopy(content.data, 0, encoded, header.length, content.length);
-    return level == FeatureLevel.ONE ? encoded : needing(level, encoded);
+    return level == FeatureLevel.ONE ? encoded : Envelope.needing(level, encoded);
   }
 
   /**

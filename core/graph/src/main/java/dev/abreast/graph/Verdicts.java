@@ -66,7 +66,7 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
             .write(commit, 0, commit.length)
             .writeLong(revision)
             .writeVarint(objections.size());
-    out.data[CommitCodec.start(commit) + 1] |= (byte) CommitCodec.HAS_VERDICTS;
+    out.data[Envelope.commitStart(commit) + 1] |= (byte) CommitFormat.HAS_VERDICTS;
     for (Failure objection : objections) {
       out.writeSized(
           (objection == null ? "" : remembered(objection.code()).name()).getBytes(UTF_8));

@@ -68,7 +68,7 @@ class DefinitionsTest {
   void theyNeedTheSecondLevel() {
     try (Graph old = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE)) {
       assertThat(old.apply(1, List.of(define("a", "1"))).outcomes())
-          .containsExactly(CommitCodec.LEVEL_TOO_LOW);
+          .containsExactly(OutcomeCodec.LEVEL_TOO_LOW);
     }
   }
 

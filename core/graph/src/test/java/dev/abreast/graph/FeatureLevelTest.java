@@ -49,10 +49,10 @@ class FeatureLevelTest {
   @Test
   void aCommitThatNeedsALevelIsRefusedBeforeItAndAppliedOnceAfter() {
     byte[] commit =
-        CommitCodec.needing(TWO, CommitCodec.encode(ADD.withRetryKey(new RetryKey("w", 1))));
-    assertThat(CommitCodec.hasRetryKey(commit)).isTrue();
+        Envelope.needing(TWO, CommitCodec.encode(ADD.withRetryKey(new RetryKey("w", 1))));
+    assertThat(CommitFormat.hasRetryKey(commit)).isTrue();
     assertThat(graph.apply(5, List.of(commit)).outcomes())
-        .containsExactly(CommitCodec.LEVEL_TOO_LOW);
+        .containsExactly(OutcomeCodec.LEVEL_TOO_LOW);
     graph.raiseLevel(TWO);
     Applied applied = graph.apply(5, List.of(commit, commit));
     assertThat(applied.outcomes()).containsExactly(new Committed(1, 5), new Committed(1, 5));

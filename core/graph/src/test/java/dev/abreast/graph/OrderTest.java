@@ -71,7 +71,7 @@ class OrderTest {
 
   private Outcome forward(long origin, long number) {
     Commit commit = setDraft(number).withRetryKey(new RetryKey("w" + origin + number, 1, 0));
-    return apply(CommitCodec.withOrigin(CommitCodec.encode(commit), origin, number));
+    return apply(CommitFormat.withOrigin(CommitCodec.encode(commit), origin, number));
   }
 
   private static Commit setDraft(long draft) {

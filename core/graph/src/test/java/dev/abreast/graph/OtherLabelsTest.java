@@ -69,7 +69,7 @@ final class OtherLabelsTest {
         List.of(
             Update.NONE.addingLabels(List.of("Ferry")),
             Update.setting(Map.of("days", List.of(LocalDate.EPOCH))))) {
-      assertThat(CommitCodec.levelNeeded(CommitCodec.encode(put(update)))).isEqualTo(2);
+      assertThat(Envelope.levelNeeded(CommitCodec.encode(put(update)))).isEqualTo(2);
     }
   }
 

@@ -218,9 +218,9 @@ final class QueriesTest {
   void queriesWaitForTheSecondLevel() {
     try (Graph old = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE)) {
       assertThat(old.apply(now, guarded(new Guard.Some(new Member("RETURN 1")))))
-          .isEqualTo(CommitCodec.LEVEL_TOO_LOW);
+          .isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
       assertThat(old.apply(now, Commit.of(cypher("CREATE (:Truck)"))))
-          .isEqualTo(CommitCodec.LEVEL_TOO_LOW);
+          .isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
     }
   }
 
@@ -263,7 +263,7 @@ final class QueriesTest {
     byte[] plain =
         CommitCodec.encode(
             new Commit(guards, List.of(put(truck(1)))).withRetryKey(new RetryKey("w", 1, 0)));
-    byte[] commit = CommitCodec.withOrigin(plain, 5, 1);
+    byte[] commit = CommitFormat.withOrigin(plain, 5, 1);
     assertThat(Verdicts.guardsOf(commit)).containsExactly(slow, screen);
     assertThat(Verdicts.contentOf(commit)).isEqualTo(Verdicts.contentOf(plain));
 
@@ -271,7 +271,7 @@ final class QueriesTest {
     assertThat(applyEntry(List.of(commit, encode(List.of()), atZero.addTo(plain))))
         .containsExactly(Verdicts.NEEDED, new Committed(1, now), Verdicts.NEEDED);
     byte[] decided =
-        new Verdicts(1, atZero.objections()).addTo(CommitCodec.withOrigin(plain, 5, 2));
+        new Verdicts(1, atZero.objections()).addTo(CommitFormat.withOrigin(plain, 5, 2));
     assertThat(applyEntry(List.of(decided, plain))).containsOnly(new Committed(2, now));
 
     Failure changed = Verdicts.objection(screen, new Rows(List.of("x"), List.of()));

@@ -151,7 +151,7 @@ class StagedTest {
   @Test
   void itNeedsTheSecondLevelAndPlainChanges() {
     Graph old = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
-    assertThat(old.apply(now, part("s", 0, put(truck(1))))).isEqualTo(CommitCodec.LEVEL_TOO_LOW);
+    assertThat(old.apply(now, part("s", 0, put(truck(1))))).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
     assertThatThrownBy(() -> apply(part("s", 0, new Change.Cypher(new Member("CREATE (:T)")))))
         .hasMessageContaining("Cypher");
   }

@@ -1,5 +1,7 @@
 package dev.abreast.replication;
 
+import dev.abreast.graph.OutcomeCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -45,7 +47,7 @@ final class Inbox {
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
   private record Letter(byte[] commit, Consumer<Outcome> answer) {
     void finish(Outcome outcome) {
-      answer.accept(CommitCodec.explain(commit, outcome));
+      answer.accept(OutcomeCodec.explain(commit, outcome));
     }
   }
 
@@ -114,7 +116,7 @@ final class Inbox {
     List<Consumer<Outcome>> answers = new ArrayList<>();
     long size = 0;
     for (Letter letter; size < BATCH_BYTES && (letter = letters.poll()) != null; ) {
-      commits.add(CommitCodec.withOrigin(letter.commit(), origin, ++lastNumber));
+      commits.add(CommitFormat.withOrigin(letter.commit(), origin, ++lastNumber));
       answers.add(letter::finish);
       size += letter.commit().length;
     }

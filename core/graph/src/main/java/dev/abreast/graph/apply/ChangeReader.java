@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.CommitFormat;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
@@ -20,11 +21,11 @@ final class ChangeReader {
   /** The change that the commit is about to read. */
   static Change next(EncodedCommit commit) {
     int flags = commit.in.readByte();
-    return switch (flags & CommitCodec.KIND_MASK) {
-      case CommitCodec.PUT ->
+    return switch (flags & CommitFormat.KIND_MASK) {
+      case CommitFormat.PUT ->
           new Change.Put(commit.vertexId(commit.in.readVarint()), update(commit, flags));
-      case CommitCodec.DELETE -> new Change.Delete(commit.vertexId(commit.in.readVarint()));
-      case CommitCodec.LINK -> {
+      case CommitFormat.DELETE -> new Change.Delete(commit.vertexId(commit.in.readVarint()));
+      case CommitFormat.LINK -> {
         EdgePattern edge = edges(commit);
         yield new Change.Link(
             new EdgeId(
@@ -67,6 +68,6 @@ final class ChangeReader {
       }
     }
     return new Update(
-        set, add, (flags & CommitCodec.REPLACE) != 0, (flags & CommitCodec.IF_EXISTS) != 0, labels);
+        set, add, (flags & CommitFormat.REPLACE) != 0, (flags & CommitFormat.IF_EXISTS) != 0, labels);
   }
 }

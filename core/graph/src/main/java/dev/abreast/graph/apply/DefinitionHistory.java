@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.memory.Bytes;
@@ -56,7 +57,7 @@ public final class DefinitionHistory {
   @Nullable Failure apply(EncodedCommit commit, long revision) {
     Definitions old = versions.getFirst();
     var byName = new TreeMap<String, Definitions.Entry>();
-    if (commit.in.seek(commit.changesAt).readByte() != CommitCodec.REPLACES_ALL_DEFINITIONS) {
+    if (commit.in.seek(commit.changesAt).readByte() != CommitFormat.REPLACES_ALL_DEFINITIONS) {
       byName.putAll(old.byName());
     }
     DefinitionJson.decode(commit.in.data, commit.in.at, commit.guardsAt)

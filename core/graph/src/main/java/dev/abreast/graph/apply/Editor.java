@@ -1,7 +1,8 @@
 package dev.abreast.graph.apply;
 
-import static dev.abreast.graph.CommitCodec.IF_EXISTS;
-import static dev.abreast.graph.CommitCodec.REPLACE;
+import dev.abreast.graph.CommitFormat;
+import static dev.abreast.graph.CommitFormat.IF_EXISTS;
+import static dev.abreast.graph.CommitFormat.REPLACE;
 import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.Snapshot.NONE;
@@ -120,10 +121,10 @@ final class Editor {
   /** Applies the change that the commit is about to read. It may throw a {@link Refusal}. */
   void applyChange(EncodedCommit commit) {
     int flags = commit.in.readByte();
-    switch (flags & CommitCodec.KIND_MASK) {
-      case CommitCodec.PUT -> put(commit, flags);
-      case CommitCodec.DELETE -> delete(commit);
-      case CommitCodec.LINK -> link(commit, flags);
+    switch (flags & CommitFormat.KIND_MASK) {
+      case CommitFormat.PUT -> put(commit, flags);
+      case CommitFormat.DELETE -> delete(commit);
+      case CommitFormat.LINK -> link(commit, flags);
       default -> unlink(commit);
     }
     rewrites.endChange();

@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.Envelope;
+import dev.abreast.graph.CommitFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
@@ -101,25 +103,25 @@ final class EncodedCommit {
   private int[] nameEpochs = new int[0];
 
   void open(byte[] commit, FeatureLevel level) {
-    awaitsLevel = CommitCodec.levelNeeded(commit) > level.number();
-    in.wrap(commit).seek(awaitsLevel ? 0 : CommitCodec.start(commit));
+    awaitsLevel = Envelope.levelNeeded(commit) > level.number();
+    in.wrap(commit).seek(awaitsLevel ? 0 : Envelope.commitStart(commit));
     int version = in.readByte();
     BrokenInvariant.check(
-        version == CommitCodec.VERSION || version == CommitCodec.STAGED_VERSION,
+        version == CommitFormat.VERSION || version == CommitFormat.STAGED_VERSION,
         "the log holds a commit of another version");
     int flags = in.readByte();
-    deadlineMillis = (flags & CommitCodec.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
-    hasRetryKey = (flags & CommitCodec.HAS_RETRY_KEY) != 0;
-    hasQueries = (flags & CommitCodec.HAS_QUERIES) != 0;
+    deadlineMillis = (flags & CommitFormat.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
+    hasRetryKey = (flags & CommitFormat.HAS_RETRY_KEY) != 0;
+    hasQueries = (flags & CommitFormat.HAS_QUERIES) != 0;
     if (hasRetryKey) {
       writerFrom = in.skipSized();
       writerTo = in.at;
       seq = in.readVarlong();
       contentHash = in.readLong();
     }
-    definitionsRevision = (flags & CommitCodec.USES_NAMES) != 0 ? in.readVarlong() : USES_NO_NAME;
+    definitionsRevision = (flags & CommitFormat.USES_NAMES) != 0 ? in.readVarlong() : USES_NO_NAME;
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
-    stage = version == CommitCodec.STAGED_VERSION ? readStage() : null;
+    stage = version == CommitFormat.STAGED_VERSION ? readStage() : null;
     readBody();
   }
 
@@ -132,17 +134,17 @@ final class EncodedCommit {
   private void readTrailer(int flags) {
     int end = in.length;
     verdictsAt = 0;
-    if ((flags & CommitCodec.HAS_VERDICTS) != 0) {
+    if ((flags & CommitFormat.HAS_VERDICTS) != 0) {
       end = (int) in.longAt(end - Long.BYTES);
       verdictsAt = end;
     }
     numberAtOrigin = 0;
-    if ((flags & CommitCodec.HAS_ORIGIN) != 0) {
+    if ((flags & CommitFormat.HAS_ORIGIN) != 0) {
       end -= 2 * Long.BYTES;
       origin = in.longAt(end);
       numberAtOrigin = in.longAt(end + Long.BYTES);
     }
-    contentEnd = (flags & CommitCodec.HAS_FOLLOWS) != 0 ? end - Long.BYTES : end;
+    contentEnd = (flags & CommitFormat.HAS_FOLLOWS) != 0 ? end - Long.BYTES : end;
     follows = contentEnd < end ? in.longAt(contentEnd) : RetryKey.UNORDERED;
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.CommitFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
@@ -23,10 +24,10 @@ final class EncodedEdges {
 
   void read(Bytes in) {
     int open = in.readByte();
-    from = (open & CommitCodec.ANY_FROM) != 0 ? ANY : in.readVarint();
+    from = (open & CommitFormat.ANY_FROM) != 0 ? ANY : in.readVarint();
     type = in.readVarint();
-    to = (open & CommitCodec.ANY_TO) != 0 ? ANY : in.readVarint();
-    keyAt = (open & CommitCodec.ANY_KEY) != 0 ? ANY : in.at;
+    to = (open & CommitFormat.ANY_TO) != 0 ? ANY : in.readVarint();
+    keyAt = (open & CommitFormat.ANY_KEY) != 0 ? ANY : in.at;
     keyTextAt = keyAt == ANY ? in.at : in.skipSized();
     keyEnd = in.at;
   }

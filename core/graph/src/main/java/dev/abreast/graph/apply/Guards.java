@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.CommitFormat;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
 import dev.abreast.graph.CommitCodec;
@@ -47,15 +48,15 @@ final class Guards {
     finder.meter.reset();
     for (int index = 0, count = in.readVarint(); index < count; index++) {
       int flags = in.readByte();
-      boolean mustExist = (flags & CommitCodec.MUST_EXIST) != 0;
-      boolean isByQuery = (flags & CommitCodec.BY_QUERY) != 0;
+      boolean mustExist = (flags & CommitFormat.MUST_EXIST) != 0;
+      boolean isByQuery = (flags & CommitFormat.BY_QUERY) != 0;
       String problem;
       try {
         if (isByQuery) {
           problem = queries.check(flags, in);
         } else {
           problem =
-              (flags & CommitCodec.OF_EDGES) != 0
+              (flags & CommitFormat.OF_EDGES) != 0
                   ? checkEdges(commit, mustExist)
                   : checkVertex(commit, mustExist);
         }

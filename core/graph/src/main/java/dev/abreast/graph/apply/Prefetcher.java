@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.CommitFormat;
 import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.apply.EncodedEdges.ANY;
@@ -82,8 +83,8 @@ final class Prefetcher {
     Bytes in = commit.in;
     int resumeAt = in.at;
     for (int i = Math.min(changesLeft, CHANGES_AT_ONCE); i > 0; i--) {
-      int kind = in.readByte() & CommitCodec.KIND_MASK;
-      if (kind == CommitCodec.PUT || kind == CommitCodec.DELETE) {
+      int kind = in.readByte() & CommitFormat.KIND_MASK;
+      if (kind == CommitFormat.PUT || kind == CommitFormat.DELETE) {
         addVertex(commit, in.readVarint(), ANY, NO_LIST);
       } else {
         edges.read(in);
@@ -91,7 +92,7 @@ final class Prefetcher {
         addVertex(commit, edges.from, edges.to, listOf(type, OUT));
         addVertex(commit, edges.to, edges.from, listOf(type, IN));
       }
-      if (kind == CommitCodec.PUT || kind == CommitCodec.LINK) {
+      if (kind == CommitFormat.PUT || kind == CommitFormat.LINK) {
         PropertyEditor.skip(in);
       }
     }

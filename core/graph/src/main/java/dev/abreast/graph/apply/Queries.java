@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.OutcomeCodec;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
@@ -211,7 +212,7 @@ final class Queries {
     if (results.stream().allMatch(rows -> rows.columns().isEmpty())) {
       return List.of();
     }
-    if (CommitCodec.encodeResults(results).length > Limits.RESULT_BYTES_IN_COMMIT) {
+    if (OutcomeCodec.encodeResults(results).length > Limits.RESULT_BYTES_IN_COMMIT) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "a commit returns at most "

@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.memory.Bytes;
@@ -20,11 +21,11 @@ public final class QueryGuards {
     List<Guard.ByQuery> guards = new ArrayList<>();
     for (int count = in.readVarint(); count > 0; count--) {
       int flags = in.readByte();
-      if ((flags & CommitCodec.BY_QUERY) != 0) {
+      if ((flags & CommitFormat.BY_QUERY) != 0) {
         guards.add(guard(flags, member(in), in));
         continue;
       }
-      if ((flags & CommitCodec.OF_EDGES) != 0) {
+      if ((flags & CommitFormat.OF_EDGES) != 0) {
         new EncodedEdges().read(in);
       } else {
         in.readVarint();
@@ -62,9 +63,9 @@ public final class QueryGuards {
 
   /** Reads what follows a guard's query. */
   static Guard.ByQuery guard(int flags, Member query, Bytes in) {
-    if ((flags & CommitCodec.UNCHANGED) != 0) {
+    if ((flags & CommitFormat.UNCHANGED) != 0) {
       return new Guard.Unchanged(in.readString(), query, in.readLong());
     }
-    return (flags & CommitCodec.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
+    return (flags & CommitFormat.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
   }
 }

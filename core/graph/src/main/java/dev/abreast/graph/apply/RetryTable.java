@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.OutcomeCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
@@ -236,7 +237,7 @@ public final class RetryTable {
       }
       case Committed(long revision, long timeMillis, List<Rows> results) -> {
         Bytes returned =
-            new Bytes().writeLong(timeMillis).writeSized(CommitCodec.encodeResults(results));
+            new Bytes().writeLong(timeMillis).writeSized(OutcomeCodec.encodeResults(results));
         outcomes.append((revision << LENGTH_BITS) | returned.length);
         outcomes.append(RETURNED_ROWS);
         outcomes.append(returned.data, 0, returned.length);

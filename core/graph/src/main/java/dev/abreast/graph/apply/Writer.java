@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -196,7 +197,7 @@ public final class Writer {
 
   private Outcome answer(EncodedCommit commit) {
     if (commit.awaitsLevel) {
-      return CommitCodec.LEVEL_TOO_LOW;
+      return OutcomeCodec.LEVEL_TOO_LOW;
     }
     if (editor.rewrites.isEntryFull() && !commit.isClustersOwn()) {
       return RewriteMeter.ENTRY_IS_FULL;

@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
@@ -99,7 +100,7 @@ final class MessageReader {
   private Committed committed(long revision, long timeMillis) {
     return revision >= 0
         ? new Committed(revision, timeMillis)
-        : new Committed(-revision, timeMillis, CommitCodec.decodeResults(bytes()));
+        : new Committed(-revision, timeMillis, OutcomeCodec.decodeResults(bytes()));
   }
 
   private Summary summary() {

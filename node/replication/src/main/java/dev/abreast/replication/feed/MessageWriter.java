@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
 import dev.abreast.model.Committed;
@@ -98,7 +99,7 @@ final class MessageWriter {
           flag(true)
               .number(-done.revision())
               .number(done.timeMillis())
-              .bytes(CommitCodec.encodeResults(done.results()));
+              .bytes(OutcomeCodec.encodeResults(done.results()));
       case Failure failure -> {
         flag(false).text(failure.code().name()).text(failure.message());
         number(failure.index()).number(failure.revision()).number(failure.retryAfterMillis());

@@ -1,5 +1,6 @@
 package dev.abreast.replication.voter;
 
+import dev.abreast.graph.CommitFormat;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -119,7 +120,7 @@ final class LongGuards {
   private int firstDecidable(List<byte[]> commits) {
     for (int i = 0; i < commits.size(); i++) {
       Open known =
-          CommitCodec.hasQueries(commits.get(i))
+          CommitFormat.hasQueries(commits.get(i))
               ? open.get(Verdicts.contentOf(commits.get(i)))
               : null;
       if (known != null && (failureOf(known) != null || requireNonNull(known.views()).isReady())) {

@@ -1,6 +1,6 @@
 package dev.abreast.replication.voter;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.replication.raft.SetAside;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.Closeable;
@@ -37,7 +37,7 @@ public final class StoppedLog implements Closeable {
         List<byte[]> commits = Entry.decode(bytes).commits();
         List<String> writers =
             commits.stream()
-                .map(CommitCodec::writerOf)
+                .map(CommitFormat::writerOf)
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();

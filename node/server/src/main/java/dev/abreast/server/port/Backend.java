@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.LiveEngine;
@@ -98,7 +99,7 @@ public record Backend(
           refusal,
           finished.definitionsRevision(),
           failure -> thread.execute(() -> answer.accept(failure)));
-    } else if (CommitCodec.hasQueries(finished.bytes())) {
+    } else if (CommitFormat.hasQueries(finished.bytes())) {
       new Resend(this, finished.bytes(), thread, isLatest, disclose).send();
     } else {
       commit(finished.bytes(), outcome -> thread.execute(() -> disclose.accept(outcome)));

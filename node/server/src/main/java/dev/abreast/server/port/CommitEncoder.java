@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.graph.CommitFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
@@ -200,7 +201,7 @@ public final class CommitEncoder {
 
   /** Counts a console's writer against its subject, or says why the commit must wait. */
   @Nullable Failure admitWriter(WriterQuota quota) {
-    String writer = caller.isConfined() && refusal == null ? CommitCodec.writerOf(bytes) : null;
+    String writer = caller.isConfined() && refusal == null ? CommitFormat.writerOf(bytes) : null;
     return writer == null ? null : quota.admit(grant.subject(), writer, System.nanoTime());
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -40,7 +41,7 @@ final class Resend {
     this.backend = backend;
     this.commit = commit;
     this.thread = thread;
-    this.isInOrder = CommitCodec.hasFollows(commit) ? () -> true : isLatest;
+    this.isInOrder = CommitFormat.hasFollows(commit) ? () -> true : isLatest;
     this.answer = answer;
   }
 

@@ -1,0 +1,136 @@
+package dev.abreast.graph;
+
+import static dev.abreast.model.ErrorCode.BAD_REQUEST;
+import static dev.abreast.model.ErrorCode.TOO_LARGE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.CompoundType;
+import dev.abreast.model.Definition;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.model.Rows;
+import dev.abreast.model.Stage;
+import dev.abreast.model.Target;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.protocol.StoredJson;
+import dev.abreast.transaction.Program;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of an encoded commit, and what its header says.
+ *
+ * <pre>
+ * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] size body guards [statements] [stage] trailer
+ * body    = count name...  count (name id)...  count change...
+ * guards  = count guard...
+ * statements = count (changes-before query)...
+ * stage   = name part is-last length-of-these
+ * query   = text parameters
+ * trailer = [follows] [origin number] [verdicts]
+ * </pre>
+ *
+ * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
+ * a batch's vertices ahead of time. A {@link Block} holds the bodies as they are.
+ *
+ * <p>The first {@link FeatureLevel} never reads the trailer.
+ */
+public final class CommitFormat {
+  public static final int VERSION = 1;
+
+  /** The version of a commit that has a stage. */
+  public static final int STAGED_VERSION = 2;
+
+  public static final int HAS_DEADLINE = 1;
+  public static final int HAS_RETRY_KEY = 2;
+  static final int IS_ENVELOPE = 4;
+  public static final int HAS_FOLLOWS = 8;
+  public static final int HAS_ORIGIN = 16;
+  public static final int HAS_QUERIES = 32;
+  public static final int HAS_VERDICTS = 64;
+  public static final int USES_NAMES = 128;
+
+  // A body with no changes may end in one of these and a file of definitions.
+  static final int ADDS_DEFINITIONS = 1;
+  public static final int REPLACES_ALL_DEFINITIONS = 2;
+
+  // A change starts with one of these, and the flags of its update.
+  public static final int PUT = 0;
+  public static final int DELETE = 1;
+  public static final int LINK = 2;
+  static final int UNLINK = 3;
+  public static final int KIND_MASK = 3;
+  public static final int REPLACE = 4;
+  public static final int IF_EXISTS = 8;
+
+  // A guard starts with these flags.
+  public static final int MUST_EXIST = 1;
+  public static final int OF_EDGES = 2;
+  // A query follows. With the second of these, so do a name and a digest.
+  public static final int BY_QUERY = 4;
+  public static final int UNCHANGED = 8;
+
+  // An edge or a pattern is: these flags, from, type, to and key, less those that are open.
+  public static final int ANY_FROM = 1;
+  public static final int ANY_TO = 2;
+  public static final int ANY_KEY = 4;
+
+private CommitFormat() {}
+
+  /** Whether an encoded commit has a guard by query or a Cypher change. */
+  public static boolean hasQueries(byte[] commit) {
+    return (commit[Envelope.commitStart(commit) + 1] & HAS_QUERIES) != 0;
+  }
+
+  /** Whether the log keeps an encoded commit in order among its writer's. */
+  public static boolean hasFollows(byte[] commit) {
+    return (commit[Envelope.commitStart(commit) + 1] & HAS_FOLLOWS) != 0;
+  }
+
+  /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
+  public static boolean hasRetryKey(byte[] commit) {
+    return (commit[Envelope.commitStart(commit) + 1] & HAS_RETRY_KEY) != 0;
+  }
+
+  /**
+   * A copy of an encoded commit that says where it entered the cluster. The log refuses it after a
+   * commit of the same origin with a higher number.
+   *
+   * @param number from 1
+   */
+  public static byte[] withOrigin(byte[] commit, long origin, long number) {
+    Bytes out = new Bytes(0).wrap(Arrays.copyOf(commit, commit.length + 2 * Long.BYTES));
+    out.data[Envelope.commitStart(commit) + 1] |= (byte) HAS_ORIGIN;
+    out.setLong(commit.length, origin);
+    out.setLong(commit.length + Long.BYTES, number);
+    return out.data;
+  }
+
+  /** The writer that an encoded commit names, or null. */
+  public static @Nullable String writerOf(byte[] commit) {
+    Bytes in = new Bytes(0).wrap(commit).seek(Envelope.commitStart(commit) + 1);
+    if ((in.readByte() & HAS_DEADLINE) != 0) {
+      in.readLong();
+    }
+    return hasRetryKey(commit) ? in.readString() : null;
+  }
+
+}
