@@ -174,7 +174,8 @@ public final class StoreBenchmark {
     }
     long nanos = cpuNanos(() -> buildIndex(label, property));
     print(
-        "index on %s.%s: %d ns a vertex", label, property, nanos / newest.estimateVertices(label));
+        "index on %s.%s: %d ns a vertex",
+        label, property, nanos / newest.estimates().vertices(label));
     print("checksum: %d", checksum);
   }
 

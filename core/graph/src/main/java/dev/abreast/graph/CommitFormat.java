@@ -1,38 +1,7 @@
 package dev.abreast.graph;
 
-import static dev.abreast.model.ErrorCode.BAD_REQUEST;
-import static dev.abreast.model.ErrorCode.TOO_LARGE;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
-import dev.abreast.model.Commit;
-import dev.abreast.model.CompoundType;
-import dev.abreast.model.Definition;
-import dev.abreast.model.EdgeId;
-import dev.abreast.model.EdgePattern;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
-import dev.abreast.model.Guard;
-import dev.abreast.model.Limits;
-import dev.abreast.model.Member;
-import dev.abreast.model.Outcome;
-import dev.abreast.model.RetryKey;
-import dev.abreast.model.Rows;
-import dev.abreast.model.Stage;
-import dev.abreast.model.Target;
-import dev.abreast.model.Update;
-import dev.abreast.model.VertexId;
-import dev.abreast.protocol.DefinitionJson;
-import dev.abreast.protocol.StoredJson;
-import dev.abreast.transaction.Program;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +62,7 @@ public final class CommitFormat {
   public static final int ANY_TO = 2;
   public static final int ANY_KEY = 4;
 
-private CommitFormat() {}
+  private CommitFormat() {}
 
   /** Whether an encoded commit has a guard by query or a Cypher change. */
   public static boolean hasQueries(byte[] commit) {
@@ -132,5 +101,4 @@ private CommitFormat() {}
     }
     return hasRetryKey(commit) ? in.readString() : null;
   }
-
 }

@@ -1,39 +1,6 @@
 package dev.abreast.graph;
 
-import static dev.abreast.model.ErrorCode.BAD_REQUEST;
-import static dev.abreast.model.ErrorCode.TOO_LARGE;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
-import dev.abreast.model.Commit;
-import dev.abreast.model.CompoundType;
-import dev.abreast.model.Definition;
-import dev.abreast.model.EdgeId;
-import dev.abreast.model.EdgePattern;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
-import dev.abreast.model.Guard;
-import dev.abreast.model.Limits;
-import dev.abreast.model.Member;
-import dev.abreast.model.Outcome;
-import dev.abreast.model.RetryKey;
-import dev.abreast.model.Rows;
-import dev.abreast.model.Stage;
-import dev.abreast.model.Target;
-import dev.abreast.model.Update;
-import dev.abreast.model.VertexId;
-import dev.abreast.protocol.DefinitionJson;
-import dev.abreast.protocol.StoredJson;
-import dev.abreast.transaction.Program;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What precedes an encoded commit that needs a {@link FeatureLevel} above the first: an empty
@@ -61,9 +28,11 @@ public final class Envelope {
   }
 
   private static Bytes envelope(FeatureLevel level) {
-    Bytes envelope = new Bytes().writeByte(CommitFormat.VERSION).writeByte(CommitFormat.IS_ENVELOPE | CommitFormat.HAS_DEADLINE);
+    Bytes envelope =
+        new Bytes()
+            .writeByte(CommitFormat.VERSION)
+            .writeByte(CommitFormat.IS_ENVELOPE | CommitFormat.HAS_DEADLINE);
     // A body of three empty lists, and no guards.
     return envelope.writeLong(-level.number()).writeSized(new byte[3]).writeVarint(0);
   }
-
 }

@@ -214,8 +214,8 @@ public final class Graph implements AutoCloseable {
 
   /**
    * Builds one slice of a property index, holding up commits for well under a millisecond. Call it
-   * until it returns true: the newest revision and all later ones then {@linkplain
-   * Snapshot#hasIndex have the index}, unless the graph lacks one of its names.
+   * until it returns true: the newest revision and all later ones then {@linkplain IndexLookups#has
+   * have the index}, unless the graph lacks one of its names.
    *
    * @throws dev.abreast.model.AbreastException {@code too_expensive} if the graph has all the
    *     indexes that it may, or {@code compacted} if it is closed
@@ -236,7 +236,7 @@ public final class Graph implements AutoCloseable {
    * Drops the indexes that nothing has used for a long time. Call it about once a second.
    *
    * @return the indexes to {@linkplain #buildIndex build}: those that queries have {@linkplain
-   *     Snapshot#missIndex missed}, and those that the data have outgrown
+   *     IndexLookups#miss missed}, and those that the data have outgrown
    */
   public List<IndexDefinition> tidyIndexes(long nowMillis) {
     return lock.get(() -> store.isClosed() ? List.of() : store.indexes.tidy(nowMillis));

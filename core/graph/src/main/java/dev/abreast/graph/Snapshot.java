@@ -50,9 +50,6 @@ public interface Snapshot {
   /** Visits the names of a vertex's properties, which costs less than reading them. */
   void propertyNames(int vertex, Consumer<Name> visitor);
 
-  /** For planning: a vertex of the label, picked about evenly by a seed, or {@link #NONE}. */
-  int sampleVertex(Name label, long seed);
-
   /** Whether the revision is still in history. */
   boolean isReadable();
 
@@ -120,45 +117,10 @@ public interface Snapshot {
   /** Points {@code cursor} at the vertices with a label, or at all vertices if that is null. */
   Cursor vertices(@Nullable Name label, Cursor cursor);
 
-  /**
-   * Whether an index can be walked here. Asking counts as a use, which keeps it for some seconds at
-   * least. A walk of one that has been dropped since throws {@code compacted}.
-   */
-  boolean hasIndex(IndexDefinition index);
+  IndexLookups indexes();
 
-  /** Says that a query has had to do without an index. It is built if that recurs, or will. */
-  void missIndex(IndexDefinition index, boolean willRecur);
-
-  /**
-   * Points {@code cursor} at the vertices of a label whose property equals {@code value} as in
-   * Cypher, so 5 finds 5.0. It needs an {@linkplain IndexDefinition#ofValues index of values}.
-   */
-  Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor);
-
-  /**
-   * Points {@code cursor} at the vertices in an interval of an {@linkplain IndexDefinition#ofOrder
-   * ordered index}, by rising or falling rank. A few just beyond its ends may come too.
-   */
-  Cursor verticesWithin(IndexDefinition index, Interval interval, boolean descends, Cursor cursor);
-
-  /**
-   * Points {@code cursor} at the vertices in some boxes of an index of two fields, with some around
-   * them, and with those that are {@link Axis#ODD}. Each comes once.
-   */
-  Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor);
+  Estimates estimates();
 
   /** Whether {@link #edges} is known to lead only to vertices with a label, from any vertex. */
   boolean leadsOnlyTo(Name type, Direction direction, Name label);
-
-  /**
-   * About how many edges {@link #edges} would give, in O(log degree). Zero is exact, as are small
-   * counts.
-   */
-  long estimateDegree(int vertex, @Nullable Name type, Direction direction);
-
-  /** For planning: how many vertices have a label (any, if null) at some recent revision. */
-  long estimateVertices(@Nullable Name label);
-
-  /** For planning: how many edges have a type (any, if null) at some recent revision. */
-  long estimateEdges(@Nullable Name type);
 }

@@ -84,10 +84,10 @@ class HistoryTest {
     int depot = Graphs.find(snapshot, DEPOT);
     assertThat(Graphs.edges(snapshot.edges(depot, null, Direction.OUT, new Cursor())))
         .hasSize(299_999);
-    assertThat(snapshot.estimateDegree(depot, Name.of("HAS"), Direction.OUT))
+    assertThat(snapshot.estimates().degree(depot, Name.of("HAS"), Direction.OUT))
         .isBetween(100_000L, 900_000L);
-    assertThat(snapshot.estimateDegree(depot, null, Direction.IN)).isZero();
-    assertThat(snapshot.estimateDegree(Graphs.find(snapshot, truck(1)), null, Direction.IN))
+    assertThat(snapshot.estimates().degree(depot, null, Direction.IN)).isZero();
+    assertThat(snapshot.estimates().degree(Graphs.find(snapshot, truck(1)), null, Direction.IN))
         .isOne();
   }
 
@@ -154,7 +154,7 @@ class HistoryTest {
     assertThat(Graphs.edges(cursor)).containsExactly(Edges.ofCell(old));
     assertThat(snapshot.hasVertex(old)).isFalse();
     assertThat(snapshot.vertexProperties(old)).isEmpty();
-    assertThat(snapshot.estimateDegree(old, null, Direction.OUT)).isZero();
+    assertThat(snapshot.estimates().degree(old, null, Direction.OUT)).isZero();
   }
 
   @Test

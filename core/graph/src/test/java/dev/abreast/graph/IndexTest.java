@@ -74,7 +74,7 @@ class IndexTest {
     build(BOXES);
     var box = new Interval.Box(between(epoch + 95.0, epoch + 104.0), between(95e-6, 104e-6));
 
-    assertThat(vertices(graph.pinNewest().verticesIn(BOXES, List.of(box, box), cursor)))
+    assertThat(vertices(graph.pinNewest().indexes().verticesIn(BOXES, List.of(box, box), cursor)))
         .doesNotHaveDuplicates()
         .hasSizeBetween(100, 300);
   }
@@ -88,12 +88,13 @@ class IndexTest {
     commit(10_000, i -> put(truck(i), "x", 1000L + i % 100));
     commit(10_000, i -> put(truck(i), "y", 1000L + i / 100));
     var boxes = List.of(new Interval.Box(between(1050, 1059), between(1050, 1059)));
-    assertThat(vertices(graph.pinNewest().verticesIn(BOXES, boxes, cursor))).hasSize(10_000);
+    assertThat(vertices(graph.pinNewest().indexes().verticesIn(BOXES, boxes, cursor)))
+        .hasSize(10_000);
 
     assertThat(graph.tidyIndexes(2)).containsExactly(BOXES);
     build(BOXES);
 
-    assertThat(vertices(graph.pinNewest().verticesIn(BOXES, boxes, cursor)))
+    assertThat(vertices(graph.pinNewest().indexes().verticesIn(BOXES, boxes, cursor)))
         .hasSizeBetween(100, 300);
     graph.tidyIndexes(2 + Indexes.UNWANTED_MILLIS);
     assertThat(graph.stats().indexes()).isEqualTo(1);
@@ -105,15 +106,15 @@ class IndexTest {
     build(BY_X);
     build(BY_ID);
     Snapshot at = graph.pinNewest();
-    assertThat(at.verticesWithin(BY_X, Interval.ALL, false, cursor).next()).isTrue();
+    assertThat(at.indexes().verticesWithin(BY_X, Interval.ALL, false, cursor).next()).isTrue();
     long bytes = graph.stats().memoryBytes();
 
     graph.tidyIndexes(0);
-    assertThat(at.hasIndex(BY_ID)).isTrue();
+    assertThat(at.indexes().has(BY_ID)).isTrue();
     graph.tidyIndexes(Indexes.IDLE_MILLIS);
     while (graph.reclaimMemory()) {}
 
-    assertThat(at.hasIndex(BY_X)).isFalse();
+    assertThat(at.indexes().has(BY_X)).isFalse();
     assertThat(graph.stats().memoryBytes()).isLessThan(bytes);
     build(IndexDefinition.ofValues(TRUCK, X));
     assertThatThrownBy(() -> vertices(cursor)).hasMessageContaining("dropped");
@@ -128,11 +129,11 @@ class IndexTest {
     assertThatThrownBy(() -> build(nth.apply(Indexes.MAX_COUNT))).hasMessageContaining("at most");
 
     graph.tidyIndexes(0);
-    graph.pinNewest().hasIndex(nth.apply(0));
+    graph.pinNewest().indexes().has(nth.apply(0));
     graph.tidyIndexes(Indexes.UNWANTED_MILLIS);
     build(nth.apply(Indexes.MAX_COUNT));
 
-    assertThat(graph.pinNewest().hasIndex(nth.apply(0))).isTrue();
+    assertThat(graph.pinNewest().indexes().has(nth.apply(0))).isTrue();
     assertThat(graph.stats().indexes()).isEqualTo(Indexes.MAX_COUNT);
   }
 
@@ -142,36 +143,36 @@ class IndexTest {
     var typo = IndexDefinition.ofValues(TRUCK, Y);
     build(typo);
     build(IndexDefinition.ofValues(Name.of("Trcuk"), X));
-    graph.pinNewest().missIndex(BOXES, true);
+    graph.pinNewest().indexes().miss(BOXES, true);
 
     assertThat(graph.stats().indexes()).isZero();
     assertThat(graph.tidyIndexes(0)).isEmpty();
-    assertThat(graph.pinNewest().hasIndex(typo)).isTrue();
-    assertThat(graph.pinNewest().verticesWith(typo, 1L, cursor).next()).isFalse();
+    assertThat(graph.pinNewest().indexes().has(typo)).isTrue();
+    assertThat(graph.pinNewest().indexes().verticesWith(typo, 1L, cursor).next()).isFalse();
   }
 
   @Test
   void anIndexIsDueOnceItIsMissedAgainOrWillBe() {
     commit(1, i -> put(truck(i), "x", 1L));
-    graph.pinNewest().missIndex(BY_X, false);
-    graph.pinNewest().missIndex(BY_ID, true);
+    graph.pinNewest().indexes().miss(BY_X, false);
+    graph.pinNewest().indexes().miss(BY_ID, true);
     assertThat(graph.tidyIndexes(0)).containsExactly(BY_ID);
-    graph.pinNewest().missIndex(BY_X, false);
+    graph.pinNewest().indexes().miss(BY_X, false);
     assertThat(graph.tidyIndexes(1)).containsExactly(BY_X);
   }
 
   private void checkOrder(Snapshot at, IndexDefinition index, Interval interval) {
     Field field = index.fields().getFirst();
-    List<Integer> rising = vertices(at.verticesWithin(index, interval, false, cursor));
+    List<Integer> rising = vertices(at.indexes().verticesWithin(index, interval, false, cursor));
     assertThat(rising.stream().sorted().toList())
         .isEqualTo(all(at).stream().filter(v -> holds(interval, field.read(at, v))).toList());
     assertThat(rising.stream().map(v -> Ranks.of(field.read(at, v))).toList()).isSorted();
-    assertThat(vertices(at.verticesWithin(index, interval, true, cursor)))
+    assertThat(vertices(at.indexes().verticesWithin(index, interval, true, cursor)))
         .isEqualTo(rising.reversed());
   }
 
   private void checkBox(Snapshot at, Interval.Box box) {
-    List<Integer> found = vertices(at.verticesIn(BOXES, List.of(box), cursor));
+    List<Integer> found = vertices(at.indexes().verticesIn(BOXES, List.of(box), cursor));
     assertThat(found).doesNotHaveDuplicates().allMatch(at::hasVertex);
     assertThat(within(at, found, box)).isEqualTo(within(at, all(at), box));
   }

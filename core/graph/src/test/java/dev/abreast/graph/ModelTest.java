@@ -171,7 +171,7 @@ class ModelTest {
     TouchCheck.check(graph, model.at(from), model.at(to));
     checkCursorProperties(snapshot);
     for (Name property : INDEXED) {
-      if (snapshot.hasIndex(IndexDefinition.ofValues(LABEL, property))) {
+      if (snapshot.indexes().has(IndexDefinition.ofValues(LABEL, property))) {
         for (Object value : List.of(1L, 2.0, -0.0, "a", Double.NaN, List.of(1.0), List.of())) {
           checkIndex(snapshot, expected, property, value);
         }
@@ -206,8 +206,9 @@ class ModelTest {
         });
     assertThat(
             Graphs.vertices(
-                snapshot.verticesWith(
-                    IndexDefinition.ofValues(LABEL, property), value, new Cursor())))
+                snapshot
+                    .indexes()
+                    .verticesWith(IndexDefinition.ofValues(LABEL, property), value, new Cursor())))
         .map(snapshot::vertexId)
         .hasSameSizeAs(holders)
         .containsAll(holders);

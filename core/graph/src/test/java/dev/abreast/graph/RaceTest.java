@@ -75,7 +75,7 @@ class RaceTest {
     race(
         () -> write(graph, 400_000 * SCALE, RaceTest::slide),
         () -> {
-          if (!graph.pinNewest().hasIndex(IndexDefinition.ofValues(TRUCK, NUMBER))) {
+          if (!graph.pinNewest().indexes().has(IndexDefinition.ofValues(TRUCK, NUMBER))) {
             graph.buildIndex(IndexDefinition.ofValues(TRUCK, NUMBER));
           }
           for (int i = 0; i < 100; i++) {
@@ -198,10 +198,12 @@ class RaceTest {
       assertThat(Graphs.vertices(snapshot.edges(truck, AT, Direction.OUT, cursor)))
           .containsExactly(Graphs.find(snapshot, DEPOT));
     }
-    if (snapshot.hasIndex(IndexDefinition.ofValues(TRUCK, NUMBER))) {
+    if (snapshot.indexes().has(IndexDefinition.ofValues(TRUCK, NUMBER))) {
       assertThat(
               Graphs.vertices(
-                  snapshot.verticesWith(IndexDefinition.ofValues(TRUCK, NUMBER), id, cursor)))
+                  snapshot
+                      .indexes()
+                      .verticesWith(IndexDefinition.ofValues(TRUCK, NUMBER), id, cursor)))
           .isEqualTo(exists ? List.of(truck) : List.of());
     }
     if (random.nextInt(100) == 0) {

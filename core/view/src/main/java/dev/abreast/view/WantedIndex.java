@@ -12,7 +12,7 @@ public record WantedIndex(IndexDefinition definition) {
   }
 
   public boolean isIn(Snapshot graph) {
-    return graph.hasIndex(definition);
+    return graph.indexes().has(definition);
   }
 
   /** As {@link Graph#buildIndex}. */

@@ -1,8 +1,7 @@
 package dev.abreast.replication;
 
-import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.CommitFormat;
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

@@ -1,9 +1,8 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.CommitFormat;
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Change;
@@ -68,6 +67,10 @@ final class ChangeReader {
       }
     }
     return new Update(
-        set, add, (flags & CommitFormat.REPLACE) != 0, (flags & CommitFormat.IF_EXISTS) != 0, labels);
+        set,
+        add,
+        (flags & CommitFormat.REPLACE) != 0,
+        (flags & CommitFormat.IF_EXISTS) != 0,
+        labels);
   }
 }

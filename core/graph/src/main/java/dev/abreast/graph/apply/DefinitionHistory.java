@@ -1,7 +1,6 @@
 package dev.abreast.graph.apply;
 
 import dev.abreast.graph.CommitFormat;
-import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;

@@ -1,6 +1,5 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.CommitFormat;
 import static dev.abreast.graph.CommitFormat.IF_EXISTS;
 import static dev.abreast.graph.CommitFormat.REPLACE;
 import static dev.abreast.graph.Direction.IN;
@@ -8,7 +7,7 @@ import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.Snapshot.NONE;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;

@@ -1,10 +1,10 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.Envelope;
-import dev.abreast.graph.CommitFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Entities;

@@ -1,9 +1,8 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.CommitFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.memory.Bytes;
 
 /** A reusable reader of an edge or an edge pattern in an {@link EncodedCommit}. */

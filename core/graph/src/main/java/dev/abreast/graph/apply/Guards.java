@@ -1,9 +1,8 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.CommitFormat;
 import static dev.abreast.graph.apply.Finder.NO_EDGE;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Snapshot;

@@ -1,11 +1,10 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.CommitFormat;
 import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.apply.EncodedEdges.ANY;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Entity;

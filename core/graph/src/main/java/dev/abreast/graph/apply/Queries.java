@@ -1,9 +1,9 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.OutcomeCodec;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;

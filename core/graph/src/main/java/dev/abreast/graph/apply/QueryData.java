@@ -107,7 +107,7 @@ final class QueryData implements Data {
   public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
     IntList handles = new IntArrayList();
     var definition = IndexDefinition.ofValues(name(index.label()), name(index.property()));
-    for (data.verticesWith(definition, value, cursor); cursor.next(); ) {
+    for (data.indexes().verticesWith(definition, value, cursor); cursor.next(); ) {
       if (handles.size() == most) {
         return null;
       }

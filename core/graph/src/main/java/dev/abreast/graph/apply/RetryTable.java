@@ -1,10 +1,9 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.OutcomeCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.memory.Bytes;

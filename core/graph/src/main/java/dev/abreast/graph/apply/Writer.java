@@ -1,11 +1,11 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;

@@ -113,7 +113,7 @@ public final class Indexes {
     return definition.isOfValues() ? new Filing.ByHash() : new Filing.InOrder();
   }
 
-  /** For any thread, as {@link StoreSnapshot#missIndex}. */
+  /** For any thread, as {@link dev.abreast.graph.IndexLookups#miss}. */
   public void miss(IndexDefinition definition, boolean willRecur) {
     if (hasNamesOf(definition)) {
       if (missed.size() >= MAX_COUNT) {
@@ -156,7 +156,8 @@ public final class Indexes {
       if (isUsed
           && !index.isWorn
           && index.filing instanceof ZOrder squares
-          && index.movesSinceCheck * MOVES_A_CHECK > newest.estimateVertices(definition.label())) {
+          && index.movesSinceCheck * MOVES_A_CHECK
+              > newest.estimates().vertices(definition.label())) {
         index.movesSinceCheck = 0;
         index.isWorn = squares.isWorn(store.history.pinNewest());
         due.addAll(index.isWorn ? List.of(definition) : List.of());

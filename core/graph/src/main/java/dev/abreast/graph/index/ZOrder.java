@@ -40,7 +40,7 @@ final class ZOrder implements Filing {
     this.definition = definition;
     firstAxis = definition.fields().getFirst().axis();
     secondAxis = definition.fields().getLast().axis();
-    vertices = graph.estimateVertices(definition.label());
+    vertices = graph.estimates().vertices(definition.label());
     long wanted = Math.max(FEWEST_CUTS, (long) (CUTS_PER_ROOT * Math.sqrt((double) vertices)));
     cuts = sample(graph, 0, (int) Math.min(MOST_CUTS, wanted));
   }
@@ -110,7 +110,7 @@ final class ZOrder implements Filing {
 
   /** Whether the vertices have grown in number or moved so far that many now share a stripe. */
   boolean isWorn(Snapshot graph) {
-    if (graph.estimateVertices(definition.label()) > MOST_GROWTH * (vertices + FEWEST_CUTS)) {
+    if (graph.estimates().vertices(definition.label()) > MOST_GROWTH * (vertices + FEWEST_CUTS)) {
       return true;
     }
     long[][] fresh = sample(graph, MOST_CUTS, CHECKED);
@@ -145,7 +145,7 @@ final class ZOrder implements Filing {
     var across = new LongArrayList();
     var down = new LongArrayList();
     for (int seed = firstSeed; seed < firstSeed + count; seed++) {
-      int vertex = graph.sampleVertex(definition.label(), seed);
+      int vertex = graph.estimates().sampleVertex(definition.label(), seed);
       if (vertex != Snapshot.NONE) {
         long x = firstAxis.of(definition.fields().getFirst().read(graph, vertex));
         long y = secondAxis.of(definition.fields().getLast().read(graph, vertex));

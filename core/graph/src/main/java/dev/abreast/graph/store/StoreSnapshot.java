@@ -5,13 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
-import dev.abreast.graph.IndexDefinition;
-import dev.abreast.graph.Interval;
+import dev.abreast.graph.Estimates;
+import dev.abreast.graph.IndexLookups;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
@@ -24,10 +23,8 @@ import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import java.util.List;
@@ -39,25 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Store} as of one position in its undo log. */
 public final class StoreSnapshot implements Snapshot {
-  /** One thread's copies of records. It remembers the last vertex, which is often read again. */
-  private static final class Scratch {
-    final Entity vertex = new Entity();
-    final EdgeLists lists = new EdgeLists(vertex);
-    final Properties properties = new Properties();
-    final TreeWalk walk = new TreeWalk();
-    final EdgeEnds ends = new EdgeEnds();
-    final Bytes identity = new Bytes();
-    final CacheWarmer warmer = new CacheWarmer();
-
-    @Nullable Object token;
-    long position;
-
-    /** The cell that {@link #vertex} is a copy of, or {@link #NONE}. */
-    int cell = NONE;
-  }
-
-  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
-
   public final Store store;
   public final long position;
   private final long revision;
@@ -103,7 +81,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public void prefetch(int count, IntUnaryOperator vertices) {
-    CacheWarmer warmer = SCRATCH.get().warmer;
+    CacheWarmer warmer = Scratch.ofThread().warmer;
     for (int i = 0; i < count; i++) {
       store.entities.cells.warmSlot(vertices.applyAsInt(i), warmer);
     }
@@ -118,16 +96,6 @@ public final class StoreSnapshot implements Snapshot {
   public void propertyNames(int vertex, Consumer<Name> visitor) {
     propertiesOfVertex(vertex)
         .forEachNumber(number -> visitor.accept(name(store.propertyNames, number)));
-  }
-
-  @Override
-  public int sampleVertex(Name label, long seed) {
-    Names.Entry known = store.labels.find(label);
-    long key =
-        known == null
-            ? TreeWalk.END
-            : SCRATCH.get().walk.sample(store.parts, known.members, position, seed);
-    return key == TreeWalk.END ? NONE : Node.high(key);
   }
 
   @Override
@@ -155,7 +123,7 @@ public final class StoreSnapshot implements Snapshot {
     if (known == null) {
       return NONE;
     }
-    Scratch scratch = SCRATCH.get();
+    Scratch scratch = Scratch.ofThread();
     Bytes identity = scratch.identity.clear().writeVarint(known.number + 1L);
     if (id instanceof Long number) {
       Values.writeInteger(number, identity.writeByte(Values.INTEGER));
@@ -177,7 +145,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean hasVertex(int vertex) {
-    return load(vertex, SCRATCH.get()).isVertex();
+    return load(vertex, Scratch.ofThread()).isVertex();
   }
 
   @Override
@@ -235,7 +203,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean hasEdge(long edge) {
-    return seekEdge(edge, SCRATCH.get());
+    return seekEdge(edge, Scratch.ofThread());
   }
 
   @Override
@@ -310,52 +278,13 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
-  public boolean hasIndex(IndexDefinition index) {
-    return store.indexes.find(index, revision) != null || hasNoValues(index);
+  public IndexLookups indexes() {
+    return new StoreLookups(this);
   }
 
   @Override
-  public void missIndex(IndexDefinition index, boolean willRecur) {
-    store.indexes.miss(index, willRecur);
-  }
-
-  @Override
-  public Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor) {
-    if (hasNoValues(index)) {
-      return cursor.openNothing();
-    }
-    cursor
-        .openIndex(this, index.fields().getFirst().property(), value)
-        .openValue(required(index), value);
-    return cursor;
-  }
-
-  @Override
-  public Cursor verticesWithin(
-      IndexDefinition index, Interval interval, boolean descends, Cursor cursor) {
-    cursor.openIndex(this, null, null).openInterval(required(index), interval, descends);
-    return cursor;
-  }
-
-  @Override
-  public Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor) {
-    cursor.openIndex(this, null, null).openBoxes(required(index), boxes);
-    return cursor;
-  }
-
-  /** It takes no index to find nothing under a name that the graph lacks. */
-  private boolean hasNoValues(IndexDefinition index) {
-    Name property = index.fields().getFirst().property();
-    return index.isOfValues() && property != null && find(store.propertyNames, property) == null;
-  }
-
-  private PropertyIndex required(IndexDefinition definition) {
-    PropertyIndex index = store.indexes.find(definition, revision);
-    if (index == null) {
-      throw new AbreastException(
-          ErrorCode.COMPACTED, "revision " + revision + " has no " + definition);
-    }
-    return index;
+  public Estimates estimates() {
+    return new StoreEstimates(this);
   }
 
   @Override
@@ -365,43 +294,6 @@ public final class StoreSnapshot implements Snapshot {
     return knownType != null
         && knownLabel != null
         && store.owners.areAll(EdgeLists.code(knownType.number, direction.reverse()), knownLabel);
-  }
-
-  @Override
-  public long estimateDegree(int vertex, @Nullable Name type, Direction direction) {
-    Names.Entry known = type == null ? null : find(store.types, type);
-    if (type != null && known == null) {
-      return 0;
-    }
-    Scratch scratch = SCRATCH.get();
-    long degree = 0;
-    for (EdgeLists lists = scratch.lists.rewind(load(vertex, scratch)); lists.next(); ) {
-      if (lists.code == EdgeLists.code(known == null ? lists.type() : known.number, direction)) {
-        degree +=
-            lists.root == 0
-                ? scratch.vertex.bytes.data[lists.treeAt] & Node.MAX_COUNT
-                : scratch.walk.estimateSize(store.parts, lists.root, position);
-      }
-    }
-    return degree;
-  }
-
-  @Override
-  public long estimateVertices(@Nullable Name label) {
-    return count(store.labels, label);
-  }
-
-  @Override
-  public long estimateEdges(@Nullable Name type) {
-    return count(store.types, type);
-  }
-
-  private static long count(Names names, @Nullable Name name) {
-    if (name == null) {
-      return names.totalCount();
-    }
-    Names.Entry known = names.find(name);
-    return known == null ? 0 : known.count;
   }
 
   /** Pulls the vertices of {@code walk}'s leaf, from the current one on, into the cache. */
@@ -440,7 +332,7 @@ public final class StoreSnapshot implements Snapshot {
 
   // A name is freed only after its last use has left history, so these three check the horizon.
 
-  private Names.@Nullable Entry find(Names names, Name name) {
+  Names.@Nullable Entry find(Names names, Name name) {
     Names.Entry known = names.find(name);
     if (known == null) {
       store.horizon.checkRevision(revision);
@@ -461,14 +353,14 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   private Bytes vertexIdentity(int vertex) {
-    Scratch scratch = SCRATCH.get();
+    Scratch scratch = Scratch.ofThread();
     if (!load(vertex, scratch).isAlive()) {
       scratch.cell = NONE;
     }
     return identity(vertex, scratch.vertex, false);
   }
 
-  private Entity load(int vertex, Scratch scratch) {
+  Entity load(int vertex, Scratch scratch) {
     @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
     boolean isSameStore = scratch.token == store.token;
     if (scratch.cell == vertex && scratch.position == position && isSameStore && vertex != NONE) {
@@ -495,7 +387,7 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   private Properties propertiesOfVertex(int vertex) {
-    Scratch scratch = SCRATCH.get();
+    Scratch scratch = Scratch.ofThread();
     Entity record = load(vertex, scratch);
     return record.isVertex()
         ? scratch.properties.open(record.body(), store.parts, position)
@@ -503,14 +395,14 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   private Properties propertiesOfEdge(long edge) {
-    Scratch scratch = SCRATCH.get();
+    Scratch scratch = Scratch.ofThread();
     return seekEdge(edge, scratch)
         ? scratch.walk.properties(store.parts, position, scratch.properties)
         : scratch.properties.clear();
   }
 
   private EdgeEnds ends(long edge) {
-    return SCRATCH.get().ends.read(edge, this);
+    return Scratch.ofThread().ends.read(edge, this);
   }
 
   /** Puts the scratch walk on the edge's entry in its outgoing list, if it has one. */

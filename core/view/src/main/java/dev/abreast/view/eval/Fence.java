@@ -66,7 +66,8 @@ public record Fence(
   /** Half of a window's width, so that a renewal costs about what the window's turnover does. */
   private long leaseMillis(Frame frame, @Nullable Object present) {
     return opposite == null
-        ? Math.max(SHORTEST_OPEN_MILLIS, frame.graph().estimateVertices(label) / VERTICES_A_MILLI)
+        ? Math.max(
+            SHORTEST_OPEN_MILLIS, frame.graph().estimates().vertices(label) / VERTICES_A_MILLI)
         : Math.max(SHORTEST_MILLIS, Threshold.gapMillis(present, opposite.eval(frame)) / 2);
   }
 

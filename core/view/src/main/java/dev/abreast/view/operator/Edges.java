@@ -138,7 +138,7 @@ public final class Edges {
   long estimateDegree(int vertex, Snapshot graph) {
     long degree = 0;
     for (int segment = 0; segment < segments(); segment++) {
-      degree += graph.estimateDegree(vertex, type(segment), direction(segment));
+      degree += graph.estimates().degree(vertex, type(segment), direction(segment));
     }
     return degree;
   }

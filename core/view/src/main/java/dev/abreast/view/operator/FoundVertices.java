@@ -126,7 +126,7 @@ final class FoundVertices {
   }
 
   private long limit(Run run) {
-    long share = run.graph().estimateVertices(label) / LABEL_SHARE;
+    long share = run.graph().estimates().vertices(label) / LABEL_SHARE;
     return Math.clamp(share, run.pipeline.setting.tuning().fewVertices(), VERY_MANY);
   }
 

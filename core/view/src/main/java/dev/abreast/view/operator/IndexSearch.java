@@ -40,9 +40,9 @@ final class IndexSearch {
 
   /** Whether an index is there. If it is not, the node hears that it was missed. */
   static boolean has(Run run, IndexDefinition index) {
-    boolean has = run.graph().hasIndex(index);
+    boolean has = run.graph().indexes().has(index);
     if (!has) {
-      run.graph().missIndex(index, run.watches != null);
+      run.graph().indexes().miss(index, run.watches != null);
     }
     return has;
   }
@@ -78,7 +78,7 @@ final class IndexSearch {
   /** Whether its region holds fewer vertices than a walk in order would pass on the way. */
   private boolean holdsFew(Index filter, @Nullable Shortlist best) {
     double wanted = best == null ? 1 : best.wanted();
-    double few = Math.sqrt(wanted * (double) graph.estimateVertices(step.label));
+    double few = Math.sqrt(wanted * (double) graph.estimates().vertices(step.label));
     if (!point(filter, region, false)) {
       return false;
     }
@@ -93,6 +93,7 @@ final class IndexSearch {
   private void inOrder(Index order, Screen screen, Shortlist best) {
     if (!point(order, region, screen.descends())) {
       graph
+          .indexes()
           .verticesWithin(order.definition(), Interval.ALL, screen.descends(), walk.cursor)
           .prefetchVertices();
     }
@@ -119,9 +120,12 @@ final class IndexSearch {
     Interval interval = interval(index.measures().getFirst(), sought);
     Cursor cursor = walk.cursor;
     if (boxes != null) {
-      graph.verticesIn(index.definition(), boxes, cursor).prefetchVertices();
+      graph.indexes().verticesIn(index.definition(), boxes, cursor).prefetchVertices();
     } else if (!index.definition().isOfBoxes() && interval != null) {
-      graph.verticesWithin(index.definition(), interval, descends, cursor).prefetchVertices();
+      graph
+          .indexes()
+          .verticesWithin(index.definition(), interval, descends, cursor)
+          .prefetchVertices();
     } else {
       return false;
     }

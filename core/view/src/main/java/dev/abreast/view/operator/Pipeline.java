@@ -169,7 +169,8 @@ public final class Pipeline {
   private long mostWork(Snapshot graph) {
     return run == null || run.work() <= FREE_WORK
         ? FREE_WORK
-        : FREE_WORK + WORK_AN_ELEMENT * (graph.estimateVertices(null) + graph.estimateEdges(null));
+        : FREE_WORK
+            + WORK_AN_ELEMENT * (graph.estimates().vertices(null) + graph.estimates().edges(null));
   }
 
   private AbreastException tooMuchWork(Snapshot graph) {

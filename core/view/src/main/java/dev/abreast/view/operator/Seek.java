@@ -70,7 +70,7 @@ final class Seek extends Lookup {
     if (step.mode == Mode.PROPERTY
         && !source.equals(SeekStep.EVERY)
         && IndexSearch.has(run, step.indexOfValues())) {
-      graph.verticesWith(step.indexOfValues(), source, walk.cursor);
+      graph.indexes().verticesWith(step.indexOfValues(), source, walk.cursor);
       return true;
     }
     if (!step.choice().equals(IndexChoice.NONE)

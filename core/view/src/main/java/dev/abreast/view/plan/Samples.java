@@ -50,7 +50,7 @@ public final class Samples {
         get(
             graph,
             List.of("value", label, property),
-            graph.estimateVertices(label),
+            graph.estimates().vertices(label),
             () -> {
               int[] vertices = vertices(graph, label);
               Map<Object, Integer> seen = new HashMap<>();
@@ -76,7 +76,7 @@ public final class Samples {
         get(
             graph,
             List.of("degree", type, direction),
-            graph.estimateEdges(type),
+            graph.estimates().edges(type),
             () -> measureDegree(graph, type, direction));
   }
 
@@ -88,22 +88,22 @@ public final class Samples {
     double degrees = 0;
     List<Name> labels =
         graph.labels().stream()
-            .sorted(Comparator.comparingLong(label -> -graph.estimateVertices(label)))
+            .sorted(Comparator.comparingLong(label -> -graph.estimates().vertices(label)))
             .limit(LABELS_TRIED)
             .toList();
     for (Name label : labels) {
       int[] vertices = vertices(graph, label);
       int tried = Math.min(ENDS_TRIED, vertices.length);
       for (int i = 0; i < tried; i++) {
-        long own = graph.estimateDegree(vertices[i], type, direction.reverse());
+        long own = graph.estimates().degree(vertices[i], type, direction.reverse());
         graph.edges(vertices[i], type, direction.reverse(), cursor);
         int near = Snapshot.NONE;
         for (long skip = own == 0 ? -1 : i % own; skip >= 0 && cursor.next(); skip--) {
           near = cursor.vertex();
         }
         if (near != Snapshot.NONE) {
-          double weight = (double) own * graph.estimateVertices(label) / tried;
-          double degree = Math.max(1, graph.estimateDegree(near, type, direction));
+          double weight = (double) own * graph.estimates().vertices(label) / tried;
+          double degree = Math.max(1, graph.estimates().degree(near, type, direction));
           weights += weight;
           logs += weight * Math.log(degree);
           degrees += weight * degree;
@@ -123,10 +123,10 @@ public final class Samples {
             get(
                 graph,
                 List.of("vertices", label),
-                graph.estimateVertices(label),
+                graph.estimates().vertices(label),
                 () ->
                     IntStream.range(0, SIZE)
-                        .map(draw -> graph.sampleVertex(label, draw))
+                        .map(draw -> graph.estimates().sampleVertex(label, draw))
                         .filter(vertex -> vertex != Snapshot.NONE)
                         .distinct()
                         .mapToObj(graph::id)

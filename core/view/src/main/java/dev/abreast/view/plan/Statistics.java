@@ -42,7 +42,7 @@ public final class Statistics {
 
   private record Counted(@Nullable Name name, boolean isLabel) {
     long in(Snapshot graph) {
-      return isLabel ? graph.estimateVertices(name) : graph.estimateEdges(name);
+      return isLabel ? graph.estimates().vertices(name) : graph.estimates().edges(name);
     }
   }
 

@@ -1,9 +1,8 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Block;
-import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

@@ -1,8 +1,7 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.graph.OutcomeCodec;
-import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;

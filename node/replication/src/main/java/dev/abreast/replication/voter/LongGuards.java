@@ -1,11 +1,10 @@
 package dev.abreast.replication.voter;
 
-import dev.abreast.graph.CommitFormat;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

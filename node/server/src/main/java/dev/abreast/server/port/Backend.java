@@ -1,7 +1,7 @@
 package dev.abreast.server.port;
 
-import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.WorkMemory;

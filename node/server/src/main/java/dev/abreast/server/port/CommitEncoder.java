@@ -1,9 +1,9 @@
 package dev.abreast.server.port;
 
-import dev.abreast.graph.CommitFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;

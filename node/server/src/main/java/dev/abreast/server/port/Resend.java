@@ -1,7 +1,6 @@
 package dev.abreast.server.port;
 
 import dev.abreast.graph.CommitFormat;
-import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;

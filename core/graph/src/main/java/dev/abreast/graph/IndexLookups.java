@@ -1,0 +1,33 @@
+package dev.abreast.graph;
+
+import java.util.List;
+
+/** The property indexes of a {@link Snapshot}. */
+public interface IndexLookups {
+  /**
+   * Whether an index can be walked here. Asking counts as a use, which keeps it for some seconds at
+   * least. A walk of one that has been dropped since throws {@code compacted}.
+   */
+  boolean has(IndexDefinition index);
+
+  /** Says that a query has had to do without an index. It is built if that recurs, or will. */
+  void miss(IndexDefinition index, boolean willRecur);
+
+  /**
+   * Points {@code cursor} at the vertices of a label whose property equals {@code value} as in
+   * Cypher, so 5 finds 5.0. It needs an {@linkplain IndexDefinition#ofValues index of values}.
+   */
+  Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor);
+
+  /**
+   * Points {@code cursor} at the vertices in an interval of an {@linkplain IndexDefinition#ofOrder
+   * ordered index}, by rising or falling rank. A few just beyond its ends may come too.
+   */
+  Cursor verticesWithin(IndexDefinition index, Interval interval, boolean descends, Cursor cursor);
+
+  /**
+   * Points {@code cursor} at the vertices in some boxes of an index of two fields, with some around
+   * them, and with those that are {@link Axis#ODD}. Each comes once.
+   */
+  Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor);
+}

@@ -1,0 +1,65 @@
+package dev.abreast.graph.store;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.IndexLookups;
+import dev.abreast.graph.Interval;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import java.util.List;
+
+/** Walks the indexes of a store at one revision. */
+record StoreLookups(StoreSnapshot at) implements IndexLookups {
+  @Override
+  public boolean has(IndexDefinition index) {
+    return at.store.indexes.find(index, at.revision()) != null || hasNoValues(index);
+  }
+
+  @Override
+  public void miss(IndexDefinition index, boolean willRecur) {
+    at.store.indexes.miss(index, willRecur);
+  }
+
+  @Override
+  public Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor) {
+    if (hasNoValues(index)) {
+      return cursor.openNothing();
+    }
+    cursor
+        .openIndex(at, index.fields().getFirst().property(), value)
+        .openValue(required(index), value);
+    return cursor;
+  }
+
+  @Override
+  public Cursor verticesWithin(
+      IndexDefinition index, Interval interval, boolean descends, Cursor cursor) {
+    cursor.openIndex(at, null, null).openInterval(required(index), interval, descends);
+    return cursor;
+  }
+
+  @Override
+  public Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor) {
+    cursor.openIndex(at, null, null).openBoxes(required(index), boxes);
+    return cursor;
+  }
+
+  /** It takes no index to find nothing under a name that the graph lacks. */
+  private boolean hasNoValues(IndexDefinition index) {
+    Name property = index.fields().getFirst().property();
+    return index.isOfValues()
+        && property != null
+        && at.find(at.store.propertyNames, property) == null;
+  }
+
+  private PropertyIndex required(IndexDefinition definition) {
+    PropertyIndex index = at.store.indexes.find(definition, at.revision());
+    if (index == null) {
+      throw new AbreastException(
+          ErrorCode.COMPACTED, "revision " + at.revision() + " has no " + definition);
+    }
+    return index;
+  }
+}
