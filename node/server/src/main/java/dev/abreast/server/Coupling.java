@@ -18,42 +18,33 @@ import dev.abreast.server.port.Traffic;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Joins replication and the live engine, neither of which knows the other. */
-final class Coupling implements Replication.Listener {
+public final class Coupling implements Replication.Listener {
   private final LiveOptions limits;
   private final Traffic traffic;
   private @Nullable Graph graph;
   private volatile @Nullable LiveEngine engine;
   private volatile @Nullable Lane guardLane;
 
-  Coupling(LiveOptions limits, Traffic traffic) {
+  public Coupling(LiveOptions limits, Traffic traffic) {
     this.limits = limits;
     this.traffic = traffic;
   }
 
   /**
    * Makes the engine on the newest graph, which replication has given by the time it has started.
+   *
+   * @param guardThread one thread, for the views that keep the answers of long guards
    */
-  synchronized LiveEngine startEngine(Replication replication, Host host) {
+  public synchronized LiveEngine startEngine(
+      Replication replication, Host host, Executor guardThread) {
     LiveEngine started =
         new LiveEngine(Objects.requireNonNull(graph), limits, host, new Link(replication));
-    // The thread ends by itself once the engine's timer has stopped.
-    Executor thread =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("guards").daemon().factory());
-    guardLane = started.lane(thread);
+    guardLane = started.lane(guardThread);
     engine = started;
     started.onRevision();
     return started;

@@ -89,7 +89,8 @@ public final class Node implements AutoCloseable {
                 config.history(),
                 clockMillis),
             coupling);
-    LiveEngine engine = coupling.startEngine(replication, threads.host(clockMillis));
+    LiveEngine engine =
+        coupling.startEngine(replication, threads.host(clockMillis), threads.guardThread());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     Capacity capacity = new Capacity();

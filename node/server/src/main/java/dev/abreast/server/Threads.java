@@ -46,6 +46,10 @@ final class Threads {
         wallMillis);
   }
 
+  Executor guardThread() {
+    return pool("guards", 1);
+  }
+
   Background background(WorkMemory account) {
     return new Background(
         pool("background", half()), pool("bulky-request", 1), pool("bulky-feed", 1), account);

@@ -40,14 +40,15 @@ final class ChangeFeeds {
 
   private static final class Feed {
     final long id;
-    final long openedNanos = System.nanoTime();
+    final long openedNanos;
     long sent;
     boolean isAccepted;
 
     /** Other threads read it, so that they skip the work of a feed that has ended. */
     volatile boolean isOpen = true;
 
-    Feed(Request.Changes request) {
+    Feed(Request.Changes request, long openedNanos) {
+      this.openedNanos = openedNanos;
       id = request.id();
       sent = request.after();
     }
@@ -61,9 +62,9 @@ final class ChangeFeeds {
   private final Map<Long, Feed> feeds = new HashMap<>();
   private final Outlet outlet;
   private final Backend backend;
-  private final SocketThread thread;
+  private final SessionThread thread;
 
-  ChangeFeeds(Outlet outlet, Backend backend, SocketThread thread) {
+  ChangeFeeds(Outlet outlet, Backend backend, SessionThread thread) {
     this.outlet = outlet;
     this.backend = backend;
     this.thread = thread;
@@ -86,7 +87,7 @@ final class ChangeFeeds {
       throw new AbreastException(
           ErrorCode.TOO_LARGE, "a connection has at most " + MAX_FEEDS + " change feeds");
     }
-    Feed feed = new Feed(changes);
+    Feed feed = new Feed(changes, thread.nanoTime());
     feeds.put(feed.id, feed);
     advance(feed);
     if (feed.isOpen && feed.sent > backend.replication().graph().revision()) {
@@ -133,7 +134,7 @@ final class ChangeFeeds {
     Graph graph = backend.replication().graph();
     if (!backend.replication().ready()) {
       end(feed, backend.notReady());
-    } else if (graph.revision() < feed.sent && System.nanoTime() - feed.openedNanos > WAIT_NANOS) {
+    } else if (graph.revision() < feed.sent && thread.nanoTime() - feed.openedNanos > WAIT_NANOS) {
       end(feed, new Failure(ErrorCode.BEHIND, "this node has not reached revision " + feed.sent));
     } else if (graph.revision() > feed.sent && outlet.isWritable()) {
       long after = feed.sent;
@@ -148,7 +149,7 @@ final class ChangeFeeds {
       if (graph.revision() == feed.sent) {
         accept(feed);
       }
-      var _ = thread.schedule(POLL_NANOS, () -> advance(feed));
+      thread.schedule(POLL_NANOS, () -> advance(feed));
     }
   }
 

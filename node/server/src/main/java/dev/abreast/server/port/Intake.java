@@ -129,7 +129,7 @@ final class Intake extends ChannelDuplexHandler {
     awaitsShare = needsShare && ofPartialRequest == null;
     channel.config().setAutoRead(mayRead());
     if (awaitsShare) {
-      var _ = thread.schedule(RETRY_NANOS, this::askForShare);
+      thread.schedule(RETRY_NANOS, this::askForShare);
     }
   }
 }

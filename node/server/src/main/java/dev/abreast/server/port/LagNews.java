@@ -3,7 +3,8 @@ package dev.abreast.server.port;
 import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -18,8 +19,8 @@ final class LagNews {
   private static final long WELL_MILLIS = 500;
 
   private final LongSupplier lagMillis;
-  private final Set<Consumer<byte[]>> clients = new HashSet<>();
-  private final Set<Consumer<byte[]>> told = new HashSet<>();
+  private final Set<Consumer<byte[]>> clients = new LinkedHashSet<>();
+  private final Set<Consumer<byte[]>> told = new LinkedHashSet<>();
   private boolean late;
 
   LagNews(LongSupplier lagMillis) {
@@ -58,7 +59,7 @@ final class LagNews {
     if (!told.isEmpty()) {
       byte[] message = news(millis);
       // A write that fails removes its client.
-      Set.copyOf(told).forEach(client -> client.accept(message));
+      List.copyOf(told).forEach(client -> client.accept(message));
     }
   }
 

@@ -62,11 +62,11 @@ final class Session {
   private final Outlet outlet;
   private final String cluster;
   private final Backend backend;
-  private final SocketThread thread;
+  private final SessionThread thread;
   private final Console console;
   private final ChangeFeeds feeds;
   private final Consumer<byte[]> news = this::send;
-  private final long openedNanos = System.nanoTime();
+  private final long openedNanos;
   private volatile @Nullable Grant grant;
   private long toldEpoch;
   private long commitsSeen;
@@ -75,12 +75,13 @@ final class Session {
   private boolean leaving;
   private boolean ended;
 
-  Session(Socket socket, Outlet outlet, String cluster, Backend backend, SocketThread thread) {
+  Session(Socket socket, Outlet outlet, String cluster, Backend backend, SessionThread thread) {
     this.socket = socket;
     this.outlet = outlet;
     this.cluster = cluster;
     this.backend = backend;
     this.thread = thread;
+    openedNanos = thread.nanoTime();
     console = thread.lane().open(outlet);
     feeds = new ChangeFeeds(outlet, backend, thread);
   }
@@ -211,7 +212,7 @@ final class Session {
                 revision,
                 others,
                 Protocol.FEATURES,
-                System.currentTimeMillis(),
+                thread.unixMillis(),
                 toldEpoch)));
     Traffic traffic = backend.traffic();
     if (traffic.isDraining()) {
@@ -233,7 +234,7 @@ final class Session {
   /** Returns for how many nanoseconds nothing but a silence needs another call. */
   long onTimer(boolean silent) {
     if (grant == null) {
-      if (System.nanoTime() - openedNanos > AUTH_NANOS) {
+      if (thread.nanoTime() - openedNanos > AUTH_NANOS) {
         fail(
             new Failure(ErrorCode.UNAUTHORIZED, "no token came within 10 s"),
             WebSocketCloseStatus.POLICY_VIOLATION);
@@ -249,12 +250,12 @@ final class Session {
         console.keepAlive();
       }
     }
-    long leftMillis = grant == null ? 0 : grant.expiresMillis() - System.currentTimeMillis();
+    long leftMillis = grant == null ? 0 : grant.expiresMillis() - thread.unixMillis();
     return TimeUnit.MILLISECONDS.toNanos(Math.min(leftMillis, CALM_MILLIS));
   }
 
   private boolean endIfExpired(long id) {
-    boolean expired = grant != null && grant.expiresMillis() < System.currentTimeMillis();
+    boolean expired = grant != null && grant.expiresMillis() < thread.unixMillis();
     if (expired) {
       refuseAndClose(id, Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION);
     }

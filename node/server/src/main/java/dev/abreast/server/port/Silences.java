@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ final class Silences {
 
   private static final long MOST_NANOS = MILLISECONDS.toNanos(920);
 
-  private final SocketThread thread;
+  private final SessionThread thread;
   private final LongSupplier epoch;
   private final IntArrayList freeSlots = new IntArrayList();
   private @Nullable Listener[] listeners = new Listener[16];
@@ -42,7 +41,7 @@ final class Silences {
   private int phase;
   private boolean sweeping;
 
-  Silences(SocketThread thread, LongSupplier epoch) {
+  Silences(SessionThread thread, LongSupplier epoch) {
     this.epoch = epoch;
     this.thread = thread;
   }
@@ -70,16 +69,15 @@ final class Silences {
   }
 
   void visitSoon(int slot) {
-    calmUntilNanos[slot] = System.nanoTime();
+    calmUntilNanos[slot] = thread.nanoTime();
   }
 
   void spoke(int slot) {
-    silentAtNanos[slot] =
-        System.nanoTime() + ThreadLocalRandom.current().nextLong(LEAST_NANOS, MOST_NANOS);
+    silentAtNanos[slot] = thread.nanoTime() + thread.random().nextLong(LEAST_NANOS, MOST_NANOS);
   }
 
   private void sweep() {
-    long now = System.nanoTime();
+    long now = thread.nanoTime();
     phase = (phase + 1) % SWEEPS_A_CALL;
     if (epoch.getAsLong() != seenEpoch) {
       seenEpoch = epoch.getAsLong();
@@ -105,7 +103,7 @@ final class Silences {
   private void sweepLater() {
     sweeping = freeSlots.size() < slots;
     if (sweeping) {
-      var _ = thread.schedule(SWEEP_NANOS, this::sweep);
+      thread.schedule(SWEEP_NANOS, this::sweep);
     }
   }
 }

@@ -13,15 +13,16 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One event loop, and what its connections share. Other threads may only {@link #execute}. */
-final class SocketThread implements Executor {
+final class SocketThread implements SessionThread {
   private static final Logger LOG = LoggerFactory.getLogger(SocketThread.class);
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -41,7 +42,8 @@ final class SocketThread implements Executor {
     this.silences = new Silences(this, backend.replication()::epoch);
   }
 
-  Lane lane() {
+  @Override
+  public Lane lane() {
     return lane;
   }
 
@@ -49,7 +51,8 @@ final class SocketThread implements Executor {
     return buffers;
   }
 
-  LagNews lagNews() {
+  @Override
+  public LagNews lagNews() {
     return lagNews;
   }
 
@@ -84,11 +87,31 @@ final class SocketThread implements Executor {
   /** Runs a task once the loop has looked at its sockets again, as it does before any timer. */
   void afterReading(Runnable task) {
     if (!loop.isShuttingDown()) {
-      var _ = schedule(0, task);
+      schedule(0, task);
     }
   }
 
-  Future<?> schedule(long delayNanos, Runnable task) {
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    var _ = startTimer(delayNanos, task);
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long unixMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  private Future<?> startTimer(long delayNanos, Runnable task) {
     return loop.schedule(Fatal.guarded(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
@@ -114,7 +137,7 @@ final class SocketThread implements Executor {
   /** Closes a connection that is still open by then. */
   void closeAfter(long delayNanos, Channel channel) {
     Future<?> timeout =
-        schedule(
+        startTimer(
             delayNanos,
             () -> {
               var _ = channel.close();

@@ -1,0 +1,23 @@
+package dev.abreast.server.port;
+
+import dev.abreast.live.Lane;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a {@link Session} and its timers take from the thread that owns them. They read no other
+ * clock, so the simulation can run them.
+ */
+interface SessionThread extends Executor {
+  Lane lane();
+
+  LagNews lagNews();
+
+  void schedule(long delayNanos, Runnable task);
+
+  long nanoTime();
+
+  long unixMillis();
+
+  RandomGenerator random();
+}
