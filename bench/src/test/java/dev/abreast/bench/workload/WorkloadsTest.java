@@ -28,7 +28,14 @@ class WorkloadsTest {
 
   static Stream<Function<Scale, Workload>> workloads() {
     return Stream.of(
-        Freight::new, Social::new, Retail::new, Transfers::new, Payments::new, Generated::new);
+        Freight::new,
+        Social::new,
+        Retail::new,
+        Transfers::new,
+        Payments::new,
+        Routes::new,
+        Trucks::new,
+        Generated::new);
   }
 
   @ParameterizedTest

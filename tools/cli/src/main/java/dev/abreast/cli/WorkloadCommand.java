@@ -2,9 +2,11 @@ package dev.abreast.cli;
 
 import dev.abreast.bench.workload.Payments;
 import dev.abreast.bench.workload.Retail;
+import dev.abreast.bench.workload.Routes;
 import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Social;
 import dev.abreast.bench.workload.Transfers;
+import dev.abreast.bench.workload.Trucks;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.WorkloadWriter;
 import dev.abreast.bench.workload.freight.Freight;
@@ -36,6 +38,8 @@ final class WorkloadCommand implements Callable<Integer> {
     RETAIL,
     TRANSFERS,
     PAYMENTS,
+    ROUTES,
+    TRUCKS,
     GENERATED
   }
 
@@ -43,7 +47,8 @@ final class WorkloadCommand implements Callable<Integer> {
       paramLabel = "KIND",
       description =
           "freight (a control room), social (power-law hubs), retail (aggregates), transfers"
-              + " (two vertices a commit), payments (keyed parallel edges) or generated (a schema,"
+              + " (two vertices a commit), payments (keyed parallel edges), routes (cheapest"
+              + " paths), trucks (circles and viewports) or generated (a schema,"
               + " queries and writes drawn from --seed).")
   private Kind kind = Kind.FREIGHT;
 
@@ -87,6 +92,8 @@ final class WorkloadCommand implements Callable<Integer> {
           case RETAIL -> new Retail(scale);
           case TRANSFERS -> new Transfers(scale);
           case PAYMENTS -> new Payments(scale);
+          case ROUTES -> new Routes(scale);
+          case TRUCKS -> new Trucks(scale);
           case GENERATED -> new Generated(scale);
         };
     long bytes = new WorkloadWriter(out, gzip).write(workload, commits);
