@@ -100,6 +100,9 @@ public final class Literals {
         default -> value.append(c).append(escape);
       }
     }
+    if (value.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw Position.of(token).bad("a Unicode escape gives half of a surrogate pair");
+    }
     return value.toString();
   }
 

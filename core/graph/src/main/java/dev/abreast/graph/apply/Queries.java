@@ -212,14 +212,16 @@ final class Queries {
     if (results.stream().allMatch(rows -> rows.columns().isEmpty())) {
       return List.of();
     }
-    if (OutcomeCodec.encodeResults(results).length > Limits.RESULT_BYTES_IN_COMMIT) {
+    byte[] kept = OutcomeCodec.encodeResults(results);
+    if (kept.length > Limits.RESULT_BYTES_IN_COMMIT) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "a commit returns at most "
               + Limits.RESULT_BYTES_IN_COMMIT
               + " bytes; return less, and read the rest at its revision");
     }
-    return results;
+    // A retry reads them back inside the log, where a failure would halt every voter.
+    return OutcomeCodec.decodeResults(kept);
   }
 
   /** Applies one change within the rehearsal, and returns its size. */

@@ -246,7 +246,8 @@ public final class RetryTable {
         byte[] message = failure.message().getBytes(UTF_8);
         int length = Math.min(message.length, (1 << LENGTH_BITS) - 1);
         outcomes.append((failure.revision() << LENGTH_BITS) | length);
-        outcomes.append(Node.key(failure.index(), CODES.indexOf(failure.code())));
+        ErrorCode code = CODES.contains(failure.code()) ? failure.code() : ErrorCode.INTERNAL;
+        outcomes.append(Node.key(failure.index(), CODES.indexOf(code)));
         outcomes.append(message, 0, length);
       }
     }
