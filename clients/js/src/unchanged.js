@@ -1,10 +1,9 @@
 import { toText } from "./dates.js";
 import { AbreastError } from "./error.js";
+import { Sha256 } from "./sha256.js";
 
 /** @import { GroupState, Guard, MemberResult, Members } from "./types.js" */
 
-const OFFSET_BASIS = 0xcbf29ce484222325n;
-const PRIME = 0x100000001b3n;
 /** No UTF-8 text has this byte. */
 const END_OF_TEXT = 0xff;
 
@@ -51,19 +50,18 @@ export function unchanged(shown, ...names) {
 }
 
 /**
- * 64-bit FNV-1a over the rows as their JSON has them: see docs/transactions.md.
+ * SHA-256 over the rows as their JSON has them: see docs/transactions.md.
  * @param {unknown} rows
  */
 export function digest(rows) {
   const encoder = new TextEncoder();
   const double = new DataView(new ArrayBuffer(8));
-  let hash = OFFSET_BASIS;
+  const hash = new Sha256();
 
   /** @param {string} tag @param {Iterable<number>} [bytes] */
   const add = (tag, bytes = []) => {
-    for (const byte of [tag.charCodeAt(0), ...bytes]) {
-      hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * PRIME);
-    }
+    hash.add([tag.charCodeAt(0)]);
+    hash.add(bytes);
   };
 
   /** @param {unknown} value */
@@ -90,5 +88,5 @@ export function digest(rows) {
   };
 
   visit(rows);
-  return hash.toString(16).padStart(16, "0");
+  return hash.finish();
 }

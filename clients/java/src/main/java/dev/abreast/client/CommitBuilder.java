@@ -87,7 +87,7 @@ public final class CommitBuilder {
    */
   public CommitBuilder ifUnchanged(GroupState shown, String... members) {
     for (String name : members.length == 0 ? shown.members().keySet() : List.of(members)) {
-      long digest = RowDigest.of(shown.rows(name));
+      String digest = RowDigest.of(shown.rows(name));
       Member query = shown.queries().get(name);
       if (query == null) {
         throw new IllegalArgumentException(

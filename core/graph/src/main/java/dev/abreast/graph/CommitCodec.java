@@ -315,9 +315,10 @@ public final class CommitCodec {
       case Guard.None(Member query) -> writeQuery(query, false, steps.writeByte(BY_QUERY));
       case Guard.Some(Member query) ->
           writeQuery(query, false, steps.writeByte(BY_QUERY | MUST_EXIST));
-      case Guard.Unchanged(String name, Member query, long digest) -> {
+      case Guard.Unchanged(String name, Member query, String digest) -> {
         writeQuery(query, false, steps.writeByte(BY_QUERY | UNCHANGED));
-        steps.writeSized(utf8(name, "a member's name", Limits.NAME_BYTES)).writeLong(digest);
+        steps.writeSized(utf8(name, "a member's name", Limits.NAME_BYTES));
+        steps.writeSized(digest.getBytes(UTF_8));
       }
     }
   }

@@ -59,7 +59,7 @@ final class QueriesTest {
           Member query = i % 10 == 0 ? queries.nextOfTimes() : queries.next();
           MemberResult expected =
               NaiveEvaluator.evaluate(query, model.newest().atTime(now += 1000));
-          long digest = expected instanceof Rows rows ? RowDigest.of(rows.rows()) : 0;
+          String digest = RowDigest.of(expected instanceof Rows rows ? rows.rows() : List.of());
           Outcome outcome = graph.apply(now, guarded(new Guard.Unchanged("m", query, digest)));
           String context = "seed " + seed + ": " + query + " gave " + outcome;
           if (outcome.equals(Verdicts.NEEDED)) {
@@ -214,6 +214,31 @@ final class QueriesTest {
         .hasMessageContaining("$id");
   }
 
+  /** A retry reads the rows back from their JSON, so any that can't be read must be refused. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'\\uD83D\\uDE00'",
+        "split('\\U0001F600', '')",
+        "replace('\\U0001F600', '', '-')",
+        "reduce(a = [], i IN range(1, 63) | [a])",
+        "{`$int`: 'x', b: 1}",
+        "{`$int`: 'x'}",
+        "[0.0 / 0.0, datetime('-999999999-01-02T00:00+18:00')]"
+      })
+  void aRetryOfAnOddResultGetsTheFirstOutcome(String value) {
+    Commit commit = Commit.of(cypher("RETURN " + value)).withRetryKey(new RetryKey("w", 1));
+    Outcome first = apply(commit);
+    assertThat(apply(commit)).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\uD83D", "\\uDE00\\uD83D", "a\\U0000DE00"})
+  void halfOfASurrogatePairNeverReachesTheLog(String text) {
+    assertThatThrownBy(() -> encode(List.of(cypher("RETURN '" + text + "'"))))
+        .hasMessageContaining("half of a surrogate pair");
+  }
+
   @Test
   void queriesWaitForTheSecondLevel() {
     try (Graph old = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE)) {
@@ -253,7 +278,8 @@ final class QueriesTest {
   @Test
   void verdictsCountOnlyAtTheirRevision() {
     Guard.ByQuery slow = new Guard.None(new Member(RUNAWAY));
-    Guard.ByQuery screen = new Guard.Unchanged("m", new Member("RETURN $x", Map.of("x", 1L)), 7);
+    Guard.ByQuery screen =
+        new Guard.Unchanged("m", new Member("RETURN $x", Map.of("x", 1L)), "7".repeat(64));
     List<Guard> guards =
         List.of(
             slow,

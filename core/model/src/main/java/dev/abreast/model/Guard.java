@@ -34,6 +34,7 @@ public sealed interface Guard {
    * The query still gives the rows that had this digest.
    *
    * @param name what a refusal calls the member
+   * @param digest 64 hexadecimal digits, in lower case
    */
-  record Unchanged(String name, Member query, long digest) implements ByQuery {}
+  record Unchanged(String name, Member query, String digest) implements ByQuery {}
 }

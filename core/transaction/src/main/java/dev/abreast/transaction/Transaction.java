@@ -78,8 +78,8 @@ public final class Transaction {
     return switch (guard) {
       case Guard.None _ -> hasRows ? "the query has a row, and must have none" : null;
       case Guard.Some _ -> hasRows ? null : "the query has no row, and must have some";
-      case Guard.Unchanged(var name, var _, long digest) ->
-          RowDigest.of(rows.get().rows()) == digest
+      case Guard.Unchanged(var name, var _, var digest) ->
+          RowDigest.of(rows.get().rows()).equals(digest)
               ? null
               : "the member \"" + name + "\" has changed";
     };

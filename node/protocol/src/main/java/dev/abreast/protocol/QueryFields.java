@@ -3,7 +3,6 @@ package dev.abreast.protocol;
 import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +13,14 @@ import tools.jackson.core.JsonToken;
  * The fields by which a guard or a change holds a query. Every such query is read and written here.
  */
 final class QueryFields {
-  private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{16}");
+  private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
   private @Nullable String kind;
   private String text = "";
   private @Nullable String defined;
   private @Nullable Map<String, @Nullable Object> params;
   private @Nullable String member;
-  private @Nullable Long digest;
+  private @Nullable String digest;
 
   /** Reads a field of a guard, unless it has nothing to do with a query. */
   boolean readForGuard(JsonInput in, String name) {
@@ -34,11 +33,10 @@ final class QueryFields {
       }
       case "digest" -> {
         in.once(digest == null);
-        String hex = in.string();
-        if (!DIGEST.matcher(hex).matches()) {
-          throw in.mustBe("16 hexadecimal digits, in lower case");
+        digest = in.string();
+        if (!DIGEST.matcher(digest).matches()) {
+          throw in.mustBe("64 hexadecimal digits, in lower case");
         }
-        digest = Long.parseUnsignedLong(hex, 16);
       }
       default -> {
         return false;
@@ -106,7 +104,7 @@ final class QueryFields {
     if (guard instanceof Guard.Unchanged unchanged) {
       write(out, "unchanged", guard.query());
       out.writeStringProperty("member", unchanged.name());
-      out.writeStringProperty("digest", HexFormat.of().toHexDigits(unchanged.digest()));
+      out.writeStringProperty("digest", unchanged.digest());
     } else {
       write(out, guard instanceof Guard.None ? "none" : "some", guard.query());
     }

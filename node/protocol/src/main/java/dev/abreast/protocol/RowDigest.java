@@ -2,42 +2,48 @@ package dev.abreast.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The digest by which a commit says which rows a screen showed: 64-bit FNV-1a over their JSON
- * values, as docs/transactions.md spells out. A browser must be able to compute it at once, and
- * can't tell 1 from 1.0.
+ * The digest by which a commit says which rows a screen showed: SHA-256 over their JSON values, as
+ * docs/transactions.md spells out. A browser must be able to compute it at once, and can't tell 1
+ * from 1.0.
  */
 public final class RowDigest {
-  private static final long OFFSET_BASIS = 0xcbf29ce484222325L;
-  private static final long PRIME = 0x100000001b3L;
 
   /** No UTF-8 text has this byte. */
   private static final int END_OF_TEXT = 0xff;
 
-  private long hash = OFFSET_BASIS;
+  private final MessageDigest hash;
 
-  private RowDigest() {}
+  private RowDigest() {
+    try {
+      hash = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
+  }
 
-  public static long of(List<List<@Nullable Object>> rows) {
+  /** In hexadecimal digits. */
+  public static String of(List<List<@Nullable Object>> rows) {
     byte[] json = ValueJson.encode(rows);
     var digest = new RowDigest();
     digest.value(
         JsonInput.<@Nullable Object>read(
             JsonInput.RESPONSES, json, 0, json.length, in -> in.value(object -> object)));
-    return digest.hash;
+    return HexFormat.of().formatHex(digest.hash.digest());
   }
 
   private void value(@Nullable Object value) {
     if (value instanceof String text) {
       add('s');
-      for (byte next : text.getBytes(UTF_8)) {
-        add(next);
-      }
+      hash.update(text.getBytes(UTF_8));
       add(END_OF_TEXT);
     } else if (value instanceof Number number) {
       add('d');
@@ -63,6 +69,6 @@ public final class RowDigest {
   }
 
   private void add(int lowByte) {
-    hash = (hash ^ (lowByte & 0xff)) * PRIME;
+    hash.update((byte) lowByte);
   }
 }

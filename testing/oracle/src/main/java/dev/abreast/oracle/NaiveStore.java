@@ -111,8 +111,8 @@ public final class NaiveStore {
           find(target, graph).stream().anyMatch(properties -> has(properties, with));
       case Guard.None(var query) -> rows(query, graph).isEmpty();
       case Guard.Some(var query) -> !rows(query, graph).isEmpty();
-      case Guard.Unchanged(var _, var query, long digest) ->
-          RowDigest.of(rows(query, graph)) == digest;
+      case Guard.Unchanged(var _, var query, var digest) ->
+          RowDigest.of(rows(query, graph)).equals(digest);
     };
   }
 

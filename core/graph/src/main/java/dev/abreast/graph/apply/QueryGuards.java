@@ -63,7 +63,7 @@ public final class QueryGuards {
   /** Reads what follows a guard's query. */
   static Guard.ByQuery guard(int flags, Member query, Bytes in) {
     if ((flags & CommitFormat.UNCHANGED) != 0) {
-      return new Guard.Unchanged(in.readString(), query, in.readLong());
+      return new Guard.Unchanged(in.readString(), query, in.readString());
     }
     return (flags & CommitFormat.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
   }
