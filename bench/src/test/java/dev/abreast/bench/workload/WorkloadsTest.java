@@ -29,6 +29,7 @@ class WorkloadsTest {
   static Stream<Function<Scale, Workload>> workloads() {
     return Stream.of(
         Freight::new,
+        Freight::guarded,
         Social::new,
         Retail::new,
         Transfers::new,

@@ -34,6 +34,7 @@ final class WorkloadCommand implements Callable<Integer> {
 
   enum Kind {
     FREIGHT,
+    GUARDED,
     SOCIAL,
     RETAIL,
     TRANSFERS,
@@ -46,7 +47,8 @@ final class WorkloadCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "KIND",
       description =
-          "freight (a control room), social (power-law hubs), retail (aggregates), transfers"
+          "freight (a control room), guarded (freight with guards by query),"
+ + " social (power-law hubs), retail (aggregates), transfers"
               + " (two vertices a commit), payments (keyed parallel edges), routes (cheapest"
               + " paths), trucks (circles and viewports) or generated (a schema,"
               + " queries and writes drawn from --seed).")
@@ -88,6 +90,7 @@ final class WorkloadCommand implements Callable<Integer> {
     Workload workload =
         switch (kind) {
           case FREIGHT -> new Freight(scale);
+          case GUARDED -> Freight.guarded(scale);
           case SOCIAL -> new Social(scale);
           case RETAIL -> new Retail(scale);
           case TRANSFERS -> new Transfers(scale);

@@ -18,11 +18,22 @@ public final class Freight implements Workload {
   private static final int MEAN_OPTIONAL_PANELS = 3;
 
   private final Scale scale;
+  private final boolean guardsByQuery;
   private final Company company;
 
   public Freight(Scale scale) {
+    this(scale, false);
+  }
+
+  private Freight(Scale scale, boolean guardsByQuery) {
     this.scale = scale;
+    this.guardsByQuery = guardsByQuery;
     company = new Company(scale);
+  }
+
+  /** The same graph, consoles and changes, with a guard by query on every ordinary commit. */
+  public static Freight guarded(Scale scale) {
+    return new Freight(scale, true);
   }
 
   @Override
@@ -38,7 +49,7 @@ public final class Freight implements Workload {
 
   @Override
   public Stream<Step> commits() {
-    Traffic traffic = new Traffic(company, (_, _) -> {});
+    Traffic traffic = new Traffic(company, guardsByQuery, (_, _) -> {});
     return Stream.iterate(traffic.next(), _ -> traffic.next());
   }
 

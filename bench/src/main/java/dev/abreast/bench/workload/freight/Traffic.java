@@ -36,6 +36,7 @@ final class Traffic {
 
   private final Company company;
   private final Fleet fleet;
+  private final boolean guardsByQuery;
   private final ObjIntConsumer<Panel> onChange;
   private final SplittableRandom random;
   private final Zipf trucks;
@@ -47,12 +48,14 @@ final class Traffic {
   private long position;
 
   /**
+   * @param guardsByQuery whether each ordinary commit has a {@link Rule} in place of plain guards
    * @param onChange hears of each view that the next commit changes, by panel and parameter. It
    *     hears nothing of the expensive panel, or of one that changes only along with {@link
    *     Panel#LOADS}, which every console has.
    */
-  Traffic(Company company, ObjIntConsumer<Panel> onChange) {
+  Traffic(Company company, boolean guardsByQuery, ObjIntConsumer<Panel> onChange) {
     this.company = company;
+    this.guardsByQuery = guardsByQuery;
     this.onChange = onChange;
     fleet = new Fleet(company);
     random = company.scale.random("traffic", 0);
@@ -109,9 +112,10 @@ final class Traffic {
     int speed = random.nextInt(1, 110);
     Change moved =
         put(Company.truck(truck), "lat", lat, "lon", lon, "speed", speed, "seen", nowMillis());
-    return random.nextInt(4) == 0
-        ? Commit.of(moved, add(Company.driver(truck), "minutesDriven", 1))
-        : Commit.of(moved);
+    List<Change> changes = random.nextInt(4) == 0
+        ? List.of(moved, add(Company.driver(truck), "minutesDriven", 1))
+        : List.of(moved);
+    return commit(changes, Rule.HAS_DRIVER.guard("truck", truck));
   }
 
   private Commit reviseEta() {
@@ -123,7 +127,7 @@ final class Traffic {
     if (load.isLate() != wasLate) {
       onChange.accept(Panel.LATE_BY_DEPOT, districtOf(load.destination));
     }
-    return Commit.of(amend(load.vertex(), "eta", load.eta));
+    return commit(List.of(amend(load.vertex(), "eta", load.eta)), isUnderWay(load));
   }
 
   /** Moves a load to another truck: one time in three, a colleague's, who then owns it. */
@@ -149,14 +153,12 @@ final class Traffic {
       changes.add(unlink(null, "OWNS", vertex));
       changes.add(link(Company.dispatcher(owner), "OWNS", vertex));
     }
-    return new Commit(
-        List.of(
+    return commit(changes, Rule.HAS_ROOM.guard("load", vertex.id(), "truck", truck.id()),
             owner == oldOwner
                 ? new Guard.Exists(
                     new EdgePattern(Company.dispatcher(owner), "OWNS", vertex), Map.of())
                 : isMoving(load),
-            new Guard.Exists(truck, Changes.properties("inService", true))),
-        changes);
+            new Guard.Exists(truck, Changes.properties("inService", true)));
   }
 
   private Commit deliver() {
@@ -172,7 +174,7 @@ final class Traffic {
     changes.add(unlink(vertex, "DUE_AT", null));
     load.archive(changes);
     changes.add(add(Company.driver(load.truck), "deliveries", 1));
-    return new Commit(List.of(isMoving(load)), changes);
+    return commit(changes, isUnderWay(load), isMoving(load));
   }
 
   private Commit book() {
@@ -183,8 +185,15 @@ final class Traffic {
     List<Change> changes = new ArrayList<>();
     load.dispatch(nowMillis(), changes);
     changes.add(add(Company.truck(load.truck), "jobs", 1));
-    return new Commit(
-        List.of(new Guard.Absent(new EdgePattern(load.vertex(), "ON", null))), changes);
+    return commit(changes, Rule.IS_UNBOOKED.guard("load", load.vertex().id()), new Guard.Absent(new EdgePattern(load.vertex(), "ON", null)));
+  }
+
+  private Commit commit(List<Change> changes, Guard byQuery, Guard... plain) {
+    return new Commit(guardsByQuery ? List.of(byQuery) : List.of(plain), changes);
+  }
+
+  private static Guard isUnderWay(Load load) {
+    return Rule.IS_UNDER_WAY.guard("load", load.vertex().id());
   }
 
   private static Guard isMoving(Load load) {

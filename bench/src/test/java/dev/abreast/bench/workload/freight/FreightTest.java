@@ -1,5 +1,6 @@
 package dev.abreast.bench.workload.freight;
 
+import dev.abreast.model.Guard;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,6 +102,17 @@ class FreightTest {
     Reach reach = freight.reach(commits);
     assertThat(changedByHot).isEqualTo(reach.hotGroups()).isEqualTo(12);
     assertThat(changedByOrdinary).isEqualTo(Math.round(reach.groupsPerCommit() * (commits - 1)));
+  }
+
+  @Test
+  void theGuardedFormMakesTheSameChangesUnderAQueryEach() {
+    Scale scale = new Scale(8000, 20, 150, 3);
+    List<Step> guarded = Freight.guarded(scale).commits().limit(1000).toList();
+
+    assertThat(guarded.stream().map(step -> step.commit().changes()))
+        .isEqualTo(new Freight(scale).commits().limit(1000).map(step -> step.commit().changes()).toList());
+    assertThat(guarded).filteredOn(step -> !step.hot())
+        .allSatisfy(step -> assertThat(step.commit().guards()).singleElement().isInstanceOf(Guard.ByQuery.class));
   }
 
   @Test
