@@ -2,6 +2,7 @@ package dev.abreast.bench;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.abreast.bench.workload.Payments;
 import dev.abreast.bench.workload.Retail;
 import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Social;
@@ -62,6 +63,8 @@ public final class StoreBenchmark {
     Workload workload =
         switch (args[0]) {
           case "freight" -> new Freight(scale);
+          case "guarded" -> Freight.guarded(scale);
+          case "payments" -> new Payments(scale);
           case "social" -> new Social(scale);
           case "retail" -> new Retail(scale);
           case "transfers" -> new Transfers(scale);

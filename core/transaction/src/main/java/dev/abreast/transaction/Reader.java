@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Data} in an order and at a price that are the same on every voter. */
@@ -81,8 +80,9 @@ final class Reader implements GraphReader {
 
   /** Adds the vertices that have this id, and this label in any place. */
   void lookUp(String label, @Nullable Object id, Set<Vertex> found) {
-    for (String first : Stream.concat(Stream.of(label), carriersOf(label).stream()).toList()) {
-      Vertex vertex = find(first, id);
+    List<String> carriers = carriersOf(label);
+    for (int i = -1; i < carriers.size(); i++) {
+      Vertex vertex = find(i < 0 ? label : carriers.get(i), id);
       if (vertex != null && hasLabel(vertex, label)) {
         found.add(vertex);
       }

@@ -48,7 +48,7 @@ final class WorkloadCommand implements Callable<Integer> {
       paramLabel = "KIND",
       description =
           "freight (a control room), guarded (freight with guards by query),"
- + " social (power-law hubs), retail (aggregates), transfers"
+              + " social (power-law hubs), retail (aggregates), transfers"
               + " (two vertices a commit), payments (keyed parallel edges), routes (cheapest"
               + " paths), trucks (circles and viewports) or generated (a schema,"
               + " queries and writes drawn from --seed).")

@@ -33,7 +33,8 @@ public record Reach(
       }
     }
     List<View> changed = new ArrayList<>();
-    Traffic traffic = new Traffic(company, false, (panel, key) -> changed.add(new View(panel, key)));
+    Traffic traffic =
+        new Traffic(company, false, (panel, key) -> changed.add(new View(panel, key)));
     long[] changesOfConsole = new long[Math.max(1, consoles)];
     long ordinary = 0;
     int hotGroups = 0;

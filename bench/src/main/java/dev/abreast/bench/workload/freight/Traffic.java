@@ -112,9 +112,10 @@ final class Traffic {
     int speed = random.nextInt(1, 110);
     Change moved =
         put(Company.truck(truck), "lat", lat, "lon", lon, "speed", speed, "seen", nowMillis());
-    List<Change> changes = random.nextInt(4) == 0
-        ? List.of(moved, add(Company.driver(truck), "minutesDriven", 1))
-        : List.of(moved);
+    List<Change> changes =
+        random.nextInt(4) == 0
+            ? List.of(moved, add(Company.driver(truck), "minutesDriven", 1))
+            : List.of(moved);
     return commit(changes, Rule.HAS_DRIVER.guard("truck", truck));
   }
 
@@ -153,12 +154,13 @@ final class Traffic {
       changes.add(unlink(null, "OWNS", vertex));
       changes.add(link(Company.dispatcher(owner), "OWNS", vertex));
     }
-    return commit(changes, Rule.HAS_ROOM.guard("load", vertex.id(), "truck", truck.id()),
-            owner == oldOwner
-                ? new Guard.Exists(
-                    new EdgePattern(Company.dispatcher(owner), "OWNS", vertex), Map.of())
-                : isMoving(load),
-            new Guard.Exists(truck, Changes.properties("inService", true)));
+    return commit(
+        changes,
+        Rule.HAS_ROOM.guard("load", vertex.id(), "truck", truck.id()),
+        owner == oldOwner
+            ? new Guard.Exists(new EdgePattern(Company.dispatcher(owner), "OWNS", vertex), Map.of())
+            : isMoving(load),
+        new Guard.Exists(truck, Changes.properties("inService", true)));
   }
 
   private Commit deliver() {
@@ -185,7 +187,10 @@ final class Traffic {
     List<Change> changes = new ArrayList<>();
     load.dispatch(nowMillis(), changes);
     changes.add(add(Company.truck(load.truck), "jobs", 1));
-    return commit(changes, Rule.IS_UNBOOKED.guard("load", load.vertex().id()), new Guard.Absent(new EdgePattern(load.vertex(), "ON", null)));
+    return commit(
+        changes,
+        Rule.IS_UNBOOKED.guard("load", load.vertex().id()),
+        new Guard.Absent(new EdgePattern(load.vertex(), "ON", null)));
   }
 
   private Commit commit(List<Change> changes, Guard byQuery, Guard... plain) {

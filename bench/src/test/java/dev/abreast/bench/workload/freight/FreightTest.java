@@ -1,6 +1,5 @@
 package dev.abreast.bench.workload.freight;
 
-import dev.abreast.model.Guard;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.abreast.bench.workload.Workload.Step;
 import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.model.VertexId;
@@ -110,9 +110,12 @@ class FreightTest {
     List<Step> guarded = Freight.guarded(scale).commits().limit(1000).toList();
 
     assertThat(guarded.stream().map(step -> step.commit().changes()))
-        .isEqualTo(new Freight(scale).commits().limit(1000).map(step -> step.commit().changes()).toList());
-    assertThat(guarded).filteredOn(step -> !step.hot())
-        .allSatisfy(step -> assertThat(step.commit().guards()).singleElement().isInstanceOf(Guard.ByQuery.class));
+        .isEqualTo(
+            new Freight(scale).commits().limit(1000).map(step -> step.commit().changes()).toList());
+    assertThat(guarded)
+        .filteredOn(step -> !step.hot())
+        .allSatisfy(step ->
+            assertThat(step.commit().guards()).singleElement().isInstanceOf(Guard.ByQuery.class));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static dev.abreast.graph.apply.EncodedEdges.ANY;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
@@ -35,6 +36,9 @@ final class Prefetcher {
   private static final int MAX_FAR_ENDS = 4;
   private static final int NO_LIST = -1;
 
+  /** In the place of a list: the way leads through the index to the record of a keyed edge. */
+  private static final int TO_EDGE_RECORD = -2;
+
   /** A way down from a vertex to an entry of one of its lists. */
   private static final class Descent {
     EncodedCommit commit = new EncodedCommit();
@@ -48,12 +52,19 @@ final class Prefetcher {
     /** The node to read next, or 0 while the vertex's record is next. */
     int node;
 
+    // For TO_EDGE_RECORD: the type's number and the key's bytes in the commit, and then their hash.
+    int type;
+    int keyAt;
+    int keyEnd;
+    int hash;
+
     /** Takes over a descent whose vertices are cells by now. */
     void take(Descent other) {
       near = other.near;
       far = other.far;
       list = other.list;
       node = other.node;
+      hash = other.hash;
     }
   }
 
@@ -90,6 +101,9 @@ final class Prefetcher {
         Names.Entry type = commit.find(edges.type, store.types);
         addVertex(commit, edges.from, edges.to, listOf(type, OUT));
         addVertex(commit, edges.to, edges.from, listOf(type, IN));
+        if (type != null && edges.isOneEdge() && !edges.hasEmptyKey()) {
+          addKeyedEdge(commit, type);
+        }
       }
       if (kind == CommitFormat.PUT || kind == CommitFormat.LINK) {
         PropertyEditor.skip(in);
@@ -110,6 +124,9 @@ final class Prefetcher {
       Descent descent = descents[i];
       descent.near = guess(descent.commit, descent.near);
       descent.far = descent.far == ANY ? ANY : guess(descent.commit, descent.far);
+      if (descent.list == TO_EDGE_RECORD) {
+        hashKeyedEdge(descent);
+      }
       if (descent.near != 0) {
         descents[kept++].take(descent);
       }
@@ -152,6 +169,23 @@ final class Prefetcher {
     addDescent(commit, near, far, list);
   }
 
+  private void addKeyedEdge(EncodedCommit commit, Names.Entry type) {
+    if (count < MAX_DESCENTS) {
+      Descent descent = descents[count];
+      addDescent(commit, edges.from, edges.to, TO_EDGE_RECORD);
+      descent.type = type.number;
+      descent.keyAt = edges.keyAt;
+      descent.keyEnd = edges.keyEnd;
+    }
+  }
+
+  private void hashKeyedEdge(Descent descent) {
+    Edges.startIdentity(descent.near, descent.type, descent.far, identity)
+        .write(descent.commit.in.data, descent.keyAt, descent.keyEnd);
+    descent.hash = KeyedHash.of(identity);
+    store.entities.index.warm(descent.hash, warmer);
+  }
+
   private void addDescent(EncodedCommit commit, int near, int far, int list) {
     if (count == MAX_DESCENTS) {
       return;
@@ -184,6 +218,11 @@ final class Prefetcher {
   private boolean advance(Descent descent) {
     if (descent.list == NO_LIST) {
       return false;
+    }
+    if (descent.list == TO_EDGE_RECORD) {
+      descent.near = store.entities.index.first(descent.hash);
+      descent.list = NO_LIST;
+      return descent.near != 0;
     }
     if (descent.node != 0) {
       if (descent.far != ANY && !Node.isInner(store.parts.firstByte(descent.node))) {

@@ -1,6 +1,7 @@
 package dev.abreast.graph.layout;
 
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.memory.HashIndex;
 import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Memory;
@@ -21,6 +22,8 @@ public final class Entities {
   /** Bounds the work that a mass deletion adds to any one later block. */
   private static final int SPARE_RELEASES = Scale.of(1024, 2);
 
+  private static final int RELEASES_FETCHED_AT_ONCE = Scale.of(64, 3);
+
   // A deletion is two longs: a position that it came before, and the cell.
   private static final int DELETION_BYTES = 2 * Long.BYTES;
 
@@ -28,6 +31,7 @@ public final class Entities {
   public final HashIndex index;
 
   private final UndoLog undo;
+  private final Memory memory;
 
   /** Hash and cell of each entity that this step has added to the index. */
   private final LongArrayList addedInStep = new LongArrayList();
@@ -39,12 +43,15 @@ public final class Entities {
   private long deletionsSinceRelease;
 
   private final Entity released = new Entity();
+  private final int[] releasing = new int[RELEASES_FETCHED_AT_ONCE];
+  private final CacheWarmer warmer = new CacheWarmer();
 
   public Entities(Cells cells, HashIndex index, UndoLog undo, Memory memory) {
     deletions = new PagedLog(memory);
     this.cells = cells;
     this.index = index;
     this.undo = undo;
+    this.memory = memory;
   }
 
   /** The cell with this identity, whose record is left in {@code out}, alive or not; or 0. */
@@ -106,15 +113,46 @@ public final class Entities {
   public void releaseDeleted(long oldestPosition) {
     long budget = SPARE_RELEASES + 2 * deletionsSinceRelease;
     deletionsSinceRelease = 0;
-    for (; budget > 0 && hasDeletionBefore(oldestPosition); budget--) {
-      int cell = (int) deletions.get(firstDeletion + Long.BYTES);
-      firstDeletion += DELETION_BYTES;
-      if (!cells.changedSince(cell, oldestPosition)
-          && read(cell, Cells.NEWEST, released).isDeleted()) {
-        release(cell, released);
+    while (budget > 0 && hasDeletionBefore(oldestPosition)) {
+      int count = 0;
+      for (;
+          budget > 0 && count < releasing.length && hasDeletionBefore(oldestPosition);
+          budget--) {
+        releasing[count++] = (int) deletions.get(firstDeletion + Long.BYTES);
+        firstDeletion += DELETION_BYTES;
+      }
+      fetchReleasing(count);
+      for (int i = 0; i < count; i++) {
+        if (isReleasable(releasing[i], oldestPosition)) {
+          release(releasing[i], released);
+        }
       }
     }
     deletions.dropBefore(firstDeletion);
+  }
+
+  /** If so, its record is left in {@link #released}. */
+  private boolean isReleasable(int cell, long oldestPosition) {
+    return !cells.changedSince(cell, oldestPosition)
+        && read(cell, Cells.NEWEST, released).isDeleted();
+  }
+
+  /** They were last used a whole history ago, so each slot, record and index entry is a miss. */
+  private void fetchReleasing(int count) {
+    for (int i = 0; i < count; i++) {
+      cells.warmSlot(releasing[i], warmer);
+    }
+    warmer.load(memory);
+    for (int i = 0; i < count; i++) {
+      cells.warmValue(releasing[i], warmer);
+    }
+    warmer.load(memory);
+    for (int i = 0; i < count; i++) {
+      if (read(releasing[i], Cells.NEWEST, released).isDeleted()) {
+        index.warm(released.identityHash(), warmer);
+      }
+    }
+    warmer.load(memory);
   }
 
   /** Whether {@link #releaseDeleted} has work to do. */
