@@ -28,6 +28,29 @@ Retry keys alone would not give exactly once: they last a minute, and a new proc
 An idle slot could be confirmed up to the server's keepalives. But then a slot ahead of the bookmark would be normal, and a graph restored from a backup
 would silently skip transactions. The follower instead commits a logical message for each 16 MiB of other log, which moves both.
 
+## Changes of schema
+
+The stream has rows only. The first follower compared the catalog once a second, and when PostgreSQL described a table again. That let a dropped table stand
+beside newer rows, and missed whatever kept names and types: `ALTER COLUMN ... USING`, a renamed enum value, and partitions that came or went with rows in them.
+
+| Option | Why not, or why |
+| --- | --- |
+| An event trigger that writes a message into the stream | It is exact about the place in the log, and costs nothing for each batch. But making one takes a superuser, and it would put our code into every migration. Not built. |
+| Read a new partition's rows, and merge them into the stream | A row that moves from the default partition is deleted in the stream and present in the read, so each row would need its partition and its place in the log. Not built. |
+| Check the catalog after reading each batch, and before sending it | Chosen. It is one round trip, for a digest of the `xmin` of the catalog rows in question. The facts are read again only when that differs. |
+
+Two things make the check sound. A commit reaches the stream before other sessions see it, and with a synchronous standby long before, so the check waits for a
+snapshot that shows every transaction of the batch. And a fact holds an object's id or `xmin` rather than its definition, so a change that was undone between
+two checks still shows.
+
+The catalog has no mark for `USING`. It rewrites the column's entry and the table's file, and `SET NOT NULL` or `VACUUM FULL` each do only one of those. So one
+alone is accepted and saved in the bookmark, and both between two checks stop the follower.
+
+## Wide decimals
+
+Rounding with a warning gave rows that PostgreSQL never had. Keeping just the wide values as text would mix types in a column, and `WHERE price > 5` would
+silently pass over them. So a column is all text or all doubles: the copy looks at the data to choose, and a later value that doesn't fit stops the follower.
+
 ## Staged commits
 
 | Option | Why not, or why |

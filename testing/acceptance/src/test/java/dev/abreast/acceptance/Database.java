@@ -56,6 +56,23 @@ final class Database {
     server.exitCode();
   }
 
+  /** Restarts with a certificate for 127.0.0.1, which it returns. Only {@code app} is trusted. */
+  Path requireTlsAndPasswordOf(String user) throws Exception {
+    crash();
+    Path certificate = data.resolve("server.crt");
+    String request =
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+            + " -keyout server.key -out server.crt";
+    shell.start("env", "-C", data, "sh", "-c", "openssl " + request).result();
+    Files.setOwner(data.resolve("server.key"), Files.getOwner(data));
+    Files.writeString(data.resolve("postgresql.auto.conf"), "ssl = on\n");
+    Files.writeString(
+        data.resolve("pg_hba.conf"),
+        "host all app all trust\nhostssl all %s all scram-sha-256\n".formatted(user));
+    start();
+    return certificate;
+  }
+
   Connection connect() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=app");

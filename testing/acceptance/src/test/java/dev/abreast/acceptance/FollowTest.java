@@ -118,7 +118,7 @@ class FollowTest extends WithDatabase {
           .containsEntry("f", 0.1)
           .containsEntry("price", 19.99)
           .containsEntry("whole", 999999999999999999L)
-          .containsEntry("wide", 1.0 / 3)
+          .containsEntry("wide", "0.33333333333333333333")
           .containsEntry("doc", "{\"a\": [1]}")
           .containsEntry("tags", List.of("x, \"y\"", "NULL", "ü\\", ""))
           .containsEntry("prices", List.of(1.5))
@@ -134,7 +134,7 @@ class FollowTest extends WithDatabase {
           .containsEntry("raw", "\\x01ff");
     }
     assertThat(follower.err())
-        .contains("things.twice is generated", "things.wide", "is rounded", "things.holes");
+        .contains("things.twice is generated", "as text: public.things.wide", "things.holes");
   }
 
   @Test
@@ -217,8 +217,51 @@ class FollowTest extends WithDatabase {
     expectStop(follow(), "the slot is past the graph");
   }
 
-  private static void expectStop(Program follower, String cause) throws Exception {
-    assertThat(follower.exitCode()).isIn(1, 2);
-    assertThat(follower.err()).contains(cause).doesNotContain("\tat ");
+  @Test
+  void aDecimalIsNeverRoundedUnasked() throws Exception {
+    database.execute(
+        "CREATE TABLE fees (id int PRIMARY KEY, fee numeric(30, 10)); INSERT INTO fees VALUES (1, 19.99)");
+    String fees = "MATCH (f:fees) RETURN f.fee ORDER BY f.id";
+    Program follower = follow().awaitOutput("Following");
+    database.execute("INSERT INTO fees VALUES (2, 12345678.0123456789)");
+    expectStop(follower, "in public.fees.fee, 12345678.0123456789 has more digits");
+    assertThat(rows(fees)).containsExactly(List.of(19.99));
+
+    String mapping = follow("--print-mapping").result().replace("\"text\"", "\"rounded\"");
+    Files.writeString(shell.folder.resolve("m.json"), mapping);
+    follow("--recopy", "--mapping=m.json").awaitOutput("Following");
+    assertThat(rows(fees)).containsExactly(List.of(19.99), List.of(12345678.012345679));
+  }
+
+  @Test
+  void anOwnerWhoIsNoSuperuserFollowsWithAPasswordOverTls() throws Exception {
+    database.execute(
+        """
+        CREATE ROLE owner LOGIN REPLICATION PASSWORD 'p@ss:w/rd+%';
+        GRANT CREATE ON DATABASE postgres TO owner; GRANT CREATE ON SCHEMA public TO owner;
+        SET ROLE owner; CREATE TABLE notes (id int PRIMARY KEY, body text);
+        INSERT INTO notes VALUES (1, 'copied')\
+        """);
+    String tls = "?sslmode=verify-full&sslrootcert=" + database.requireTlsAndPasswordOf("owner");
+    String plain = database.url.replace("app@", "owner@");
+    String right = database.url.replace("app@", "owner:p%40ss%3Aw%2Frd+%25@");
+    String wrong = database.url.replace("app@", "owner:guess@");
+    expectStop(shell.abreast("follow", wrong + tls, url), "password authentication failed");
+    expectStop(shell.abreast("follow", plain + tls, url), "no password was provided");
+    expectStop(shell.abreast("follow", right + "?sslmode=disable", url), "no encryption");
+    expectStop(
+        shell.abreast("follow", right.replace("127.0.0.1", "localhost") + tls, url),
+        "could not be verified");
+
+    Program follower = shell.abreast("follow", right + tls, url).awaitOutput("Following");
+    database.execute("INSERT INTO notes VALUES (2, repeat('streamed', 10000))");
+    String notes = "MATCH (n:notes) RETURN size(n.body) ORDER BY n.id";
+    awaitRows(follower, notes, "[[6], [80000]]");
+    follower.process().destroyForcibly().waitFor();
+
+    follower =
+        shell.start("env", "PGPASSWORD=p@ss:w/rd+%", Shell.LAUNCHER, "follow", plain + tls, url);
+    database.execute("DELETE FROM notes WHERE id = 1");
+    awaitRows(follower, notes, "[[80000]]");
   }
 }

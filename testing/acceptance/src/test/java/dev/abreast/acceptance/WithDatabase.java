@@ -38,6 +38,11 @@ abstract class WithDatabase extends InShell {
     return shell.abreast(command.toArray());
   }
 
+  static void expectStop(Shell.Program follower, String cause) throws Exception {
+    assertThat(follower.exitCode()).isIn(1, 2);
+    assertThat(follower.err()).contains(cause).doesNotContain("\tat ");
+  }
+
   List<List<Object>> rows(String query) {
     return client.query(Map.of("rows", new Member(query))).join().rows("rows");
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lsn the end, in PostgreSQL's log, of the last transaction that has applied. It is below 0
  *     while no copy is whole, and then differs for each attempt
  * @param isEdited whether the user gave the mapping
- * @param facts what the copy relied on; see {@link Slot#facts}
+ * @param facts the lines of the {@link Fact}s that the copy relies on
  */
 record Bookmark(long lsn, Mapping mapping, boolean isEdited, List<String> facts) {
   static final String LABEL = "AbreastFollower";
@@ -43,6 +43,10 @@ record Bookmark(long lsn, Mapping mapping, boolean isEdited, List<String> facts)
 
   static Change moveTo(String name, long lsn) {
     return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("lsn", lsn)));
+  }
+
+  static Change relyOn(String name, List<String> facts) {
+    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("facts", facts)));
   }
 
   Change write(String name) {

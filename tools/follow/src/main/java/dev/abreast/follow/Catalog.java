@@ -35,7 +35,11 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       int modifier,
       String baseType,
       boolean isArray,
-      boolean isGenerated) {}
+      boolean isGenerated) {
+    boolean isEnum() {
+      return baseType.equals("anyenum");
+    }
+  }
 
   /** Each column refers to the one at the same place in {@code referred}. */
   record ForeignKey(List<String> columns, String table, List<String> referred) {
@@ -54,7 +58,9 @@ record Catalog(Map<String, Catalog.Relation> tables) {
   private static final String TABLES =
       """
       SELECT c.oid, c.oid::regclass::text, n.nspname, c.relname, c.relkind = 'p',
-             c.relpersistence = 'p', %s
+             c.relpersistence = 'p' AND NOT EXISTS (
+               SELECT FROM pg_partition_tree(c.oid) t JOIN pg_class p ON p.oid = t.relid
+               WHERE t.isleaf AND p.relpersistence <> 'p'), %s
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND c.relreplident <> 'n'
            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
@@ -71,7 +77,7 @@ record Catalog(Map<String, Catalog.Relation> tables) {
   private static final String COLUMNS =
       """
       WITH RECURSIVE base(oid, name, is_array) AS (
-          SELECT oid, typname, false FROM pg_type
+          SELECT oid, CASE typtype WHEN 'e' THEN 'anyenum' ELSE typname END, false FROM pg_type
           WHERE typtype <> 'd' AND NOT (typelem <> 0 AND typlen = -1 AND typdelim = ',')
         UNION ALL
           SELECT t.oid, b.name, b.is_array OR t.typtype <> 'd' FROM base b JOIN pg_type t

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,9 +25,13 @@ final class ColumnValues {
 
   private static final int LONG_DIGITS = 18;
 
-  /** An element of an array, and what follows it. */
+  /** An element of an array, in quotes or bare. */
+  private static final Pattern ANY_ELEMENT =
+      Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\",{}]++)", Pattern.DOTALL);
+
+  /** The next element of a flat array, and what follows it. */
   private static final Pattern ELEMENT =
-      Pattern.compile("\\G(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\",{}]++))(?:,|}$)", Pattern.DOTALL);
+      Pattern.compile("\\G(?:" + ANY_ELEMENT + ")(?:,|}$)", Pattern.DOTALL);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
@@ -36,8 +41,10 @@ final class ColumnValues {
   private final Consumer<String> notes;
   private boolean hasWarned;
 
-  ColumnValues(String table, Column column, boolean asText, Consumer<String> notes) {
+  ColumnValues(String table, Column column, Mapping.Entry entry, Consumer<String> notes) {
     this.notes = notes;
+    boolean asText = entry.text().contains(column.name());
+    boolean mayRound = entry.rounded().contains(column.name());
     name = table + "." + column.name();
     isArray = column.isArray() && !asText;
     scalar =
@@ -45,7 +52,7 @@ final class ColumnValues {
           case "bool" -> text -> text.equals("t");
           case "int2", "int4", "int8", "oid" -> Long::valueOf;
           case "float4", "float8" -> Double::valueOf;
-          case "numeric" -> isWhole(column.modifier()) ? Long::valueOf : this::decimal;
+          case "numeric" -> isWhole(column.modifier()) ? Long::valueOf : mayRound ? Double::valueOf : this::decimal;
           case "date" ->
               text -> isInfinite(text) ? local(text).toLocalDate() : LocalDate.parse(text);
           case "timestamp" -> ColumnValues::local;
@@ -76,7 +83,12 @@ final class ColumnValues {
     try {
       return isArray ? list(text) : scalar.apply(text);
     } catch (DateTimeException | IllegalArgumentException | ArithmeticException _) {
-      warn("has no property type, so it is kept as text", text);
+      if (!hasWarned) {
+        hasWarned = true;
+        notes.accept(
+            "Warning: in %s, %s has no property type, so it is kept as text."
+                .formatted(name, shown(text)));
+      }
       return text;
     }
   }
@@ -86,9 +98,7 @@ final class ColumnValues {
     Matcher element = ELEMENT.matcher(text).region(1, text.length());
     int end = text.equals("{}") ? text.length() : 0;
     while (text.startsWith("{") && element.find() && !"NULL".equals(element.group(2))) {
-      String bare = element.group(2);
-      elements.add(
-          scalar.apply(bare != null ? bare : ESCAPE.matcher(element.group(1)).replaceAll("$1")));
+      elements.add(scalar.apply(unquoted(element)));
       end = element.end();
     }
     if (end != text.length()) {
@@ -97,13 +107,38 @@ final class ColumnValues {
     return elements;
   }
 
+  /** The elements of an array of any shape, without its nulls. */
+  static List<String> elements(String array) {
+    return ANY_ELEMENT
+        .matcher(array)
+        .region(array.indexOf('{'), array.length())
+        .results()
+        .filter(element -> !"NULL".equals(element.group(2)))
+        .map(ColumnValues::unquoted)
+        .toList();
+  }
+
+  private static String unquoted(MatchResult element) {
+    String bare = element.group(2);
+    return bare != null ? bare : ESCAPE.matcher(element.group(1)).replaceAll("$1");
+  }
+
+  /** Whether a column's type allows decimals that neither a long nor a double can hold. */
+  static boolean mayBeWide(Column column) {
+    int modifier = column.modifier();
+    return column.baseType().equals("numeric")
+        && !isWhole(modifier)
+        && (modifier < 0 || (modifier - Integer.BYTES) >> 16 > DOUBLE_DIGITS);
+  }
+
   private Object decimal(String text) {
     double nearest = Double.parseDouble(text);
     if (text.length() > DOUBLE_DIGITS
-        && !hasWarned
         && (Double.isInfinite(nearest)
             || BigDecimal.valueOf(nearest).compareTo(new BigDecimal(text)) != 0)) {
-      warn("is rounded to a double; list the column under \"text\" to keep every digit", text);
+      throw CannotFollow.withoutNewCopy(
+          "in %s, %s has more digits than a double. A mapping can list the column under \"text\", as the default one now will, or under \"rounded\""
+              .formatted(name, shown(text)));
     }
     return nearest;
   }
@@ -126,11 +161,7 @@ final class ColumnValues {
     return LocalDateTime.parse(text.replace(' ', 'T'));
   }
 
-  private void warn(String problem, String text) {
-    if (!hasWarned) {
-      hasWarned = true;
-      String shown = text.substring(0, Math.min(text.length(), 60)).replaceAll("\\p{Cc}", " ");
-      notes.accept("Warning: in %s, %s %s.".formatted(name, shown, problem));
-    }
+  private static String shown(String text) {
+    return text.substring(0, Math.min(text.length(), 60)).replaceAll("\\p{Cc}", " ");
   }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.model.BrokenInvariant;
@@ -26,13 +27,13 @@ final class Decoder {
   private record Layout(Table table, int[] places) {}
 
   private final Schema schema;
-  private final Slot slot;
+  private final CatalogWatch watch;
   private final Consumer<String> notes;
-  private final Map<Long, @Nullable Layout> layouts = new HashMap<>();
+  private final Map<Long, Layout> layouts = new HashMap<>();
 
-  Decoder(Schema schema, Slot slot, Consumer<String> notes) {
+  Decoder(Schema schema, CatalogWatch watch, Consumer<String> notes) {
     this.schema = schema;
-    this.slot = slot;
+    this.watch = watch;
     this.notes = notes;
   }
 
@@ -44,10 +45,12 @@ final class Decoder {
         // Flags and the commit's start come first.
         return in.getLong(in.position() + 1 + Long.BYTES);
       }
+      // The commit's place and time come first.
+      case 'B' -> watch.hasRead(in.getInt(in.position() + 2 * Long.BYTES));
       case 'R' -> readRelation(in);
       case 'I', 'U', 'D' -> readRow(kind, in, batch);
       case 'T' -> readTruncate(in, batch);
-      case 'B', 'O', 'Y', 'M' -> {} // A beginning, an origin, a type and a free message.
+      case 'O', 'Y', 'M' -> {} // An origin, a type and a free message.
       default -> throw new BrokenInvariant("PostgreSQL sent a message of kind " + kind);
     }
     return NO_COMMIT;
@@ -57,16 +60,13 @@ final class Decoder {
     long oid = oid(in);
     String name = string(in) + "." + string(in);
     in.get(); // Its replica identity.
-    String root = slot.tableOf(oid);
-    if (root == null) {
-      throw CannotFollow.withoutNewCopy("the table " + name + " has been dropped");
-    }
+    watch.check();
+    String root = watch.tableOf(oid);
     Table table = schema.tables.get(root);
     if (table == null) {
-      // Someone else has published it, unless it is one of ours under another name.
-      slot.checkFacts();
-      layouts.put(oid, null);
-      return;
+      throw CannotFollow.withoutNewCopy(
+          "the table %s is a partition that has been removed, or was added to the publication by hand"
+              .formatted(name));
     }
     List<Column> missing = new ArrayList<>(table.columns);
     int[] places = new int[in.getShort()];
@@ -89,16 +89,11 @@ final class Decoder {
           "the column %s.%s has been dropped or changed"
               .formatted(root, missing.getFirst().name()));
     }
-    // PostgreSQL describes a table again after any change to it.
-    slot.checkFacts();
     layouts.put(oid, new Layout(table, places));
   }
 
-  private void readRow(char kind, ByteBuffer in, Batch batch) {
-    Layout layout = layouts.get(oid(in));
-    if (layout == null) {
-      return;
-    }
+  private void readRow(char kind, ByteBuffer in, Batch batch) throws SQLException {
+    Layout layout = layout(oid(in));
     boolean isOld = in.get() != 'N';
     @Nullable Object[] first = tuple(in, layout);
     if (kind == 'I') {
@@ -119,14 +114,11 @@ final class Decoder {
     Map<Table, Set<Long>> emptied = new LinkedHashMap<>();
     for (int i = 0; i < count; i++) {
       long oid = oid(in);
-      Layout layout = layouts.get(oid);
-      if (layout != null) {
-        emptied.computeIfAbsent(layout.table(), _ -> new HashSet<>()).add(oid);
-      }
+      emptied.computeIfAbsent(layout(oid).table(), _ -> new HashSet<>()).add(oid);
     }
     for (var entry : emptied.entrySet()) {
       Table table = entry.getKey();
-      if (!entry.getValue().containsAll(slot.partitionsOf(table))) {
+      if (!entry.getValue().containsAll(watch.partitionsOf(table))) {
         throw CannotFollow.withoutNewCopy(
             "only some partitions of %s were truncated, and PostgreSQL does not say which rows went"
                 .formatted(table.relation.name()));
@@ -135,7 +127,11 @@ final class Decoder {
     }
   }
 
-  private static @Nullable Object[] tuple(ByteBuffer in, Layout layout) {
+  private Layout layout(long oid) {
+    return requireNonNull(layouts.get(oid), "PostgreSQL describes a table before its rows");
+  }
+
+  private @Nullable Object[] tuple(ByteBuffer in, Layout layout) throws SQLException {
     @Nullable Object[] values = new @Nullable Object[layout.table().columns.size()];
     for (int i = 0, count = in.getShort(); i < count; i++) {
       byte form = in.get();
@@ -143,6 +139,12 @@ final class Decoder {
       int place = layout.places()[i];
       if (place != IGNORED && form != 'n') {
         values[place] = form == 't' ? text(in, length) : Table.UNCHANGED;
+        Column column = layout.table().columns.get(place);
+        if (column.isEnum() && values[place] instanceof String text) {
+          for (String label : column.isArray() ? ColumnValues.elements(text) : List.of(text)) {
+            watch.requireEnumValue(layout.table(), column, label);
+          }
+        }
       }
       in.position(in.position() + length);
     }

@@ -3,6 +3,9 @@ package dev.abreast.follow;
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.follow.Catalog.ForeignKey;
 import dev.abreast.follow.Catalog.Relation;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,17 +15,22 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Maps a database by its keys alone, and says what that leaves out. */
+/** Maps a database by its keys and the width of its decimals, and says what that leaves out. */
 final class DefaultMapping {
+  /** Matches over 15 significant digits, or a size beyond a double's range. */
+  private static final String WIDE = "[1-9](\\.?[0-9]){14,}\\.?[1-9]|0{250}";
+
   private final Map<String, Relation> usable = new LinkedHashMap<>();
+  private final Connection connection;
   private final Consumer<String> notes;
 
-  private DefaultMapping(Consumer<String> notes) {
+  private DefaultMapping(Connection connection, Consumer<String> notes) {
+    this.connection = connection;
     this.notes = notes;
   }
 
-  static Mapping of(Catalog catalog, Consumer<String> notes) {
-    DefaultMapping maker = new DefaultMapping(notes);
+  static Mapping of(Connection connection, Catalog catalog, Consumer<String> notes) throws SQLException {
+    DefaultMapping maker = new DefaultMapping(connection, notes);
     for (Relation table : catalog.tables().values()) {
       String obstacle = Schema.obstacle(table);
       if (obstacle == null) {
@@ -35,11 +43,13 @@ final class DefaultMapping {
       throw new CannotFollow("the database has no table with a primary key");
     }
     Map<String, Mapping.Entry> entries = new LinkedHashMap<>();
-    maker.usable.forEach((name, table) -> entries.put(name, maker.entry(table)));
+    for (Relation table : maker.usable.values()) {
+      entries.put(table.name(), maker.entry(table));
+    }
     return new Mapping(entries);
   }
 
-  private Mapping.Entry entry(Relation table) {
+  private Mapping.Entry entry(Relation table) throws SQLException {
     String name = (table.schema().equals("public") ? "" : table.schema() + "_") + table.bareName();
     List<ForeignKey> keys = edgeKeys(table);
     if (isJoinTable(table, keys)) {
@@ -50,6 +60,7 @@ final class DefaultMapping {
           keys.getLast().name(),
           properties(table, table.key()),
           Map.of(),
+          wideDecimals(table),
           List.of());
     }
     Map<String, String> edges = new LinkedHashMap<>();
@@ -63,7 +74,24 @@ final class DefaultMapping {
       }
     }
     List<String> inId = table.key().equals(List.of("id")) ? table.key() : List.of();
-    return new Mapping.Entry(name, null, null, null, properties(table, inId), edges, List.of());
+    return new Mapping.Entry(name, null, null, null, properties(table, inId), edges, wideDecimals(table), List.of());
+  }
+
+  /** The columns that hold a decimal which a double might round. */
+  private List<String> wideDecimals(Relation table) throws SQLException {
+    List<String> wide = new ArrayList<>();
+    for (Column column : table.columns().values()) {
+      String sql =
+          "SELECT 1 FROM %s WHERE %s::text ~ ? LIMIT 1"
+              .formatted(Slot.only(table), Postgres.quoted(column.name()));
+      if (ColumnValues.mayBeWide(column) && !Postgres.texts(connection, sql, WIDE).isEmpty()) {
+        wide.add(column.name());
+        notes.accept(
+            "Kept as text: %s.%s has more digits than a double. A mapping can list it under \"rounded\" instead."
+                .formatted(table.name(), column.name()));
+      }
+    }
+    return wide;
   }
 
   /** The foreign keys that can be edges. */

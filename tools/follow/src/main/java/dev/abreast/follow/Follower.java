@@ -56,7 +56,7 @@ public final class Follower {
   public static Mapping defaultMapping(Postgres postgres, Consumer<String> notes)
       throws SQLException {
     try (Connection connection = postgres.connect()) {
-      return DefaultMapping.of(Catalog.read(connection), notes);
+      return DefaultMapping.of(connection, Catalog.read(connection), notes);
     }
   }
 
@@ -132,7 +132,7 @@ public final class Follower {
     } else if (options.mapping() != null && !options.mapping().equals(bookmark.mapping())) {
       throw CannotFollow.withoutNewCopy("the graph was copied with another mapping");
     }
-    slot.relyOn(bookmark.facts());
+    CatalogWatch watch = new CatalogWatch(connection, slot.name, bookmark);
     Schema schema = new Schema(bookmark.mapping(), Catalog.read(connection), notes);
     if (slot.confirmedLsn() == null) {
       throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
@@ -154,7 +154,8 @@ public final class Follower {
           "Following from " + LogSequenceNumber.valueOf(lsn).asString() + ". The graph is ready.");
       lastTrouble = "";
       Sender sender = new Sender(client, slot.name, lsn, false);
-      new Relay(slot, stream, new Decoder(schema, slot, notes), sender, graph).run();
+      Decoder decoder = new Decoder(schema, watch, notes);
+      new Relay(slot, stream, decoder, watch, sender, graph).run();
     }
   }
 
@@ -168,7 +169,7 @@ public final class Follower {
     }
     Catalog catalog = Catalog.read(connection);
     Mapping mapping =
-        options.mapping() != null ? options.mapping() : DefaultMapping.of(catalog, notes);
+        options.mapping() != null ? options.mapping() : DefaultMapping.of(connection, catalog, notes);
     Schema schema = new Schema(mapping, catalog, notes);
     if (old == null && !mustRecopy) {
       requireUnused(slot, mapping);
@@ -200,7 +201,7 @@ public final class Follower {
       if (!Catalog.read(reading).tables().values().containsAll(relations(schema))) {
         throw new SQLException("a table changed as the copy began", "40001");
       }
-      List<String> facts = new Slot(slot.name, reading).facts(schema);
+      List<String> facts = Fact.lines(Fact.read(reading, slot.name, mapping));
       Bookmark bookmark =
           new Bookmark(made.getConsistentPoint().asLong(), mapping, isEdited, facts);
       for (String label : Mapping.labels(claim.mapping(), mapping)) {

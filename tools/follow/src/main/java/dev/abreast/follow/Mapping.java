@@ -25,6 +25,7 @@ public record Mapping(Map<String, Mapping.Entry> tables) {
    * @param properties the property for each column
    * @param edges the edge type for each foreign key
    * @param text the columns whose values stay PostgreSQL's text
+   * @param rounded the decimal columns whose values may lose digits to fit a double
    */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   public record Entry(
@@ -34,11 +35,20 @@ public record Mapping(Map<String, Mapping.Entry> tables) {
       @Nullable String to,
       Map<String, String> properties,
       Map<String, String> edges,
-      List<String> text) {
+      List<String> text,
+      List<String> rounded) {
     public Entry {
       properties = properties == null ? Map.of() : properties;
       edges = edges == null ? Map.of() : edges;
       text = text == null ? List.of() : text;
+      rounded = rounded == null ? List.of() : rounded;
+    }
+
+    /** Whether a column is a property, or is in a foreign key that is used. */
+    boolean names(String column) {
+      return properties.containsKey(column)
+          || Stream.concat(edges.keySet().stream(), Stream.of(from, to))
+              .anyMatch(key -> key != null && ("," + key + ",").contains("," + column + ","));
     }
   }
 

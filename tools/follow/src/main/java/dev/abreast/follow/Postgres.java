@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 
 /** Where a database is, and how to talk to it. */
 public final class Postgres {
+  static final String APPLICATION = "abreast follow";
+
   private static final Pattern URL =
       Pattern.compile("(?:jdbc:)?postgres(?:ql)?://(?:([^:/]*)(?::(.*))?@)?([^/?@]+)/?([^@]*)");
 
@@ -25,7 +27,7 @@ public final class Postgres {
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = 'iso_8601'; SET extra_float_digits = 3;
       SET bytea_output = 'hex'; SET row_security = off; SET statement_timeout = 0;
-      SET idle_in_transaction_session_timeout = 0; SET search_path = pg_catalog
+      SET idle_in_transaction_session_timeout = 0; SET search_path = pg_catalog; SET jit = off
       """;
 
   /** Reads the row that a result is at. */
@@ -50,7 +52,7 @@ public final class Postgres {
     if (password != null) {
       properties.setProperty("password", password);
     }
-    properties.setProperty("ApplicationName", "abreast follow");
+    properties.setProperty("ApplicationName", APPLICATION);
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("tcpKeepAlive", "true");
   }

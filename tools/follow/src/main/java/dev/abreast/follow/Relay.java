@@ -2,15 +2,17 @@ package dev.abreast.follow;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
 
 /** Passes transactions from a slot to the graph. Those that wait together go in one commit. */
 final class Relay {
   /** A batch of this size goes even if more transactions are waiting. */
   private static final int BATCH_BYTES = 1 << 20;
 
-  private static final long IDLE_MILLIS = 100;
-  private static final long CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** So does one of this many transactions, which may all have changed one row. */
+  private static final int BATCH_TRANSACTIONS = 10_000;
+
+  private static final long IDLE_MILLIS = 250;
 
   /** How much of its log PostgreSQL may have to keep because only other tables are changing. */
   private static final long IDLE_LOG_BYTES = 16 << 20;
@@ -18,6 +20,7 @@ final class Relay {
   private final Slot slot;
   private final SlotStream stream;
   private final Decoder decoder;
+  private final CatalogWatch watch;
   private final Sender sender;
   private final GraphReader graph;
 
@@ -27,12 +30,11 @@ final class Relay {
   /** The end of the batch's last transaction, or {@link Decoder#NO_COMMIT} in the middle of one. */
   private long readLsn;
 
-  private long checkedNanos = System.nanoTime();
-
-  Relay(Slot slot, SlotStream stream, Decoder decoder, Sender sender, GraphReader graph) {
+  Relay(Slot slot, SlotStream stream, Decoder decoder, CatalogWatch watch, Sender sender, GraphReader graph) {
     this.slot = slot;
     this.stream = stream;
     this.decoder = decoder;
+    this.watch = watch;
     this.sender = sender;
     this.graph = graph;
     sentLsn = sender.acknowledgedLsn();
@@ -47,7 +49,7 @@ final class Relay {
       if (message != null) {
         readLsn = decoder.read(message, batch);
       }
-      boolean isDue = !stream.hasMore() || batch.heapBytes() > BATCH_BYTES;
+      boolean isDue = !stream.hasMore() || batch.heapBytes() > BATCH_BYTES || watch.uncheckedCount() > BATCH_TRANSACTIONS;
       if (readLsn != Decoder.NO_COMMIT && isDue) {
         pass(message == null);
       }
@@ -55,8 +57,13 @@ final class Relay {
   }
 
   private void pass(boolean isIdle) throws SQLException {
-    if (batch.size() > 0 || readLsn - sentLsn > IDLE_LOG_BYTES) {
+    watch.check();
+    List<String> facts = watch.takeNewFacts();
+    if (batch.size() > 0 || facts != null || readLsn - sentLsn > IDLE_LOG_BYTES) {
       batch.write(sender);
+      if (facts != null) {
+        sender.accept(Bookmark.relyOn(slot.name, facts));
+      }
       sender.finish(Bookmark.moveTo(slot.name, readLsn), readLsn);
       sentLsn = readLsn;
       batch = new Batch(this::settledGraph);
@@ -64,12 +71,8 @@ final class Relay {
     // The next batch is what arrives during this wait.
     sender.awaitRoom();
     stream.confirm(sender.acknowledgedLsn());
-    if (System.nanoTime() - checkedNanos > CHECK_NANOS) {
-      slot.checkFacts();
-      if (isIdle && slot.endOfLog() - sentLsn > IDLE_LOG_BYTES) {
-        slot.sendHeartbeat();
-      }
-      checkedNanos = System.nanoTime();
+    if (isIdle && slot.endOfLog() - sentLsn > IDLE_LOG_BYTES) {
+      slot.sendHeartbeat();
     }
   }
 

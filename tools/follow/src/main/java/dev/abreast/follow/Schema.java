@@ -37,7 +37,7 @@ final class Schema {
   /** Why a table can't be followed, or null. Publishing it could make its own updates fail. */
   static @Nullable String obstacle(Relation table) {
     if (!table.isLogged()) {
-      return "is unlogged";
+      return "is unlogged, or has a partition that is";
     }
     if (table.key().isEmpty()) {
       return "has no primary key, or one that is deferrable or not its replica identity";
@@ -66,6 +66,7 @@ final class Schema {
     List<Column> read = new ArrayList<>();
     List<Table.Property> properties = new ArrayList<>();
     entry.text().forEach(text -> column(table, text));
+    entry.rounded().forEach(rounded -> column(table, rounded));
     entry
         .properties()
         .forEach((from, property) -> {
@@ -75,7 +76,7 @@ final class Schema {
               name + "." + from + " can't be the property id, which is the row's key");
           claim("the property " + property + " of " + name);
           var values =
-              new ColumnValues(name, column(table, from), entry.text().contains(from), notes);
+              new ColumnValues(name, column(table, from), entry, notes);
           properties.add(new Table.Property(property, place(table, from, read), values));
         });
     if (entry.label() != null) {

@@ -1,0 +1,144 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.acceptance.Shell.Program;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No transaction reaches the graph after a change of schema that has altered rows. */
+class FollowSchemaTest extends WithDatabase {
+  private static final String SCHEMA =
+      """
+      DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+      CREATE TYPE mood AS ENUM ('calm', 'cross');
+      CREATE TYPE size AS (width int, height int);
+      CREATE TABLE steps (id int PRIMARY KEY, step int);
+      CREATE TABLE depots (id int PRIMARY KEY);
+      CREATE TABLE trucks (id int PRIMARY KEY, km int, plate varchar(9), moods mood[], size size,
+        depot_id int REFERENCES depots);
+      CREATE TABLE trips (id int PRIMARY KEY, km int) PARTITION BY RANGE (id);
+      CREATE TABLE early PARTITION OF trips FOR VALUES FROM (0) TO (10);
+      INSERT INTO steps VALUES (1, 0);
+      INSERT INTO trucks VALUES (1, 5, 'B-1', '{calm}', (2, 3));
+      INSERT INTO trips VALUES (1, 100)\
+      """;
+  private static final String STEP = "UPDATE steps SET step = step + 1";
+  private static final String STEPS = "MATCH (s:steps) RETURN s.step";
+  private static final String LATE = "CREATE TABLE late (LIKE trips)";
+  private static final String MAKE_LATE =
+      "CREATE TABLE late PARTITION OF trips FOR VALUES FROM (10) TO (20)";
+  private static final String ATTACH_LATE =
+      "ALTER TABLE trips ATTACH PARTITION late FOR VALUES FROM (10) TO (20)";
+  private static final String FILL_LATE = "INSERT INTO late VALUES (11, 1)";
+
+  @BeforeEach
+  void startNode() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+  }
+
+  @Test
+  void aChangeStopsTheFollowerBeforeItsOwnTransactionApplies() throws Exception {
+    expectStopAt("DROP TABLE trucks", "the table public.trucks has been dropped");
+    expectStopAt("ALTER TABLE trips ALTER km TYPE int USING km * 2", "public.trips.km has been");
+    expectStopAt("ALTER TYPE mood RENAME VALUE 'calm' TO 'mild'", "'calm' of public.trucks.moods");
+    expectStopAt("ALTER TYPE size DROP ATTRIBUTE width", "composite type of public.trucks.size");
+    expectStopAt(String.join(";", LATE, FILL_LATE, ATTACH_LATE), "new partition public.late");
+    expectStopAt("ALTER TABLE early SET UNLOGGED", "a partition of public.trips");
+    expectStopAt("ALTER PUBLICATION abreast SET (publish = 'update')", "the publication has been");
+  }
+
+  @Test
+  void aChangeThatWasUndoneWhileTheFollowerWasAwayStopsIt() throws Exception {
+    expectStopAfter("public.late is a partition", MAKE_LATE, FILL_LATE, "DROP TABLE late");
+    expectStopAfter(
+        "a partition of public.trips",
+        "ALTER TABLE trips DETACH PARTITION early; DELETE FROM early",
+        "ALTER TABLE trips ATTACH PARTITION early FOR VALUES FROM (0) TO (10)");
+    expectStopAfter(
+        "'sad' of public.trucks.moods",
+        "ALTER TYPE mood ADD VALUE 'sad'",
+        "UPDATE trucks SET moods = '{calm,sad}'",
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+  }
+
+  @Test
+  void harmlessChangesAreFollowedAndRememberedOverARestart() throws Exception {
+    Program follower = followAnew();
+    int steps = 0;
+    for (String change :
+        List.of(
+            "ALTER TABLE trucks ALTER km SET NOT NULL, ALTER plate TYPE varchar(20)",
+            "VACUUM FULL",
+            "CREATE INDEX ON trucks (km); ALTER TABLE trucks ADD luck float8 DEFAULT random()",
+            "ALTER TYPE mood ADD VALUE 'very glad' BEFORE 'cross'",
+            "UPDATE trucks SET moods = '{{very glad},{NULL}}'",
+            MAKE_LATE + ";" + FILL_LATE,
+            "CREATE TABLE last (LIKE trips); ALTER TABLE trips ATTACH PARTITION last DEFAULT",
+            "INSERT INTO trips VALUES (21, 2); ALTER TABLE late RENAME TO later")) {
+      database.execute(change);
+      database.execute(STEP);
+      awaitRows(follower, STEPS, "[[" + ++steps + "]]");
+    }
+    follower.process().destroyForcibly().waitFor();
+    database.execute("INSERT INTO trips VALUES (12, 3)");
+    follower = follow();
+    awaitRows(follower, "MATCH (t:trips) RETURN t.id ORDER BY t.id", "[[1], [11], [12], [21]]");
+
+    database.execute("DROP TABLE later;" + STEP);
+    expectStop(follower, "a partition of public.trips has been dropped");
+    assertThat(rows(STEPS).toString()).isEqualTo("[[" + steps + "]]");
+  }
+
+  /** A commit that waits for a standby is in the stream, but not yet in the catalog. */
+  @Test
+  void aTransactionThatPostgresDoesNotShowYetIsHeldBack() throws Exception {
+    Program follower = followAnew();
+    database.execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
+    database.crash();
+    database.start();
+    var waiting =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                database.execute("DROP TABLE trucks;" + STEP);
+              } catch (SQLException _) {
+                // The server is stopped at the end of the test.
+              }
+            },
+            Thread::startVirtualThread);
+    expectStop(follower, "synchronous_standby_names");
+    assertThat(waiting).isNotDone();
+    assertThat(rows(STEPS).toString()).isEqualTo("[[0]]");
+  }
+
+  private Program followAnew() throws Exception {
+    database.execute(SCHEMA);
+    Program follower = follow("--recopy").awaitOutput("Following");
+    awaitRows(follower, STEPS, "[[0]]");
+    return follower;
+  }
+
+  private void expectStopAt(String change, String cause) throws Exception {
+    Program follower = followAnew();
+    // From here on, PostgreSQL has no reason to describe this table again.
+    database.execute(STEP);
+    awaitRows(follower, STEPS, "[[1]]");
+    database.execute(change + ";" + STEP);
+    expectStop(follower, cause);
+    assertThat(rows(STEPS).toString()).isEqualTo("[[1]]");
+  }
+
+  private void expectStopAfter(String cause, String... changes) throws Exception {
+    followAnew().process().destroyForcibly().waitFor();
+    for (String change : changes) {
+      database.execute(change);
+    }
+    database.execute(STEP);
+    expectStop(follow(), cause);
+    assertThat(rows(STEPS).toString()).isEqualTo("[[0]]");
+  }
+}
