@@ -196,7 +196,9 @@ final class CatalogWatch {
     if (!lost.isEmpty()) {
       String article = Kind.PARTITION.starts(lost.getFirst()) ? "a " : "the ";
       throw CannotFollow.withoutNewCopy(
-          article + Fact.subjectOf(lost.getFirst()) + " has been dropped or changed since the copy");
+          article
+              + Fact.subjectOf(lost.getFirst())
+              + " has been dropped or changed since the copy");
     }
   }
 

@@ -52,7 +52,10 @@ final class ColumnValues {
           case "bool" -> text -> text.equals("t");
           case "int2", "int4", "int8", "oid" -> Long::valueOf;
           case "float4", "float8" -> Double::valueOf;
-          case "numeric" -> isWhole(column.modifier()) ? Long::valueOf : mayRound ? Double::valueOf : this::decimal;
+          case "numeric" ->
+              isWhole(column.modifier())
+                  ? Long::valueOf
+                  : mayRound ? Double::valueOf : this::decimal;
           case "date" ->
               text -> isInfinite(text) ? local(text).toLocalDate() : LocalDate.parse(text);
           case "timestamp" -> ColumnValues::local;

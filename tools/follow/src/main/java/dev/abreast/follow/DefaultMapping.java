@@ -29,7 +29,8 @@ final class DefaultMapping {
     this.notes = notes;
   }
 
-  static Mapping of(Connection connection, Catalog catalog, Consumer<String> notes) throws SQLException {
+  static Mapping of(Connection connection, Catalog catalog, Consumer<String> notes)
+      throws SQLException {
     DefaultMapping maker = new DefaultMapping(connection, notes);
     for (Relation table : catalog.tables().values()) {
       String obstacle = Schema.obstacle(table);
@@ -74,7 +75,8 @@ final class DefaultMapping {
       }
     }
     List<String> inId = table.key().equals(List.of("id")) ? table.key() : List.of();
-    return new Mapping.Entry(name, null, null, null, properties(table, inId), edges, wideDecimals(table), List.of());
+    return new Mapping.Entry(
+        name, null, null, null, properties(table, inId), edges, wideDecimals(table), List.of());
   }
 
   /** The columns that hold a decimal which a double might round. */

@@ -16,7 +16,14 @@ import java.util.Locale;
  * @param oid of the relation or the enum that it is about, or 0
  * @param label an enum's value, or nothing
  */
-record Fact(Fact.Kind kind, String table, String column, boolean isInKey, long oid, String label, String detail) {
+record Fact(
+    Fact.Kind kind,
+    String table,
+    String column,
+    boolean isInKey,
+    long oid,
+    String label,
+    String detail) {
   enum Kind {
     DATABASE("database"),
     PUBLICATION("publication"),
@@ -112,7 +119,10 @@ record Fact(Fact.Kind kind, String table, String column, boolean isInKey, long o
                 Kind.valueOf(row.getString(1).toUpperCase(Locale.ROOT)),
                 row.getString(2),
                 row.getString(3),
-                row.getBoolean(4), row.getLong(5), row.getString(6), row.getString(7));
+                row.getBoolean(4),
+                row.getLong(5),
+                row.getString(6),
+                row.getString(7));
     return Postgres.query(connection, FACTS, reader, publication).stream()
         .filter(fact -> fact.isUsedBy(mapping))
         .toList();

@@ -169,7 +169,9 @@ public final class Follower {
     }
     Catalog catalog = Catalog.read(connection);
     Mapping mapping =
-        options.mapping() != null ? options.mapping() : DefaultMapping.of(connection, catalog, notes);
+        options.mapping() != null
+            ? options.mapping()
+            : DefaultMapping.of(connection, catalog, notes);
     Schema schema = new Schema(mapping, catalog, notes);
     if (old == null && !mustRecopy) {
       requireUnused(slot, mapping);

@@ -30,7 +30,13 @@ final class Relay {
   /** The end of the batch's last transaction, or {@link Decoder#NO_COMMIT} in the middle of one. */
   private long readLsn;
 
-  Relay(Slot slot, SlotStream stream, Decoder decoder, CatalogWatch watch, Sender sender, GraphReader graph) {
+  Relay(
+      Slot slot,
+      SlotStream stream,
+      Decoder decoder,
+      CatalogWatch watch,
+      Sender sender,
+      GraphReader graph) {
     this.slot = slot;
     this.stream = stream;
     this.decoder = decoder;
@@ -49,7 +55,10 @@ final class Relay {
       if (message != null) {
         readLsn = decoder.read(message, batch);
       }
-      boolean isDue = !stream.hasMore() || batch.heapBytes() > BATCH_BYTES || watch.uncheckedCount() > BATCH_TRANSACTIONS;
+      boolean isDue =
+          !stream.hasMore()
+              || batch.heapBytes() > BATCH_BYTES
+              || watch.uncheckedCount() > BATCH_TRANSACTIONS;
       if (readLsn != Decoder.NO_COMMIT && isDue) {
         pass(message == null);
       }

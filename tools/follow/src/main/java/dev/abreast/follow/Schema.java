@@ -75,8 +75,7 @@ final class Schema {
               entry.label() == null || !property.equals("id"),
               name + "." + from + " can't be the property id, which is the row's key");
           claim("the property " + property + " of " + name);
-          var values =
-              new ColumnValues(name, column(table, from), entry, notes);
+          var values = new ColumnValues(name, column(table, from), entry, notes);
           properties.add(new Table.Property(property, place(table, from, read), values));
         });
     if (entry.label() != null) {
