@@ -230,7 +230,8 @@ class FollowTest extends WithDatabase {
     String mapping = follow("--print-mapping").result().replace("\"text\"", "\"rounded\"");
     Files.writeString(shell.folder.resolve("m.json"), mapping);
     follow("--recopy", "--mapping=m.json").awaitOutput("Following");
-    assertThat(rows(fees)).containsExactly(List.of(19.99), List.of(12345678.012345679));
+    assertThat(rows(fees))
+        .containsExactly(List.of(19.99), List.of(Double.valueOf("12345678.0123456789")));
   }
 
   @Test
