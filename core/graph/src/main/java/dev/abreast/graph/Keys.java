@@ -39,7 +39,8 @@ public final class Keys {
     VERTEX_ID,
     LABEL,
     INDEX_VALUE,
-    BETWEEN
+    BETWEEN,
+    TYPE
   }
 
   private Keys() {}
@@ -80,14 +81,19 @@ public final class Keys {
     return key(Kind.BETWEEN, ((long) from << Integer.SIZE) | to, type);
   }
 
+  /** All edges of one type, or of any if that is null. The detail is the edge. */
+  public static long type(@Nullable Name type) {
+    return key(Kind.TYPE, 0, type);
+  }
+
   /** A number below {@link #FAMILIES}, which is the same for all keys of one kind and name. */
   public static int family(long key) {
     return (int) (key >>> FAMILY_SHIFT) & (FAMILIES - 1);
   }
 
   /**
-   * Whether the key is one of {@link #edges} or {@link #between}, so that its detail is an edge.
-   * This is exact.
+   * Whether the key is one of {@link #edges}, {@link #between} or {@link #type}, so that its detail
+   * is an edge. This is exact.
    */
   public static boolean concernsEdges(long key) {
     return (key & OF_EDGES) != 0;
@@ -102,7 +108,11 @@ public final class Keys {
   private static long key(Kind kind, long subject, @Nullable Name name) {
     long family = (name == null ? 0 : name.hash()) + kind.ordinal();
     long hash = Scale.hash(combine(family, subject), SHRUNK_BITS) & ~(FAMILY_BITS | OF_EDGES);
-    boolean ofEdges = kind == Kind.OUT_EDGES || kind == Kind.IN_EDGES || kind == Kind.BETWEEN;
+    boolean ofEdges =
+        kind == Kind.OUT_EDGES
+            || kind == Kind.IN_EDGES
+            || kind == Kind.BETWEEN
+            || kind == Kind.TYPE;
     return hash | ((family << FAMILY_SHIFT) & FAMILY_BITS) | (ofEdges ? OF_EDGES : 0);
   }
 

@@ -24,6 +24,11 @@ public final class Reads {
     }
   }
 
+  public void addAll(Reads others) {
+    triples.addAll(others.triples);
+    expireAt(others.expiryMillis);
+  }
+
   void expireAt(long millis) {
     expiryMillis = Math.min(expiryMillis, millis);
   }

@@ -135,6 +135,18 @@ public final class Edges {
     return new Edges(types, directions.stream().map(Direction::reverse).toList());
   }
 
+  /** The same edges, each once, as the vertex that it comes from sees it. */
+  Edges outgoing() {
+    return new Edges(types, List.of(Direction.OUT));
+  }
+
+  /** Visits the keys of all edges of its types. */
+  void typeKeys(LongConsumer visitor) {
+    for (int segment = 0; segment < segments(); segment += directions.size()) {
+      visitor.accept(Keys.type(type(segment)));
+    }
+  }
+
   long estimateDegree(int vertex, Snapshot graph) {
     long degree = 0;
     for (int segment = 0; segment < segments(); segment++) {

@@ -64,6 +64,24 @@ public final class Event {
     return mask;
   }
 
+  public int vertex() {
+    return vertex;
+  }
+
+  /** Negative unless the event's key {@linkplain Keys#concernsEdges concerns edges}. */
+  public long edge() {
+    return edge;
+  }
+
+  /** The graph before the change, or null if the element wasn't there. */
+  public @Nullable Snapshot graphBefore() {
+    return before == null ? null : before.graph;
+  }
+
+  public @Nullable Snapshot graphAfter() {
+    return after == null ? null : after.graph;
+  }
+
   /** The element before the change, or null if it wasn't there. */
   public @Nullable Element before() {
     return before;

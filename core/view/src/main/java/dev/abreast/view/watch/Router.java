@@ -139,6 +139,7 @@ public final class Router {
     add(Keys.edges(from, type, Direction.OUT), mask, edge, to, flags);
     add(Keys.edges(to, type, Direction.IN), mask, edge, from, flags);
     add(Keys.between(from, type, to), mask, edge, to, flags);
+    add(Keys.type(type), mask, edge, to, flags);
   }
 
   private static int flagsOf(long mask) {
