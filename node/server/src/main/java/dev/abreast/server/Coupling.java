@@ -83,6 +83,7 @@ public final class Coupling implements Replication.Listener {
     boolean full =
         traffic.isFull()
             || traffic.isDraining()
+            || traffic.isWarmingUp()
             || stats.groups() >= limits.maxGroups()
             || stats.memoryBytes() >= limits.memoryBytes();
     return new Load(traffic.consoles(), (int) stats.groups(), full);

@@ -95,7 +95,9 @@ public record Status(
         self.node(),
         self.role(),
         backend.isReady(),
-        replication.waitingFor(),
+        replication.ready() && backend.traffic().isWarmingUp()
+            ? "Warming up"
+            : replication.waitingFor(),
         Capacity.warning(replication.graph()),
         replication.graph().level().number(),
         self.revision(),

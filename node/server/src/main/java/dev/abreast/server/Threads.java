@@ -77,7 +77,7 @@ final class Threads {
     return Math.max(1, cores / 2);
   }
 
-  private Executor pool(String name, int size) {
+  Executor pool(String name, int size) {
     var pool =
         new ThreadPoolExecutor(
             size,

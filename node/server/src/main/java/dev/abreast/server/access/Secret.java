@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -29,6 +30,13 @@ public final class Secret {
           "%s holds %d bytes, and a secret needs %d or more; make one with: openssl rand -hex 32"
               .formatted(file, bytes.length, MIN_BYTES));
     }
+    return new Secret(bytes);
+  }
+
+  /** A secret that no other process has. */
+  public static Secret random() {
+    byte[] bytes = new byte[2 * MIN_BYTES];
+    new SecureRandom().nextBytes(bytes);
     return new Secret(bytes);
   }
 

@@ -28,6 +28,12 @@ final class Buffers {
     }
   }
 
+  /** Its thread has ended. */
+  void close() {
+    spare.forEach(ByteBuf::release);
+    spare.clear();
+  }
+
   /** The same bytes, in a buffer that a stalled connection may keep: one with little spare room. */
   ByteBuf fit(ByteBuf buffer) {
     int length = buffer.readableBytes();

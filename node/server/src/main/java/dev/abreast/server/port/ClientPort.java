@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,8 +69,8 @@ public final class ClientPort implements AutoCloseable {
         threads.put((EventLoop) executor, new SocketThread((EventLoop) executor, backend)));
   }
 
-  /** Returns once clients can connect. */
-  public void listen(Address address, @Nullable Supplier<SslContext> tls, List<Route> routes)
+  /** Returns the address bound, once clients can connect. */
+  public InetSocketAddress listen(Address address, @Nullable Supplier<SslContext> tls, List<Route> routes)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -93,6 +94,7 @@ public final class ClientPort implements AutoCloseable {
       throw new IOException(
           "cannot listen on %s: %s".formatted(address, bound.cause().getMessage()), bound.cause());
     }
+    return (InetSocketAddress) bound.channel().localAddress();
   }
 
   private void accept(
@@ -141,5 +143,6 @@ public final class ClientPort implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    threads.values().forEach(thread -> thread.buffers().close());
   }
 }

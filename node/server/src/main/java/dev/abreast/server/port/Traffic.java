@@ -8,6 +8,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** Counts what passes through the client port. Safe for any thread. */
 public final class Traffic {
@@ -27,6 +28,7 @@ public final class Traffic {
   private final Counter refusedConnections;
   private final Counter pauses;
   private volatile boolean draining;
+  private volatile BooleanSupplier warmingUp = () -> false;
 
   public Traffic(int maxConnections, int subjectConnections, PrometheusRegistry registry) {
     seats = new Seats(maxConnections, subjectConnections);
@@ -80,6 +82,15 @@ public final class Traffic {
   /** Whether new WebSockets are sent elsewhere because the node is stopping. */
   public boolean isDraining() {
     return draining;
+  }
+
+  /** Whether clients should stay away, since the node's code is not yet compiled. */
+  public boolean isWarmingUp() {
+    return warmingUp.getAsBoolean();
+  }
+
+  public void warmsUpWhile(BooleanSupplier condition) {
+    warmingUp = condition;
   }
 
   public boolean isFull() {

@@ -1,0 +1,138 @@
+package dev.abreast.server;
+
+import dev.abreast.graph.GraphStats;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.Role;
+import dev.abreast.server.access.Secret;
+import dev.abreast.server.access.Tokens;
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.ClientPort;
+import dev.abreast.server.port.Traffic;
+import dev.abreast.server.warm.Rehearsal;
+import dev.abreast.server.warm.ScratchCluster;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a node rehearse once, as soon as its graph is large enough to draw a crowd. A node that
+ * starts with such a graph is not ready until then. One that was ready before stays so, and stops
+ * rehearsing when its first group comes.
+ */
+final class WarmUp {
+  /** How often {@link #runIfDue} should be called. */
+  static final long TIMER_MILLIS = 100;
+
+  /** A smaller graph is a test's or a developer's, who want a quick start. */
+  static final long LARGE_GRAPH = 250_000;
+
+  /** Enough for the code of each connection to reach the optimizing compiler. */
+  static final int ROUNDS = 30;
+
+  private static final Duration LONGEST = Duration.ofSeconds(15);
+  private static final int SCRATCH_CONNECTIONS = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  private final Replication replication;
+  private final LiveEngine engine;
+  private final Traffic traffic;
+  private final long largeGraph;
+ private final int rounds;
+ private volatile boolean hasBeenReady;
+  private volatile boolean isDone;
+
+  /** Makes a warm-up of this many rounds, for a graph of this many vertices and edges. */
+ WarmUp(Replication replication, LiveEngine engine, Traffic traffic, long largeGraph, int rounds) {
+ this.largeGraph = largeGraph;
+ this.rounds = rounds;
+    this.replication = replication;
+    this.engine = engine;
+    this.traffic = traffic;
+  }
+
+  /** Whether the node is not ready for this reason. Any thread may ask. */
+  boolean holdsNodeBack() {
+    if (isDone || hasBeenReady) {
+      return false;
+    }
+    // In this order, since a node that is ready has its graph.
+    boolean isReady = replication.ready();
+    boolean isLarge = isGraphLarge();
+    if (isReady && !isLarge) {
+      hasBeenReady = true;
+    }
+    return isLarge;
+  }
+
+  /** One thread calls it. It may take as long as a rehearsal. */
+  void runIfDue() {
+    if (isDone || !(holdsNodeBack() || isGraphLarge())) {
+      return;
+    }
+    long start = System.nanoTime();
+    IntPredicate goesOn =
+        played -> played < rounds && System.nanoTime() - start < LONGEST.toNanos() && !isNeeded();
+    try {
+      if (goesOn.test(0)) {
+        int played = rehearse(engine.context.options, goesOn);
+        LOG.info(
+            "Warmed up in {} ms, with {} rounds of {}",
+            Duration.ofNanos(System.nanoTime() - start).toMillis(),
+            played, rounds);
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.warn("Could not finish warming up, so the first consoles may be late: {}", e.toString());
+    }
+    isDone = true;
+  }
+
+  private boolean isGraphLarge() {
+    GraphStats graph = replication.graph().stats();
+    return graph.vertices() + graph.edges() >= largeGraph;
+  }
+
+  /** Real consoles warm a node too, and should not share its cores with made-up ones. */
+  private boolean isNeeded() {
+    return traffic.isDraining() || engine.stats().groups() > 0;
+  }
+
+  /** Plays against a scratch node, on a port of loopback that takes only a token made here. */
+  static int rehearse(LiveOptions limits, IntPredicate goesOn)
+      throws IOException, InterruptedException {
+    var threads = new Threads(Runtime.getRuntime().availableProcessors());
+    var traffic = new Traffic(SCRATCH_CONNECTIONS, SCRATCH_CONNECTIONS, new PrometheusRegistry());
+    var coupling = new Coupling(limits, traffic);
+    var cluster = new ScratchCluster(coupling, threads.pool("warm-up-apply", 1));
+    LiveEngine engine = coupling.startEngine(cluster, threads.host(System::currentTimeMillis), threads.guardThread());
+    threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
+    var tokens = new Tokens(Secret.random(), InstantSource.system());
+    var backend =
+        new Backend(
+            "warm-up",
+            cluster,
+            engine,
+            new Gate(tokens, Set.of()),
+            traffic,
+            threads.background(engine.context.work));
+    try (var port = new ClientPort(backend, threads.socketThreads())) {
+      InetSocketAddress address = port.listen(new Address("127.0.0.1", 0), null, List.of());
+      String token = tokens.mint(Role.WRITE, "warm-up", Duration.ofHours(1), Map.of());
+      return Rehearsal.play(address, token, goesOn);
+    } finally {
+      cluster.close();
+      threads.close();
+    }
+  }
+}

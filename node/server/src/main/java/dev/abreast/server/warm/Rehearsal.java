@@ -1,0 +1,76 @@
+package dev.abreast.server.warm;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** Plays the script against a scratch node, in rounds of a crowd that comes, watches and goes. */
+public final class Rehearsal {
+  private static final int WAVES = 5;
+  private static final int CONSOLES_IN_WAVE = 40;
+  private static final int BATCHES_IN_WAVE = 16;
+  private static final int MOST_IN_BATCH = 64;
+
+  private final Script script;
+  private final Extras extras;
+  private final Channel writer;
+
+  private Rehearsal(Script script, Extras extras) throws IOException, InterruptedException {
+    this.script = script;
+    this.extras = extras;
+    List<String> load = script.load();
+    writer = extras.connect(load.getFirst());
+    extras.await(1);
+    for (String commit : load.subList(1, load.size())) {
+      commit(List.of(commit));
+    }
+  }
+
+  /**
+   * Returns how many rounds it played.
+   *
+   * @param token may write
+   * @param goesOn is asked before each round, with the number so far
+   */
+  public static int play(InetSocketAddress node, String token, IntPredicate goesOn)
+      throws IOException, InterruptedException {
+    try (var extras = new Extras(node, token)) {
+      var rehearsal = new Rehearsal(new Script(), extras);
+      int rounds = 0;
+      while (goesOn.test(rounds)) {
+        rehearsal.playRound(rounds++);
+      }
+      return rounds;
+    }
+  }
+
+  private void playRound(int round) throws IOException, InterruptedException {
+    List<Channel> consoles = new ArrayList<>();
+    for (int wave = 0; wave < WAVES; wave++) {
+      for (int i = 0; i < CONSOLES_IN_WAVE; i++) {
+        consoles.add(extras.connect(script.subscribe(round, i % 4 == 0 ? 1 : 0)));
+      }
+      consoles.add(extras.connect(script.query(round)));
+      // The wave arrives among commits, whose answers are counted with its own.
+      for (int batch = 0; batch < BATCHES_IN_WAVE; batch++) {
+        int size = MOST_IN_BATCH >> (batch % 4);
+        commit(Stream.generate(script::nextCommit).limit(size).toList());
+      }
+      extras.await(CONSOLES_IN_WAVE + 1);
+    }
+    commit(List.of(script.hotCommit(false)));
+    commit(List.of(script.hotCommit(true)));
+    for (Channel console : consoles) {
+ var _ = console.close();
+ }
+  }
+
+  private void commit(List<String> commits) throws IOException, InterruptedException {
+    Extras.send(writer, commits);
+    extras.await(commits.size());
+  }
+}

@@ -1,0 +1,64 @@
+package dev.abreast.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.server.port.Traffic;
+import dev.abreast.server.warm.ScratchCluster;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WarmUpTest {
+  private static final LiveOptions LIMITS = LiveOptions.forHeap(1L << 30);
+
+  private final Threads threads = new Threads(2);
+  private final Traffic traffic = new Traffic(100, 100, new PrometheusRegistry());
+  private final Coupling coupling = new Coupling(LIMITS, traffic);
+  private final ScratchCluster node = new ScratchCluster(coupling, Runnable::run);
+  private final LiveEngine engine =
+      coupling.startEngine(node, threads.host(() -> 0), threads.guardThread());
+  private final WarmUp warmUp = new WarmUp(node, engine, traffic, 2, 1);
+
+  @AfterEach
+  void stop() {
+    threads.close();
+  }
+
+  @Test
+  void aNodeRefusesNothingOfTheScript() throws Exception {
+    assertThat(WarmUp.rehearse(LIMITS, played -> played < 2)).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatStartsWithALargeGraphTakesNoConsolesUntilItHasRehearsed() {
+    traffic.warmsUpWhile(warmUp::holdsNodeBack);
+    addVertex(1);
+    addVertex(2);
+    assertThat(traffic.isWarmingUp()).isTrue();
+    assertThat(coupling.load().full()).isTrue();
+
+    warmUp.runIfDue();
+
+    assertThat(traffic.isWarmingUp()).isFalse();
+    assertThat(coupling.load().full()).isFalse();
+    assertThat(node.graph().revision()).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatWasReadyStaysSoAsItsGraphGrows() {
+    addVertex(1);
+    assertThat(warmUp.holdsNodeBack()).isFalse();
+    addVertex(2);
+    assertThat(warmUp.holdsNodeBack()).isFalse();
+  }
+
+  private void addVertex(int id) {
+    byte[] json = ("{\"do\":[{\"put\":[\"A\"," + id + "]}]}").getBytes(StandardCharsets.UTF_8);
+    node.commit(CommitCodec.encode(RequestJson.decodeCommit(json, 0, json.length, null)), _ -> {});
+  }
+}
