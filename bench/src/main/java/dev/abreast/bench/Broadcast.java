@@ -74,7 +74,7 @@ public final class Broadcast implements Socket.Listener {
           rounds.put(round, nanos);
         }
         for (int i = 0; i < DIALS_PER_ROUND && dialed < sockets; i++, dialed++) {
-          dialer.dial(dialer.nextLoop(), 0, false, broadcast);
+          dialer.dial(dialer.nextLoop(), server.url(), false, broadcast);
         }
       }
     } finally {

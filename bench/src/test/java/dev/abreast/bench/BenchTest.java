@@ -170,7 +170,7 @@ class BenchTest {
                 target(cluster),
                 new WorkloadFolder(folder),
                 new Share(share, SHARES),
-                new HostOptions(1, 2, 0, 500));
+                new HostOptions(1, 2, 0, 500, false));
         var _ =
             threads.submit(() -> {
               host.run(hosts.address());

@@ -62,7 +62,7 @@ public final class ConsoleHost {
   /** Returns when the run has ended. */
   public void run(InetSocketAddress coordinator) throws IOException, InterruptedException {
     try (Uplink uplink = new Uplink(coordinator, share, consolesInFile);
-        Dialer dialer = new Dialer(target, options.threads())) {
+        Dialer dialer = new Dialer(target, options.threads(), options.followsHints())) {
       formCrews(dialer, uplink);
       Vitals.Reading vitals;
       try {

@@ -58,10 +58,11 @@ final class Crew {
   private double checksOwed;
   private double usualArrivals;
   private int ticksPutOff;
+  private volatile boolean hasUrgent;
 
   Crew(Dialer dialer, int place, Consumer<List<Sample>> sink) {
     this.sink = sink;
-    lane = new Lane(dialer, thread, this::post, dialer::nextLoop);
+    lane = new Lane(dialer, thread, this::post, this::postUrgent, dialer::nextLoop);
     auditor = new Auditor(lane, place, samples::add);
   }
 
@@ -158,11 +159,17 @@ final class Crew {
     }
   }
 
-  /** Parsing waits for the end of a burst, so that it takes no core from the threads that read. */
+  /**
+   * Parsing waits for the end of a burst, so that it takes no core from the threads that read. But
+   * a console that is connecting has a next step to take.
+   */
   private void tick() {
+    boolean hurries = hasUrgent;
+    hasUrgent = false;
     int arrivals = inbox.drainTo(drained);
     usualArrivals += (arrivals - usualArrivals) / 1000;
-    if (arrivals > Math.max(LEAST_BURST, BURST_FACTOR * usualArrivals)
+    if (!hurries
+        && arrivals > Math.max(LEAST_BURST, BURST_FACTOR * usualArrivals)
         && ticksPutOff < MOST_TICKS_PUT_OFF) {
       ticksPutOff++;
     } else {
@@ -191,6 +198,11 @@ final class Crew {
     }
     sink.accept(samples);
     samples.clear();
+  }
+
+  private void postUrgent(Runnable event) {
+    post(event);
+    hasUrgent = true;
   }
 
   private void post(Runnable event) {

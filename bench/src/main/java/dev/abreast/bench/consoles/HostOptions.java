@@ -7,8 +7,10 @@ package dev.abreast.bench.consoles;
  * @param connecting the most consoles that wait for their first snapshot at once
  * @param late the consoles that connect only during the traffic, ten a second
  * @param checksPerSecond the pushes compared with reads
+ * @param followsHints whether consoles also use the nodes that they are told of
  */
-public record HostOptions(int threads, int connecting, int late, double checksPerSecond) {
+public record HostOptions(
+    int threads, int connecting, int late, double checksPerSecond, boolean followsHints) {
   public HostOptions {
     if (threads < 1 || connecting < 1) {
       throw new IllegalArgumentException(

@@ -2,6 +2,7 @@ package dev.abreast.bench.net;
 
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.model.Limits;
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Protocol;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -27,7 +28,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLException;
 
 /** Opens sockets to a target's nodes, and owns the threads that read them. */
@@ -40,13 +46,23 @@ public final class Dialer implements AutoCloseable {
   private static final int HANDSHAKE_BYTES = 1 << 16;
 
   private final Target target;
-  private final Nodes nodes;
+  private final boolean followsHints;
+
+  /** When each node last sent a push or an acknowledgement. */
+  private final Map<URI, AtomicLong> progressNanos = new ConcurrentHashMap<>();
+
+  private final AtomicInteger sockets = new AtomicInteger();
   private final EventLoopGroup loops;
   private final SslContext tls;
 
   public Dialer(Target target, int threads) throws SSLException {
+    this(target, threads, false);
+  }
+
+  /** With {@code followsHints}, links also use the nodes that the target's tell them of. */
+  public Dialer(Target target, int threads, boolean followsHints) throws SSLException {
     this.target = target;
-    nodes = new Nodes(target.urls().size());
+    this.followsHints = followsHints;
     tls = target.tls();
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -57,8 +73,26 @@ public final class Dialer implements AutoCloseable {
     return loops.next();
   }
 
-  Nodes nodes() {
-    return nodes;
+  /** The target's nodes, in turn. */
+  URI node(int number) {
+    return target.urls().get(number % target.urls().size());
+  }
+
+  /** What one link knows of the nodes. Each has its own, as each real client does. */
+  NodeDirectory newDirectory(RandomGenerator random) {
+    return new NodeDirectory(target.urls(), followsHints, Dialer::monotonicMillis, random);
+  }
+
+  static long monotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(Clock.nanos());
+  }
+
+  int sockets() {
+    return sockets.get();
+  }
+
+  AtomicLong progressNanos(URI node) {
+    return progressNanos.computeIfAbsent(node, _ -> new AtomicLong());
   }
 
   /**
@@ -66,8 +100,7 @@ public final class Dialer implements AutoCloseable {
    *
    * @param narrow whether the socket gets small buffers, so that slow reading soon blocks the node
    */
-  public Socket dial(EventLoop loop, int node, boolean narrow, Socket.Listener listener) {
-    URI url = target.urls().get(node);
+  public Socket dial(EventLoop loop, URI url, boolean narrow, Socket.Listener listener) {
     int port = url.getPort() >= 0 ? url.getPort() : Target.isSecure(url) ? 443 : 80;
     Bootstrap bootstrap =
         new Bootstrap()
@@ -107,6 +140,8 @@ public final class Dialer implements AutoCloseable {
             listener.onClose(String.valueOf(done.cause().getMessage()), false, Clock.nanos());
           }
         });
+    sockets.incrementAndGet();
+    var _ = connecting.channel().closeFuture().addListener(_ -> sockets.decrementAndGet());
     return new Socket(connecting.channel());
   }
 

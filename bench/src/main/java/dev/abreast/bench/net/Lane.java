@@ -10,12 +10,18 @@ import java.util.function.Supplier;
  *
  * @param thread owns the link
  * @param inbox takes a socket's events to that thread, in order
+ * @param urgentInbox the same, in the same order, for the events of connecting, which must not wait
  * @param loops gives the thread that reads each new socket
  */
-public record Lane(Dialer dialer, EventExecutor thread, Executor inbox, Supplier<EventLoop> loops) {
+public record Lane(
+    Dialer dialer,
+    EventExecutor thread,
+    Executor inbox,
+    Executor urgentInbox,
+    Supplier<EventLoop> loops) {
   /** A lane whose links are owned by the thread that reads their sockets. */
   public static Lane onSocketThread(Dialer dialer) {
     EventLoop loop = dialer.nextLoop();
-    return new Lane(dialer, loop, Runnable::run, () -> loop);
+    return new Lane(dialer, loop, Runnable::run, Runnable::run, () -> loop);
   }
 }

@@ -2,13 +2,18 @@ package dev.abreast.bench.net;
 
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.protocol.Lookout;
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import java.net.URI;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to whichever node works. It belongs to its lane's thread. */
@@ -31,13 +36,15 @@ public final class Link {
   }
 
   private final Lane lane;
-  private final Nodes nodes;
+  private final RandomGenerator random = new SplittableRandom();
+  private final NodeDirectory nodes;
   private final boolean narrow;
   private final Owner owner;
   private final Scouting scouting = new Scouting();
-  private int node;
+  private URI node;
   private @Nullable Attempt attempt;
   private boolean up;
+  private boolean hasBeenGreeted;
   private boolean closed;
   private int failuresInARow;
   private String lastProblem = "no answer";
@@ -52,8 +59,8 @@ public final class Link {
     this.lane = lane;
     this.narrow = narrow;
     this.owner = owner;
-    nodes = lane.dialer().nodes();
-    node = number % nodes.count();
+    nodes = lane.dialer().newDirectory(random);
+    node = lane.dialer().node(number);
   }
 
   public void open() {
@@ -112,19 +119,20 @@ public final class Link {
    * A node that fails without closing is noticed late, so this goes back to its last sign of life.
    */
   private long stoppedAt(long noticedNanos) {
-    long progress = nodes.lastProgressNanos(node);
+    long progress = lane.dialer().progressNanos(node).get();
     return progress == 0 ? noticedNanos : progress;
   }
 
   private void move(String reason, long stoppedNanos) {
-    move(reason, stoppedNanos, nodes.after(node));
+    move(reason, stoppedNanos, null);
   }
 
-  private void move(String reason, long stoppedNanos, int to) {
+  private void move(String reason, long stoppedNanos, @Nullable URI to) {
     boolean wasUp = up;
     lastProblem = reason;
     hangUp();
-    node = to;
+    nodes.failed(node);
+    node = to == null ? nodes.next() : to;
     long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
     long delay = ThreadLocalRandom.current().nextLong(ceiling);
     if (!lane.thread().isShuttingDown()) {
@@ -145,21 +153,39 @@ public final class Link {
     }
   }
 
-  private void receive(byte[] json, long readNanos) {
+  /** A new link goes on to a hinted node, or stays, at random. */
+  private void greet(Response.Hello hello) {
+    nodes.reached(node);
+    nodes.learn(hello.nodes());
+    URI home = hasBeenGreeted ? node : nodes.spreadFrom(node);
+    hasBeenGreeted = true;
+    if (home.equals(node)) {
+      up = true;
+      owner.onUp();
+    } else {
+      hangUp();
+      node = home;
+      open();
+    }
+  }
+
+  private void receive(byte[] json, long readNanos, AtomicLong progressNanos) {
     try {
       Response response = ResponseJson.decode(json, 0, json.length);
       if (response instanceof Response.NodeLag(long millis)) {
         scouting.lookout.onLag(millis);
         return;
       }
-      if (response instanceof Response.Hello) {
-        up = true;
-        owner.onUp();
+      if (response instanceof Response.Hello hello) {
+        greet(hello);
         return;
+      }
+      if (response instanceof Response.Refused refused) {
+        nodes.learn(refused.nodes());
       }
       if (response instanceof Response.Push || response instanceof Response.Committed) {
         failuresInARow = 0;
-        nodes.onProgress(node, readNanos);
+        progressNanos.lazySet(readNanos);
       }
       owner.onResponse(response, json.length, readNanos);
     } catch (ProtocolViolation e) {
@@ -169,7 +195,7 @@ public final class Link {
 
   /** Looks for a better node, as the client libraries do. */
   private final class Scouting implements Lookout.Client {
-    private final Lookout lookout = new Lookout(this, new SplittableRandom());
+    private final Lookout lookout = new Lookout(this, random);
     private @Nullable Future<?> review;
 
     void stop() {
@@ -185,7 +211,7 @@ public final class Link {
 
     @Override
     public long monotonicMillis() {
-      return TimeUnit.NANOSECONDS.toMillis(Clock.nanos());
+      return Dialer.monotonicMillis();
     }
 
     @Override
@@ -198,8 +224,8 @@ public final class Link {
 
     @Override
     public Lookout.@Nullable Scout scout() {
-      int other = nodes.besides(node);
-      return other == node || !Scout.ROOM.tryAcquire()
+      URI other = nodes.besides(node).orElse(null);
+      return other == null || !Scout.hasRoom(lane.dialer())
           ? null
           : new Scout(
               lane, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));
@@ -208,21 +234,26 @@ public final class Link {
 
   /** One socket's life. Its events are ignored once the link has moved on. */
   private final class Attempt implements Socket.Listener {
+    private final AtomicLong progressNanos = lane.dialer().progressNanos(node);
     private @Nullable Socket socket;
+
+    /** Only the socket's thread uses this. */
+    private boolean hasHeard;
 
     @Override
     public void onMessage(byte[] json, long readNanos) {
-      lane.inbox()
-          .execute(() -> {
-            if (equals(attempt)) {
-              receive(json, readNanos);
-            }
-          });
+      Executor inbox = hasHeard ? lane.inbox() : lane.urgentInbox();
+      hasHeard = true;
+      inbox.execute(() -> {
+        if (equals(attempt)) {
+          receive(json, readNanos, progressNanos);
+        }
+      });
     }
 
     @Override
     public void onClose(String reason, boolean silent, long nanos) {
-      lane.inbox()
+      lane.urgentInbox()
           .execute(() -> {
             if (equals(attempt)) {
               move(reason, silent ? stoppedAt(nanos) : nanos);

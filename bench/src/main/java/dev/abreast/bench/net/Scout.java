@@ -1,15 +1,22 @@
 package dev.abreast.bench.net;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
-import java.util.concurrent.Semaphore;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.util.function.Consumer;
 
 /** A connection that only tells a lookout how its node is. It belongs to its lane's thread. */
 final class Scout implements Lookout.Scout, Socket.Listener {
-  /** One process stands for thousands of clients, and has no files for a scout of each. */
-  static final Semaphore ROOM = new Semaphore(500);
+  /** Kept for the process's own files, and for sockets that are closing. */
+  private static final int SPARE_FILES = 300;
+
+  private static final long MOST_SOCKETS =
+      ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+              .getMaxFileDescriptorCount()
+          - SPARE_FILES;
 
   private final Lane lane;
   private final Lookout lookout;
@@ -17,8 +24,12 @@ final class Scout implements Lookout.Scout, Socket.Listener {
   private final Socket socket;
   private boolean closed;
 
-  /** The caller must have taken a permit of {@link #ROOM}. */
-  Scout(Lane lane, int node, Lookout lookout, Consumer<String> move) {
+  /** One process stands for thousands of clients, and may have no file for a scout of each. */
+  static boolean hasRoom(Dialer dialer) {
+    return dialer.sockets() < MOST_SOCKETS;
+  }
+
+  Scout(Lane lane, URI node, Lookout lookout, Consumer<String> move) {
     this.lane = lane;
     this.lookout = lookout;
     this.move = move;
@@ -47,7 +58,6 @@ final class Scout implements Lookout.Scout, Socket.Listener {
     if (!closed) {
       closed = true;
       socket.close();
-      ROOM.release();
     }
   }
 
@@ -57,7 +67,7 @@ final class Scout implements Lookout.Scout, Socket.Listener {
   }
 
   private void ifOpen(Runnable event) {
-    lane.inbox()
+    lane.urgentInbox()
         .execute(() -> {
           if (!closed) {
             event.run();

@@ -1,5 +1,6 @@
 package dev.abreast.client;
 
+import dev.abreast.protocol.NodeDirectory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;

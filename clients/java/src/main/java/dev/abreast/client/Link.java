@@ -3,6 +3,7 @@ package dev.abreast.client;
 import dev.abreast.client.ConnectionState.Status;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
@@ -74,7 +75,12 @@ final class Link {
   Link(Environment environment, ClientOptions options, Listener listener) {
     this.environment = environment;
     this.listener = listener;
-    nodes = new NodeDirectory(environment, options.nodes(), options.followHints());
+    nodes =
+        new NodeDirectory(
+            options.nodes(),
+            options.followHints(),
+            environment::monotonicMillis,
+            environment.random());
     scouting = new Scouting(environment, nodes, this);
     cluster = options.cluster();
     renewsTokens = options.renewsTokens();

@@ -1,6 +1,7 @@
 package dev.abreast.client;
 
 import dev.abreast.protocol.Lookout;
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;

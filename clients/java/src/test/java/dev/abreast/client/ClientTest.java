@@ -9,6 +9,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;

@@ -49,14 +49,14 @@ final class WarmUp {
   private final LiveEngine engine;
   private final Traffic traffic;
   private final long largeGraph;
- private final int rounds;
- private volatile boolean hasBeenReady;
+  private final int rounds;
+  private volatile boolean hasBeenReady;
   private volatile boolean isDone;
 
   /** Makes a warm-up of this many rounds, for a graph of this many vertices and edges. */
- WarmUp(Replication replication, LiveEngine engine, Traffic traffic, long largeGraph, int rounds) {
- this.largeGraph = largeGraph;
- this.rounds = rounds;
+  WarmUp(Replication replication, LiveEngine engine, Traffic traffic, long largeGraph, int rounds) {
+    this.largeGraph = largeGraph;
+    this.rounds = rounds;
     this.replication = replication;
     this.engine = engine;
     this.traffic = traffic;
@@ -90,7 +90,8 @@ final class WarmUp {
         LOG.info(
             "Warmed up in {} ms, with {} rounds of {}",
             Duration.ofNanos(System.nanoTime() - start).toMillis(),
-            played, rounds);
+            played,
+            rounds);
       }
     } catch (IOException | InterruptedException e) {
       LOG.warn("Could not finish warming up, so the first consoles may be late: {}", e.toString());
@@ -115,7 +116,9 @@ final class WarmUp {
     var traffic = new Traffic(SCRATCH_CONNECTIONS, SCRATCH_CONNECTIONS, new PrometheusRegistry());
     var coupling = new Coupling(limits, traffic);
     var cluster = new ScratchCluster(coupling, threads.pool("warm-up-apply", 1));
-    LiveEngine engine = coupling.startEngine(cluster, threads.host(System::currentTimeMillis), threads.guardThread());
+    LiveEngine engine =
+        coupling.startEngine(
+            cluster, threads.host(System::currentTimeMillis), threads.guardThread());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     var tokens = new Tokens(Secret.random(), InstantSource.system());
     var backend =

@@ -66,6 +66,12 @@ final class BenchOptions {
           "Define the queries, and give each console a token of its own, with its parameters as claims. It needs an admin token.")
   private @Nullable Path secretFile;
 
+  @Option(
+      names = "--follow-hints",
+      description =
+          "Spread consoles over the nodes that --url's tell of, as the client libraries do.")
+  private boolean followsHints;
+
   static int defaultThreads() {
     return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   }
@@ -119,7 +125,7 @@ final class BenchOptions {
   }
 
   HostOptions host() {
-    return new HostOptions(threads, connecting, late, checks);
+    return new HostOptions(threads, connecting, late, checks, followsHints);
   }
 
   /** One of {@code shares} console hosts on this machine, which split these options' amounts. */
@@ -137,6 +143,9 @@ final class BenchOptions {
             "--connecting=" + Math.ceilDiv(connecting, shares),
             "--late=" + Math.ceilDiv(late, shares),
             "--checks=" + checks / shares);
+    if (followsHints) {
+      process.command().add("--follow-hints");
+    }
     if (secretFile != null) {
       process.command().add("--by-name=" + secretFile);
     }

@@ -70,8 +70,8 @@ public final class ClientPort implements AutoCloseable {
   }
 
   /** Returns the address bound, once clients can connect. */
-  public InetSocketAddress listen(Address address, @Nullable Supplier<SslContext> tls, List<Route> routes)
-      throws IOException {
+  public InetSocketAddress listen(
+      Address address, @Nullable Supplier<SslContext> tls, List<Route> routes) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)

@@ -65,8 +65,8 @@ public final class Rehearsal {
     commit(List.of(script.hotCommit(false)));
     commit(List.of(script.hotCommit(true)));
     for (Channel console : consoles) {
- var _ = console.close();
- }
+      var _ = console.close();
+    }
   }
 
   private void commit(List<String> commits) throws IOException, InterruptedException {

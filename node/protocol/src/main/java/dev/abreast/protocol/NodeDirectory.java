@@ -1,4 +1,4 @@
-package dev.abreast.client;
+package dev.abreast.protocol;
 
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +21,12 @@ import org.jspecify.annotations.Nullable;
  * Behind a load balancer, hinted addresses may be out of reach. So once a hint has failed and none
  * has ever worked, the caller's addresses come first, and get every second attempt.
  */
-final class NodeDirectory {
+public final class NodeDirectory {
   private static final long SHUNNED_MILLIS = 10_000;
   private static final int MOST_HINTS = 32;
 
-  private final Environment environment;
+  private final LongSupplier monotonicMillis;
+  private final RandomGenerator random;
   private final List<URI> seeds;
   private final boolean followHints;
   private final Map<URI, Long> failedAtMillis = new HashMap<>();
@@ -32,14 +35,16 @@ final class NodeDirectory {
   private boolean hintFailed;
   private boolean seedFailedLast;
 
-  NodeDirectory(Environment environment, List<URI> seeds, boolean followHints) {
-    this.environment = environment;
+  public NodeDirectory(
+      List<URI> seeds, boolean followHints, LongSupplier monotonicMillis, RandomGenerator random) {
+    this.monotonicMillis = monotonicMillis;
+    this.random = random;
     this.seeds = seeds;
     this.followHints = followHints;
   }
 
   /** The base URL of a node, from a URL or {@code host:port}; empty if the text is neither. */
-  static Optional<URI> parse(String text) {
+  public static Optional<URI> parse(String text) {
     String url = (text.contains("://") ? text : "http://" + text).strip();
     int colon = url.indexOf(':');
     String scheme = url.substring(0, colon).toLowerCase(Locale.ROOT).replaceFirst("^ws", "http");
@@ -58,7 +63,7 @@ final class NodeDirectory {
   }
 
   /** Replaces the hints. A client that was given TLS never follows one to a plain address. */
-  void learn(List<String> urls) {
+  public void learn(List<String> urls) {
     if (!followHints || urls.isEmpty()) {
       return;
     }
@@ -77,26 +82,26 @@ final class NodeDirectory {
     return node.getScheme().equals("https");
   }
 
-  void reached(URI node) {
+  public void reached(URI node) {
     hintWorked |= !seeds.contains(node);
   }
 
-  void failed(URI node) {
-    failedAtMillis.put(node, environment.monotonicMillis());
+  public void failed(URI node) {
+    failedAtMillis.put(node, monotonicMillis.getAsLong());
     seedFailedLast = seeds.contains(node);
     hintFailed |= !seedFailedLast;
   }
 
-  int size() {
+  public int size() {
     return (int) all().count();
   }
 
-  URI next() {
+  public URI next() {
     return besides(null).orElseGet(this::longestShunned);
   }
 
   /** Another node that has not failed lately. */
-  Optional<URI> besides(@Nullable URI other) {
+  public Optional<URI> besides(@Nullable URI other) {
     for (List<URI> nodes : doubtsHints() ? List.of(seeds) : List.of(hints, seeds)) {
       List<URI> untried =
           nodes.stream().filter(node -> !node.equals(other) && !isShunned(node)).toList();
@@ -118,7 +123,7 @@ final class NodeDirectory {
   }
 
   /** Where a new client should settle: at the node that it reached, or at a hinted one. */
-  URI spreadFrom(URI reached) {
+  public URI spreadFrom(URI reached) {
     var nodes = new ArrayList<>(hints);
     nodes.removeIf(node -> node.equals(reached) || isShunned(node));
     nodes.add(reached);
@@ -126,16 +131,16 @@ final class NodeDirectory {
   }
 
   /** The caller's addresses, and then the hints. */
-  Stream<URI> all() {
+  public Stream<URI> all() {
     return Stream.concat(seeds.stream(), hints.stream()).distinct();
   }
 
   private URI draw(List<URI> nodes) {
-    return nodes.get(environment.random().nextInt(nodes.size()));
+    return nodes.get(random.nextInt(nodes.size()));
   }
 
   private boolean isShunned(URI node) {
     Long failedAt = failedAtMillis.get(node);
-    return failedAt != null && environment.monotonicMillis() - failedAt < SHUNNED_MILLIS;
+    return failedAt != null && monotonicMillis.getAsLong() - failedAt < SHUNNED_MILLIS;
   }
 }
