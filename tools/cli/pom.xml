@@ -40,14 +40,6 @@
     </dependency>
   </dependencies>
   <build>
-    <resources>
-      <resource><directory>src/main/resources</directory></resource>
-      <resource>
-        <directory>../../clients/js/src</directory>
-        <excludes><exclude>node.js</exclude><exclude>react.js</exclude></excludes>
-        <targetPath>control-room/abreast</targetPath>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>

@@ -101,6 +101,18 @@ export class Client {
   }
 
   /**
+   * Gives each member's plan, as text for people to read.
+   * @template {string} Name
+   * @param {Members<Name>} members
+   * @returns {Promise<Readonly<Record<Name, string>>>}
+   */
+  async explain(members) {
+    const request = { op: "explain", members };
+    const { plans } = await call(this.#session, request, "explained");
+    return /** @type {Record<Name, string>} */ (plans);
+  }
+
+  /**
    * Watches a group. `onState` gets the whole group at each revision pushed, and the same revision
    * again whenever it turns stale or live. Revisions never go back.
    * @template {string} Name

@@ -45,6 +45,7 @@ export type Message =
   | ({ op: "error"; id?: number; request?: string; nodes?: string[] } & Failure)
   | ({ op: "committed"; id: number } & CommitResult)
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
+  | { op: "explained"; id: number; plans: Record<string, string> }
   | { op: "lagging"; id: number; ms: number }
   | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
   | { op: "node_lag"; id?: never; ms: number }

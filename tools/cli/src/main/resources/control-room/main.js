@@ -1,6 +1,7 @@
-/** @import { GroupState } from "./abreast/index.js" */
-import { connect } from "./abreast/index.js";
-import { byId, element, keyedList, notify } from "./dom.js";
+/** @import { GroupState } from "../page/abreast/index.js" */
+import { connect } from "../page/abreast/index.js";
+import { byId, element, keyedList, showStatus } from "../page/dom.js";
+import { notify } from "./notice.js";
 import { startOwnQueries } from "./own.js";
 import { startRoom } from "./room.js";
 
@@ -57,12 +58,6 @@ function showRevision({ revision, live, staleReason }) {
   showStatus(live ? "live" : "stale", staleReason ?? "");
 }
 
-/** @param {string} status */
-function showStatus(status, title = "") {
-  Object.assign(byId("live"), { textContent: status, title });
-  document.body.dataset.status = status;
-}
-
 /** @param {string} name */
 function showTab(name) {
   tab = document.body.dataset.tab = name;
@@ -92,7 +87,7 @@ const showNodes = keyedList(
       card,
       ({ name, url, role, ready }) => {
         const doing = ready || role === "down" ? role : "joining";
-        card.className = doing;
+        card.className = `dot ${doing}`;
         Object.assign(title, {
           textContent: name,
           title: `Kill ${name}`,

@@ -1,4 +1,4 @@
-import { byId, keyedList } from "./dom.js";
+import { byId, keyedList } from "../page/dom.js";
 
 /** @typedef {{ id: number, name: string, open: boolean, hub: boolean, home: boolean }} Depot */
 /** @typedef {{ viaId: number, destId: number }} Reroute */

@@ -1,8 +1,7 @@
-/** @import { Client, Group, GroupState, MemberResult, Row, Value } from "./abreast/index.js" */
-import { byId, element } from "./dom.js";
-import { table } from "./table.js";
-
-const SHOWN_ROWS = 200;
+/** @import { Client, Group, GroupState } from "../page/abreast/index.js" */
+import { byId } from "../page/dom.js";
+import { resultPanel } from "../page/results.js";
+import { pointAt, toMembers } from "../page/script.js";
 
 /**
  * Watches the queries that the visitor types, as one group.
@@ -16,21 +15,22 @@ export function startOwnQueries(client, onState) {
   let group;
 
   function watch() {
-    const queries = editor.value.split(/\n\s*\n/).filter((query) => query.trim());
-    const members = Object.fromEntries(queries.map((query, i) => [`Query ${i + 1}`, { query }]));
+    const members = toMembers(editor.value);
     byId("problem").textContent = "";
     byId("results").replaceChildren();
-    const panels = new Map(Object.keys(members).map((name) => [name, resultPanel(name)]));
+    const panels = new Map(
+      Object.keys(members).map((name) => [name, resultPanel(byId("results"), name)]),
+    );
     group?.close();
     onState("updating");
     group = client.watch(
       members,
       (state) => {
-        for (const [name, result] of Object.entries(state.members)) panels.get(name)?.(result);
+        for (const [name, result] of Object.entries(state.members)) panels.get(name)?.show(result);
         onState(state);
       },
       ({ message }) => {
-        byId("problem").textContent = message;
+        byId("problem").textContent = pointAt(message, members);
         byId("results").replaceChildren();
         onState("stopped");
       },
@@ -46,35 +46,4 @@ export function startOwnQueries(client, onState) {
   };
   watch();
   return (revision) => group?.sync(revision);
-}
-
-/**
- * @param {string} name
- * @returns {(result: MemberResult) => void}
- */
-function resultPanel(name) {
-  const panel = byId("results").appendChild(element("article"));
-  const note = panel.appendChild(element("h2", `${name} `)).appendChild(element("small"));
-  /** @type {((rows: readonly Row[]) => void) | undefined} */
-  let show;
-  return ({ columns, rows, error }) => {
-    if (error) {
-      note.textContent = error.message;
-      show?.([]);
-      return;
-    }
-    show ??= table(
-      panel,
-      (_, position) => position,
-      columns.map((title, i) => ({ title, text: (/** @type {Row} */ row) => textOf(row[i]) })),
-    );
-    note.textContent = `${rows.length > SHOWN_ROWS ? `${SHOWN_ROWS} of ` : ""}${rows.length} rows`;
-    show(rows.slice(0, SHOWN_ROWS));
-  };
-}
-
-/** @param {Value | undefined} value */
-function textOf(value) {
-  if (typeof value !== "object") return String(value);
-  return JSON.stringify(value, (_, part) => (typeof part === "bigint" ? String(part) : part));
 }

@@ -37,7 +37,7 @@ const QUERIES = {
 /**
  * The group that one desk watches.
  * @param {number} me the dispatcher's id
- * @returns {import("./abreast/index.js").Members}
+ * @returns {import("../page/abreast/index.js").Members}
  */
 export function deskGroup(me) {
   return Object.fromEntries(

@@ -1,10 +1,11 @@
-/** @import { Client, Commit, GroupState } from "./abreast/index.js" */
+/** @import { Client, Commit, GroupState } from "../page/abreast/index.js" */
 /** @import { Depot, Reroute } from "./map.js" */
-import { AbreastError, records } from "./abreast/index.js";
-import { byId, element, notify } from "./dom.js";
+import { AbreastError, records } from "../page/abreast/index.js";
+import { byId, element } from "../page/dom.js";
+import { table } from "../page/table.js";
 import { networkMap } from "./map.js";
+import { notify } from "./notice.js";
 import { deskGroup } from "./queries.js";
-import { table } from "./table.js";
 
 /** @typedef {{ id: number, depot: string, pallets: number, truck: number, plate: string }} Load */
 /** @typedef {{ id: number, plate: string, loads: number[], pallets: number }} Truck */

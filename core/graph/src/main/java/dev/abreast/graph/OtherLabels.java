@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,11 @@ public final class OtherLabels {
   /** The first labels of the vertices that may have this one too, sorted. */
   public List<String> carriersOf(String label) {
     return carriers.getOrDefault(label, Set.of()).stream().sorted().toList();
+  }
+
+  /** The labels that have carriers. */
+  public Stream<String> all() {
+    return carriers.keySet().stream();
   }
 
   /** Whether no vertex has had a second label. */

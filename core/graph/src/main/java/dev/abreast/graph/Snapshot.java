@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,12 @@ public interface Snapshot {
 
   /** Every label of this revision, and maybe some that have no vertex here. */
   List<Name> labels();
+
+  /** The same for edge types. */
+  Stream<Name> types();
+
+  /** The same for properties, with those that stand for {@link OtherLabels}. */
+  Stream<Name> propertyNames();
 
   /** The vertex with this label and id, or {@link #NONE}. Only a Long or a String finds one. */
   int findVertex(Name label, Object id);

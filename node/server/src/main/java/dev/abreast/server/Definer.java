@@ -2,13 +2,11 @@ package dev.abreast.server;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.Caller;
-import dev.abreast.live.read.Call;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Freshness;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -34,16 +32,13 @@ record Definer(Backend backend, Function<byte[], CompletableFuture<Reply>> commi
 
   CompletableFuture<Reply> list() {
     backend.requireVerified();
-    var fresh = new CompletableFuture<Boolean>();
-    var call =
-        new Call(failure -> fresh.completeExceptionally(new AbreastException(failure)), () -> {});
-    backend
-        .engine()
-        .reads
-        .awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, () -> fresh.complete(true));
-    return fresh.thenApplyAsync(
-        _ -> Reply.json(DefinitionJson.encode(backend.engine().context.graph.definitions().all())),
-        backend.background());
+    return backend
+        .awaitLatest()
+        .thenApplyAsync(
+            _ ->
+                Reply.json(
+                    DefinitionJson.encode(backend.engine().context.graph.definitions().all())),
+            backend.background());
   }
 
   CompletableFuture<Reply> define(byte[] file, boolean replacesAll) {

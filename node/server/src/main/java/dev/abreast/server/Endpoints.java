@@ -23,6 +23,7 @@ import dev.abreast.protocol.ValueJson;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.server.access.Role;
+import dev.abreast.server.page.PageRoutes;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.CommitEncoder;
 import dev.abreast.server.port.Reply;
@@ -37,6 +38,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 
@@ -57,6 +59,10 @@ final class Endpoints {
   }
 
   List<Route> routes() {
+    return Stream.concat(ownRoutes().stream(), new PageRoutes(backend).routes().stream()).toList();
+  }
+
+  private List<Route> ownRoutes() {
     Backup backup = new Backup(backend);
     Definer definer = new Definer(backend, this::apply);
     return List.of(

@@ -17,6 +17,10 @@ class RolesTest extends WithTenants {
   private static final String ROUTES =
       """
       nmcrwa /readyz
+      nmcrwa /
+      nmcrwa /page/main.js
+      rwa    /v1/schema
+      rwa    /v1/notices {'members':{'m':{'name':'mine'}}}
       mrwa   /metrics
       mrwa   /v1/status
       a      /v1/backup
@@ -91,7 +95,7 @@ class RolesTest extends WithTenants {
   private List<String> allThatTheNodeLists() throws Exception {
     List<String> all = new ArrayList<>();
     String paths = Wire.http(port, "/nowhere", null).body();
-    Pattern.compile("/[\\w/]+").matcher(paths).results().forEach(path -> all.add(path.group()));
+    Pattern.compile("/[\\w/*]*").matcher(paths).results().forEach(path -> all.add(path.group()));
     try (Wire wire = connect(port, admin)) {
       String message = send(wire, "{'id':1}").expect("error").path("message").asString();
       all.addAll(List.of(message.replaceFirst(".*the ops are ", "").split(", | and ")));
@@ -100,7 +104,7 @@ class RolesTest extends WithTenants {
   }
 
   private String overHttp(String token, String path, String body) throws Exception {
-    tried.add(path);
+    tried.add(path.replaceFirst("^/page/.*", "/page/*"));
     String[] headers =
         token == null ? new String[0] : new String[] {"Authorization", "Bearer " + token};
     int status = Wire.http(port, path, body == null ? null : quoted(body), headers).statusCode();

@@ -80,6 +80,8 @@ final class CommitCommand implements Callable<Integer> {
 
   private int send(Commit commit, @Nullable String cluster) throws IOException {
     try (Client client = connection.client(cluster)) {
+      // Afterwards, a name may be gone because of this very commit.
+      new Notices(connection, Notices.queriesIn(commit, "")).print();
       Committed done = client.commit(commit).join();
       format.print(
           () -> ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), () -> describe(done));

@@ -7,25 +7,20 @@ import com.sun.net.httpserver.HttpServer;
 import dev.abreast.model.AbreastException;
 import dev.abreast.server.Status;
 import dev.abreast.server.access.Gate;
+import dev.abreast.server.page.PageFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Serves the demo's page, and lets it see the nodes and kill one. */
 final class ControlRoom implements AutoCloseable {
   private static final Duration DOWNTIME = Duration.ofSeconds(4);
-  private static final Pattern FILE = Pattern.compile("/(abreast/)?[a-z-]+\\.(html|css|js|svg)");
-  private static final Map<String, String> TYPES =
-      Map.of(
-          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+  private static final String TEXT = "text/plain; charset=utf-8";
 
   private record NodeCard(String name, String url, String role, boolean ready, long revision) {}
 
@@ -54,11 +49,7 @@ final class ControlRoom implements AutoCloseable {
             exchange.getRequestHeaders().getFirst("Host"),
             exchange.getRequestHeaders().getFirst("Origin"));
       } catch (AbreastException refused) {
-        send(
-            exchange,
-            403,
-            "text/plain",
-            "Open the control room at its own address.".getBytes(UTF_8));
+        send(exchange, 403, TEXT, "Open the control room at its own address.".getBytes(UTF_8));
         return;
       }
       String path = exchange.getRequestURI().getPath();
@@ -67,11 +58,7 @@ final class ControlRoom implements AutoCloseable {
         case "GET /nodes" ->
             send(exchange, 200, "application/json", Json.MAPPER.writeValueAsBytes(cards()));
         case "POST /kill" ->
-            send(
-                exchange,
-                200,
-                "text/plain",
-                kill(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
+            send(exchange, 200, TEXT, kill(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
         default -> sendFile(exchange, path);
       }
     }
@@ -122,20 +109,18 @@ final class ControlRoom implements AutoCloseable {
   }
 
   private static void sendFile(HttpExchange exchange, String path) throws IOException {
-    Matcher file = FILE.matcher(path);
-    try (InputStream in =
-        file.matches() ? ControlRoom.class.getResourceAsStream("/control-room" + path) : null) {
-      if (in == null) {
-        send(exchange, 404, "text/plain", "No such page.".getBytes(UTF_8));
-      } else {
-        send(exchange, 200, TYPES.getOrDefault(file.group(2), "text/plain"), in.readAllBytes());
-      }
+    Optional<PageFiles.File> file =
+        PageFiles.read(path.startsWith(PageFiles.FOLDER) ? path : "/control-room" + path);
+    if (file.isEmpty()) {
+      send(exchange, 404, TEXT, "No such page.".getBytes(UTF_8));
+    } else {
+      send(exchange, 200, file.get().contentType(), file.get().bytes());
     }
   }
 
   private static void send(HttpExchange exchange, int status, String type, byte[] body)
       throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
+    exchange.getResponseHeaders().set("Content-Type", type);
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     exchange
         .getResponseHeaders()

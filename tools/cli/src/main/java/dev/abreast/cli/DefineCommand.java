@@ -2,6 +2,7 @@ package dev.abreast.cli;
 
 import dev.abreast.model.Definition;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -9,7 +10,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,10 +55,26 @@ final class DefineCommand implements Callable<Integer> {
       format.print(() -> all, () -> table(all));
       return Exit.OK;
     }
-    byte[] answer = connection.post(replace ? PATH + "/replace" : PATH, read(file));
+    byte[] given = read(file);
+    byte[] answer = connection.post(replace ? PATH + "/replace" : PATH, given);
     long revision = ((Response.Committed) ResponseJson.decodeBody(answer)).revision();
     format.print(() -> answer, () -> "defined at revision " + revision + "\n");
+    new Notices(connection, queriesIn(given)).print();
     return Exit.OK;
+  }
+
+  private static Map<String, Member> queriesIn(byte[] json) {
+    Map<String, Member> queries = new LinkedHashMap<>();
+    DefinitionJson.decode(json, 0, json.length)
+        .forEach((name, definition) -> {
+          switch (definition) {
+            case Definition.Query query -> queries.put(name, query.member());
+            case Definition.Write write ->
+                queries.putAll(Notices.queriesIn(write.commit(), name + "."));
+            case null -> {}
+          }
+        });
+    return queries;
   }
 
   private static byte[] read(Path file) throws IOException {

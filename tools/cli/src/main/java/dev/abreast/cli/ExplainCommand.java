@@ -3,6 +3,7 @@ package dev.abreast.cli;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.Freshness;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.util.List;
@@ -28,8 +29,10 @@ final class ExplainCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Members.Asked asked = members.read();
     try (Client client = connection.client(asked.cluster())) {
+      Notices notices = new Notices(connection, asked.members(), new Freshness.AtLeast(0));
       Map<String, @Nullable Object> plans = client.explain(asked.members()).join();
       format.print(() -> ValueJson.encode(plans), () -> outline(plans));
+      notices.print();
       return Exit.OK;
     }
   }

@@ -46,8 +46,10 @@ final class QueryCommand implements Callable<Integer> {
             ? new Freshness.Exactly(at)
             : min != null ? new Freshness.AtLeast(min) : asked.freshness();
     try (Client client = connection.client(asked.cluster())) {
+      Notices notices = new Notices(connection, asked.members(), freshness);
       GroupState state = client.query(asked.members(), freshness).join();
       format.print(() -> GroupText.json(state), () -> GroupText.tables(state));
+      notices.print();
       Exit.requireWritten();
       return state.members().values().stream().anyMatch(Failure.class::isInstance)
           ? Exit.FAILED

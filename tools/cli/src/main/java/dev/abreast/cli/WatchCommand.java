@@ -1,5 +1,7 @@
 package dev.abreast.cli;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Option;
     })
 final class WatchCommand implements Callable<Integer> {
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
+  private static final int NOTICE_SECONDS = 2;
 
   @Mixin private Members members;
 
@@ -42,6 +45,7 @@ final class WatchCommand implements Callable<Integer> {
 
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
   private @Nullable GroupState shown;
+  private @Nullable Notices notices;
 
   @Override
   public Integer call() throws IOException {
@@ -51,10 +55,47 @@ final class WatchCommand implements Callable<Integer> {
     }
     try (Client client = connection.builder(wanted.cluster()).connect();
         Group group = client.watch(wanted.members(), this::show)) {
+      Notices latest = new Notices(connection, wanted.members());
       // A group tries for ever, but a wrong address should end the command.
       group.sync(0).join();
-      CompletableFuture.anyOf(done, group.ended()).join();
+      var over = CompletableFuture.anyOf(done, group.ended());
+      showNotices(latest);
+      // A redrawn screen repeats the notices, so they must go when their names come.
+      while (redraws() && !latest.await().isEmpty() && !endsSoon(over)) {
+        latest = new Notices(connection, wanted.members());
+        showNotices(latest);
+      }
+      over.join();
       return Exit.OK;
+    }
+  }
+
+  private static boolean endsSoon(CompletableFuture<?> watch) {
+    return watch.thenApply(_ -> true).completeOnTimeout(false, NOTICE_SECONDS, SECONDS).join();
+  }
+
+  private boolean redraws() {
+    return isTerminal() && !format.isJson();
+  }
+
+  private void showNotices(Notices latest) {
+    latest.await();
+    synchronized (this) {
+      notices = latest;
+      if (redraws() && shown != null) {
+        print(shown, "");
+      } else {
+        latest.print();
+      }
+    }
+  }
+
+  private void print(GroupState state, String gap) {
+    format.print(
+        () -> GroupText.json(state),
+        () -> (redraws() ? CLEAR_SCREEN : gap) + GroupText.tables(state));
+    if (redraws() && notices != null) {
+      notices.print();
     }
   }
 
@@ -62,7 +103,7 @@ final class WatchCommand implements Callable<Integer> {
     return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   }
 
-  private void show(GroupState state) {
+  private synchronized void show(GroupState state) {
     GroupState before = shown;
     shown = state;
     boolean changed = before == null || !before.members().equals(state.members());
@@ -71,8 +112,7 @@ final class WatchCommand implements Callable<Integer> {
       return;
     }
     if (changed || !format.isJson()) {
-      String gap = isTerminal() ? CLEAR_SCREEN : before != null ? "\n" : "";
-      format.print(() -> GroupText.json(state), () -> gap + GroupText.tables(state));
+      print(state, before != null ? "\n" : "");
     }
     if (format.isJson() && turned) {
       System.err.println(

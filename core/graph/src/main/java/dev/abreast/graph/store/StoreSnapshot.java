@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Store} as of one position in its undo log. */
@@ -112,9 +113,21 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public List<Name> labels() {
-    return IntStream.range(0, store.labels.acceptedSize())
-        .mapToObj(number -> name(store.labels, number))
-        .toList();
+    return all(store.labels).toList();
+  }
+
+  @Override
+  public Stream<Name> types() {
+    return all(store.types);
+  }
+
+  @Override
+  public Stream<Name> propertyNames() {
+    return all(store.propertyNames);
+  }
+
+  private Stream<Name> all(Names names) {
+    return IntStream.range(0, names.acceptedSize()).mapToObj(number -> name(names, number));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
 import dev.abreast.server.access.Gate;
 import dev.abreast.server.access.Grant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +53,15 @@ public record Backend(
     if (!replication.verified()) {
       throw new AbreastException(notReady());
     }
+  }
+
+  /** Completes once the graph has every commit acknowledged anywhere before this call. */
+  public CompletableFuture<Boolean> awaitLatest() {
+    var fresh = new CompletableFuture<Boolean>();
+    var call =
+        new Call(failure -> fresh.completeExceptionally(new AbreastException(failure)), () -> {});
+    engine.reads.awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, () -> fresh.complete(true));
+    return fresh;
   }
 
   /** Starts on a client's commit. */

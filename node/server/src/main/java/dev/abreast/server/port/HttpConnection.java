@@ -144,7 +144,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     String path = path(request);
     Route route =
         routes.stream()
-            .filter(r -> r.path().equals(path) && r.method().equals(request.method()))
+            .filter(r -> r.serves(path) && r.method().equals(request.method()))
             .findAny()
             .orElse(null);
     if (route == null) {
@@ -157,13 +157,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Grant sender = grant.orElse(Grant.STRANGER);
     byte[] body = ByteBufUtil.getBytes(request.content());
     if (body.length < Backend.LARGE_REQUEST_BYTES) {
-      return route.endpoint().answer(new Route.Body(body, MemoryCharge.NONE, sender));
+      return route.endpoint().answer(new Route.Body(path, body, MemoryCharge.NONE, sender));
     }
     var started = new CompletableFuture<CompletableFuture<Reply>>();
     backend
         .background()
         .decode(
-            charge -> route.endpoint().answer(new Route.Body(body, charge, sender)),
+            charge -> route.endpoint().answer(new Route.Body(path, body, charge, sender)),
             Runnable::run,
             (reply, problem) -> {
               var _ =
@@ -177,7 +177,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private CompletableFuture<Reply> refuseUnknown(String path) {
     String methods =
         routes.stream()
-            .filter(route -> route.path().equals(path))
+            .filter(route -> route.serves(path))
             .map(route -> route.method().name())
             .collect(Collectors.joining(", "));
     return methods.isEmpty()

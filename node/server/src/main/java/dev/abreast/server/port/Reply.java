@@ -73,7 +73,7 @@ public final class Reply {
     return status == 401 ? reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer") : reply;
   }
 
-  Reply with(CharSequence header, Object value) {
+  public Reply with(CharSequence header, Object value) {
     response.headers().set(header, value);
     return this;
   }

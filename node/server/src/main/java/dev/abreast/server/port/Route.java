@@ -13,6 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param role what a token must allow, or null if none is needed
  */
 public record Route(HttpMethod method, String path, @Nullable Role role, Endpoint endpoint) {
+  /** Ends a path that stands for all that begin like it. */
+  public static final String ANY_REST = "*";
+
+  boolean serves(String asked) {
+    return path.endsWith(ANY_REST)
+        ? asked.regionMatches(0, path, 0, path.length() - ANY_REST.length())
+        : asked.equals(path);
+  }
+
   /** Answers a request. It runs on a socket thread, so it must not block. */
   public interface Endpoint {
     /**
@@ -27,5 +36,5 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
    * before it has decoded the bytes, since the charge may stop it and have it called again.
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Body(byte[] bytes, MemoryCharge charge, Grant grant) {}
+  public record Body(String path, byte[] bytes, MemoryCharge charge, Grant grant) {}
 }

@@ -42,8 +42,9 @@ export function table(panel, keyOf, columns) {
  * @param {Column<Item>} column
  * @returns {(item: Item) => void}
  */
-function cell(row, { text, style, fill, onClick }) {
+function cell(row, { title, text, style, fill, onClick }) {
   const box = row.appendChild(element("td", "", style));
+  box.dataset.title = title;
   const content = onClick ? box.appendChild(element("button")) : box;
   return (item) => {
     if (onClick) content.onclick = () => onClick(item);

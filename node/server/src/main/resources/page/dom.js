@@ -17,10 +17,13 @@ export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
-/** @param {string} text */
-export function notify(text) {
-  byId("notice").textContent = text;
-  flash(byId("notice"));
+/**
+ * Says whether what the page shows is up to date.
+ * @param {string} status such as `live` or `stale`
+ */
+export function showStatus(status, reason = "") {
+  Object.assign(byId("live"), { textContent: status, title: reason });
+  document.body.dataset.status = status;
 }
 
 /** @param {Element} changed */

@@ -1,0 +1,123 @@
+// Usage: node node-page.js NODE_URL TOKENS   Tries the page of a node that has the tenants' data.
+// TOKENS is a JSON object with a token for each role, and a `brief` one that soon expires.
+import assert from "node:assert/strict";
+import { connect } from "../src/node.js";
+import { assertFits, MARKUP, PHONE, shows, withPage } from "./page.js";
+
+const url = process.argv[2];
+const tokens = JSON.parse(process.argv[3]);
+const client = connect(url, { token: tokens.admin });
+
+async function signIn(page, token) {
+  await page.fill("#token", token);
+  await page.click("#sign-in button");
+}
+
+async function watch(page, script, params = "") {
+  await page.fill("#script", script);
+  await page.fill("#params", params);
+  await page.click("#editor .primary");
+}
+
+async function asAdmin(page) {
+  await signIn(page, "not.a.token");
+  await shows(page, "#refusal", /token/);
+  await signIn(page, `Bearer ${tokens.admin}`);
+  await shows(page, "#names li", /:Load2.*carrier/);
+
+  // A click on a label watches it, and the rows follow commits.
+  await page.click("#names button:has-text(':Load')");
+  await shows(page, "#results td", "classified");
+  await client.commit({ do: [{ put: ["Load", 3], set: { note: "new" } }] });
+  await shows(page, "#results small", "3 rows");
+  await page.click("#pause");
+  await shows(page, "#live", "paused");
+  const { revision } = await client.commit({ do: [{ delete: ["Load", 3] }] });
+  await page.click("#pause");
+  await shows(page, "#results small", "2 rows");
+  await shows(page, "#live", "live");
+  assert.ok(Number(await page.textContent("#revision")) >= revision);
+
+  await watch(page, "RETURN $n / 2, $x / 2, ';' // ;\n; @all; // the end", '{"n": 3, "x": 3.0}');
+  await shows(page, "#results tbody tr", /^11\.5;$/);
+  await shows(page, "#results .source", "@all");
+  await page.locator("#results h2 button").last().click();
+  await shows(page, ".plan:visible", "Load");
+
+  await page.click("nav >> text=Costs");
+  await shows(page, "#shapes td", "MATCH (l:Load) RETURN l.id");
+  await page.click("nav >> text=Nodes");
+  await shows(page, "#cards li", /voter-1.*leader, ready \(this node\)/);
+  await shows(page, "#cards li", /replica-1.*replica, ready/);
+  await page.click("nav >> text=Queries");
+
+  // A notice goes when its name comes.
+  await watch(page, "MATCH (l:Lead) RETURN l.id");
+  await shows(page, ".notices", "No vertex has the label `Lead`; the nearest is `Load`.");
+  const odd = `${MARKUP}\``;
+  await client.commit({ do: [{ put: ["Lead", 1] }, { put: [odd, 1], set: { [odd]: odd } }] });
+  await page.locator(".notices li").waitFor({ state: "detached" });
+
+  await page.locator("#names button", { hasText: MARKUP }).click();
+  await shows(page, "#results td", odd);
+  await page.click("nav >> text=Costs");
+  await shows(page, "#views td", MARKUP);
+  await page.click("nav >> text=Queries");
+  await watch(page, `MATCH (n:\`${MARKUP}\`) RETURN n`);
+  await shows(page, ".notices", "<img");
+  assert.equal(await page.locator("#injected").count(), 0);
+
+  await watch(page, "RETURN 1; MATCH (n\nRETURN n");
+  await shows(page, "#problem", /"Query 2": line 2, column 1.*\n\nRETURN n\n\^/);
+  assert.ok(await page.isHidden("#live"));
+  await watch(page, "RETURN 1", "{id: 1}");
+  await shows(page, "#problem", "must be a JSON object");
+  await watch(page, "MATCH (l:Load) RETURN 1 / (l.id - 1)");
+  await shows(page, "#results .problem", "zero");
+
+  await page.click("#sign-out");
+  await shows(page, "#sign-in", "needs a token");
+}
+
+async function asReaderOnAPhone(page) {
+  await signIn(page, tokens.read);
+  await page.tap("nav >> text=Schema");
+  await assertFits(page, "#names");
+  await page.tap("#names button:has-text(':Load')");
+  await shows(page, "#results td", "classified");
+  await assertFits(page, "#editor");
+  await page.tap("nav >> text=Costs");
+  await shows(page, "#costs-note", "the role admin");
+  await page.tap("nav >> text=Nodes");
+  await shows(page, "#cards li", "voter-1");
+  await assertFits(page, "#cards li");
+}
+
+async function asConsole(page) {
+  await signIn(page, tokens.console);
+  await shows(page, "#names", "the role read");
+  await watch(page, "MATCH (l:Lod) RETURN l");
+  await shows(page, "#problem", "a console sends no query text");
+  await watch(page, "@mine");
+  await shows(page, "#results small", "1 row");
+  await page.click("#results h2 button");
+  await shows(page, ".plan", "the role read");
+  await page.click("nav >> text=Costs");
+  await shows(page, "#costs-note", "the role admin");
+  await page.click("nav >> text=Nodes");
+  await shows(page, "#nodes-note", "the role metrics");
+  assert.doesNotMatch(await page.content(), /Load|carrier|classified|User|voter-1/);
+}
+
+await withPage(url, async (page, open) => {
+  const strangers = [];
+  page.on("request", (request) => request.url().startsWith(url) || strangers.push(request.url()));
+  const expiring = await open();
+  await signIn(expiring, tokens.brief);
+  await asAdmin(page);
+  await asReaderOnAPhone(await open(PHONE));
+  await asConsole(await open());
+  await shows(expiring, "#refusal", "expired");
+  assert.doesNotMatch(await expiring.content(), /Load/);
+  assert.deepEqual(strangers, []);
+}).finally(() => client.close());

@@ -1,0 +1,43 @@
+import { AbreastError, connect } from "./abreast/index.js";
+
+const TIMEOUT_MS = 10_000;
+
+/** @typedef {ReturnType<typeof nodeApi>} Api */
+
+/**
+ * The node that served this page, as one token sees it. Addresses are relative, so a proxy may
+ * put the node under any path.
+ * @param {string | null} token
+ */
+export function nodeApi(token) {
+  /** @type {import("./abreast/index.js").Client | undefined} */
+  let client;
+  return {
+    /** It connects on first use, since a token that only shows health may not. */
+    get client() {
+      client ??= connect("./", { followHints: false, ...(token && { token }) });
+      return client;
+    },
+
+    /**
+     * The JSON that an HTTP route answers. It rejects with an `AbreastError`.
+     * @template Answer
+     * @param {string} path
+     * @param {object} [body]
+     * @returns {Promise<Answer>}
+     */
+    async ask(path, body) {
+      const [ok, answer] = await fetch(path, {
+        headers: token ? { authorization: `Bearer ${token}` } : {},
+        signal: AbortSignal.timeout(TIMEOUT_MS),
+        ...(body && { method: "POST", body: JSON.stringify(body) }),
+      })
+        .then(async (response) => [response.ok, await response.json()])
+        .catch(() => [false, { code: "unavailable", message: "this node does not answer" }]);
+      if (!ok) throw new AbreastError(answer);
+      return answer;
+    },
+
+    close: () => client?.close(),
+  };
+}

@@ -1,0 +1,134 @@
+import { byId, element, keyedList } from "./dom.js";
+import { count, several } from "./text.js";
+
+/**
+ * @typedef {object} Peer
+ * @property {string} node
+ * @property {string} [url]
+ * @property {string} role
+ * @property {boolean} ready
+ * @property {number} revision
+ * @property {number} lag_ms
+ * @property {number} consoles
+ * @property {number} groups
+ */
+/**
+ * @typedef {object} Cluster
+ * @property {string | null} cluster
+ * @property {string | null} waiting_for
+ * @property {string | null} warning
+ * @property {number} feature_level
+ * @property {number | null} vertices
+ * @property {number | null} edges
+ * @property {string[]} voters their addresses
+ * @property {{ replicas: number, consoles: number, voters: Peer[], worst_replicas: Peer[] }} summary
+ */
+/** @typedef {Peer & Cluster} Status the answer to `GET /v1/status` */
+/** @typedef {{ name: string, url?: string | undefined, health: string, lines: string[] }} Card */
+
+/** The lag at which clients look for another node. */
+const LAGGING_MS = 1500;
+
+/** @param {Peer} peer */
+export const healthOf = ({ ready, lag_ms }) => (ready && lag_ms < LAGGING_MS ? "well" : "unwell");
+
+/** Returns the function that shows the cluster's health, as one node's status tells it. */
+export function startNodes() {
+  const showFigures = keyedList(
+    byId("figures"),
+    (/** @type {[string, string]} */ [title]) => title,
+    () => {
+      const figure = element("div");
+      const term = figure.appendChild(element("dt"));
+      const value = figure.appendChild(element("dd"));
+      return [
+        figure,
+        ([title, text]) => {
+          term.textContent = title;
+          if (value.textContent !== text) value.textContent = text;
+        },
+      ];
+    },
+  );
+  const showCards = keyedList(
+    byId("cards"),
+    (/** @type {Card} */ { name, url }) => `${name} ${url}`,
+    () => {
+      const card = element("li", "", "panel");
+      const title = card.appendChild(element("a", "", "dot"));
+      const detail = card.appendChild(element("p"));
+      return [
+        card,
+        ({ name, url, health, lines }) => {
+          title.textContent = name;
+          title.dataset.health = health;
+          if (url && /^https?:\/\//.test(url)) title.href = `${url.replace(/\/$/, "")}/#nodes`;
+          detail.textContent = lines.join("\n");
+        },
+      ];
+    },
+  );
+  /** @type {{ revision: number, atMs: number } | undefined} */
+  let last;
+
+  return (/** @type {Status} */ status) => {
+    const { summary, revision } = status;
+    const now = { revision, atMs: performance.now() };
+    const rate = last && ((revision - last.revision) * 1000) / (now.atMs - last.atMs);
+    last = now;
+    showFigures([
+      ["Revision", count(revision)],
+      ["Commits a second", rate === undefined ? "–" : count(Math.max(0, Math.round(rate)))],
+      ["Vertices", status.vertices === null ? "–" : count(status.vertices)],
+      ["Edges", status.edges === null ? "–" : count(status.edges)],
+      ["Consoles", count(summary.consoles)],
+      ["Feature level", String(status.feature_level)],
+      ["Cluster", status.cluster ?? "none yet"],
+    ]);
+    showCards(cardsOf(status));
+    const unlisted = summary.replicas - summary.worst_replicas.length;
+    byId("nodes-note").textContent =
+      unlisted > 0 ? `Not shown: ${several(unlisted, "replica")} that are doing better.` : "";
+  };
+}
+
+/**
+ * @param {Status} status
+ * @returns {Card[]}
+ */
+function cardsOf(status) {
+  const { voters, worst_replicas } = status.summary;
+  const listed = [...voters, ...worst_replicas];
+  // What a node says of itself is newer than what it has heard of itself.
+  const peers = listed.some(({ node }) => node === status.node)
+    ? listed.map((peer) => (peer.node === status.node ? { ...peer, ...status } : peer))
+    : [status, ...listed];
+  const heard = peers.map((peer) => ({
+    name: peer.node,
+    url: peer.url,
+    health: healthOf(peer),
+    lines: [
+      `${peer.role}, ${peer.ready ? "ready" : "not ready"}${peer.node === status.node ? " (this node)" : ""}`,
+      `revision ${count(peer.revision)}, lag ${count(peer.lag_ms)} ms`,
+      `${several(peer.consoles, "console")}, ${several(peer.groups, "group")}`,
+    ],
+  }));
+  const silent = silentVoters(status).map((name) => ({
+    name,
+    health: "down",
+    lines: ["voter, not heard from"],
+  }));
+  return [...silent, ...heard];
+}
+
+/**
+ * The voters that the summary lacks. Nodes may serve clients at other URLs than their addresses,
+ * and then only their number is known.
+ * @param {Status} status
+ */
+function silentVoters({ voters, summary }) {
+  const missing = voters.length - summary.voters.length;
+  const unmatched = voters.filter((voter) => !summary.voters.some((p) => p.url?.endsWith(voter)));
+  if (missing <= 0) return [];
+  return unmatched.length === missing ? unmatched : [`${missing} of ${voters.join(", ")}`];
+}

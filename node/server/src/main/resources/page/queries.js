@@ -1,0 +1,162 @@
+/** @import { Group, Member, Members } from "./abreast/index.js" */
+/** @import { Api } from "./api.js" */
+import { byId, element, showStatus } from "./dom.js";
+import { resultPanel } from "./results.js";
+import { pointAt, toMembers, toParams } from "./script.js";
+import { count, sentence } from "./text.js";
+
+/** @typedef {{ member: string, message: string }} Notice */
+
+/** No eye follows more than ten changes a second. */
+const EVERY_MS = 100;
+
+/**
+ * Runs the editor, whose queries are watched as one group.
+ * @param {Api} api
+ */
+export function startQueries(api) {
+  const script = /** @type {HTMLTextAreaElement} */ (byId("script"));
+  const params = /** @type {HTMLInputElement} */ (byId("params"));
+  const pause = /** @type {HTMLButtonElement} */ (byId("pause"));
+  /** @type {Group | undefined} */
+  let group;
+  let isPaused = false;
+  let renewNotices = async () => {};
+
+  /** @param {string} problem */
+  function stop(problem) {
+    group?.close();
+    group = undefined;
+    renewNotices = async () => {};
+    setPaused(false);
+    pause.disabled = byId("pulse").hidden = true;
+    byId("results").replaceChildren();
+    byId("problem").textContent = problem;
+  }
+
+  /** @param {boolean} paused */
+  function setPaused(paused) {
+    isPaused = paused;
+    pause.textContent = paused ? "Resume" : "Pause";
+    if (paused) group?.pause();
+    else group?.resume();
+    if (paused) showStatus("paused");
+  }
+
+  function watch() {
+    stop("");
+    try {
+      const members = toMembers(script.value, toParams(params.value));
+      if (Object.keys(members).length > 0) start(members);
+    } catch (fault) {
+      stop(/** @type {Error} */ (fault).message);
+    }
+  }
+
+  /** @param {Members} members */
+  function start(members) {
+    const panels = new Map(
+      Object.entries(members).map(([name, member]) => [name, queryPanel(api, name, member)]),
+    );
+    pause.disabled = byId("pulse").hidden = false;
+    byId("revision").textContent = "–";
+    showStatus("starting");
+    renewNotices = async () => {
+      const notices = await noticesOf(api, members);
+      for (const [name, panel] of panels) panel.advise(notices.filter((n) => n.member === name));
+    };
+    void renewNotices();
+    group = api.client.watch(
+      members,
+      ({ revision, live, staleReason, members: results }) => {
+        for (const [name, result] of Object.entries(results)) panels.get(name)?.show(result);
+        byId("revision").textContent = count(revision);
+        showStatus(isPaused ? "paused" : live ? "live" : "stale", staleReason ?? "");
+      },
+      ({ message }) => stop(pointAt(message, members)),
+      { everyMs: EVERY_MS },
+    );
+  }
+
+  function save() {
+    for (const { id, value } of [script, params]) sessionStorage.setItem(`abreast.${id}`, value);
+  }
+
+  for (const field of [script, params]) {
+    field.value = sessionStorage.getItem(`abreast.${field.id}`) ?? "";
+  }
+  pause.onclick = () => setPaused(!isPaused);
+  byId("editor").oninput = save;
+  byId("editor").onsubmit = (event) => {
+    event.preventDefault();
+    watch();
+  };
+  script.onkeydown = ({ key, ctrlKey, metaKey }) => {
+    if (key === "Enter" && (ctrlKey || metaKey)) watch();
+  };
+  return {
+    /** Looks again for names that the graph doesn't have. */
+    renewNotices: () => renewNotices(),
+
+    /**
+     * Adds a query to those in the editor, and watches them all.
+     * @param {string} query
+     * @param {string} [json] parameters, in place of those given
+     */
+    add(query, json) {
+      if (json) params.value = json;
+      const before = script.value.trimEnd();
+      if (!before.includes(query)) {
+        // On a line of its own, a semicolon can't fall into a comment.
+        const end = !before || before.endsWith(";") ? "" : /\/\/.*$/.test(before) ? "\n;" : ";";
+        script.value = `${before}${end}${before && "\n\n"}${query.replace(/;?\s*$/, ";")}`;
+        script.scrollTop = script.scrollHeight;
+      }
+      save();
+      location.hash = "queries";
+      watch();
+    },
+  };
+}
+
+/**
+ * A token that may not know the graph's names gets no notices.
+ * @param {Api} api
+ * @param {Members} members
+ * @returns {Promise<Notice[]>}
+ */
+async function noticesOf(api, members) {
+  const texts = Object.entries(members).map(([id, { query, name }]) => [id, { query, name }]);
+  /** @type {Promise<{ notices: Notice[] }>} */
+  const answer = api.ask("v1/notices", { members: Object.fromEntries(texts) });
+  return (await answer.catch(() => ({ notices: [] }))).notices;
+}
+
+/**
+ * A member's rows, with its notices and, on request, its plan.
+ * @param {Api} api
+ * @param {string} name
+ * @param {Member} member
+ */
+function queryPanel(api, name, member) {
+  const { heading, body, show } = resultPanel(byId("results"), name);
+  const toggle = heading.appendChild(element("button", "Plan"));
+  const advice = element("ul", "", "notices");
+  const plan = Object.assign(element("pre", "", "plan"), { hidden: true });
+  heading.after(element("code", member.query ?? `@${member.name}`, "source"), advice);
+  body.before(plan);
+  toggle.ariaPressed = "false";
+  toggle.onclick = async () => {
+    plan.hidden = !plan.hidden;
+    toggle.ariaPressed = String(!plan.hidden);
+    if (plan.hidden) return;
+    plan.textContent = "Planning…";
+    const answer = api.client.explain({ [name]: member });
+    plan.textContent = await answer.then((plans) => plans[name] ?? "", sentence);
+  };
+  /** @param {Notice[]} notices */
+  function advise(notices) {
+    advice.replaceChildren(...notices.map(({ message }) => element("li", sentence(message))));
+  }
+  return { show, advise };
+}

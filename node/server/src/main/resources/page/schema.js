@@ -1,0 +1,130 @@
+/** @import { Api } from "./api.js" */
+import { byId, element, keyedList } from "./dom.js";
+import { count, quoted, sentence } from "./text.js";
+
+/** @typedef {{ name: string, count: number, properties: string[] }} Named */
+/** @typedef {Named & { other_labels: string[], sampled: boolean }} Label */
+/** @typedef {Named & { ends: { from: string, to: string }[] }} Type */
+/** @typedef {{ labels: Label[], types: Type[], properties: string[], truncated: boolean }} Schema */
+/** @typedef {Named & { title: string, detail: string, query: string }} Entry */
+
+const MOST_COLUMNS = 8;
+const MOST_ENDS = 4;
+
+/**
+ * Lists the graph's labels, types and properties, and returns the function that loads them.
+ * @param {Api} api
+ * @param {(query: string) => void} watch
+ */
+export function startSchema(api, watch) {
+  const filter = /** @type {HTMLInputElement} */ (byId("filter"));
+  const showLabels = section("Labels", watch);
+  const showTypes = section("Edge types", watch);
+  const note = byId("names").appendChild(element("p", "", "note"));
+  /** @type {Schema | undefined} */
+  let schema;
+
+  function show() {
+    if (!schema) return;
+    const wanted = filter.value.trim().toLowerCase();
+    /** @param {Entry} entry */
+    const matches = ({ name, detail, properties }) =>
+      [name, detail, ...properties].some((text) => text.toLowerCase().includes(wanted));
+    const labels = schema.labels.map(labelEntry).filter(matches);
+    const types = schema.types.map(typeEntry).filter(matches);
+    showLabels(labels);
+    showTypes(types);
+    const hasNone = wanted ? "No label or type matches." : "The graph is empty.";
+    note.textContent = labels.length + types.length > 0 ? footnote(schema) : hasNone;
+  }
+
+  filter.oninput = show;
+  return async () => {
+    try {
+      schema = await api.ask("v1/schema");
+      show();
+    } catch (failure) {
+      note.textContent = sentence(failure);
+    }
+  };
+}
+
+/** @param {Schema} schema */
+function footnote({ labels, types, properties, truncated }) {
+  if (truncated) return "The graph has more names than are listed.";
+  if (!labels.some(({ sampled }) => sampled)) return "";
+  const seen = new Set([...labels, ...types].flatMap((entry) => entry.properties));
+  const unseen = properties.filter((name) => !seen.has(name));
+  const others = unseen.length > 0 ? ` Rare, or no longer in use: ${unseen.join(", ")}.` : "";
+  return `Large labels are sampled for their properties and edges.${others}`;
+}
+
+/**
+ * @param {Label} label
+ * @returns {Entry}
+ */
+function labelEntry(label) {
+  const properties = ["id", ...label.properties];
+  const columns = properties.slice(0, MOST_COLUMNS).map((name) => `n.${quoted(name)}`);
+  const others = label.other_labels.map((name) => `:${name}`).join(" ");
+  return {
+    ...label,
+    properties,
+    title: `:${label.name}`,
+    detail: others && `some are also ${others}`,
+    query: `MATCH (n:${quoted(label.name)})\nRETURN ${columns.join(", ")} LIMIT 25`,
+  };
+}
+
+/**
+ * @param {Type} type
+ * @returns {Entry}
+ */
+function typeEntry(type) {
+  const ends = type.ends.slice(0, MOST_ENDS).map(({ from, to }) => `${from} → ${to}`);
+  return {
+    ...type,
+    title: `:${type.name}`,
+    detail: ends.join(", ") + (type.ends.length > MOST_ENDS ? ", …" : ""),
+    query: `MATCH ()-[r:${quoted(type.name)}]->() RETURN r LIMIT 25`,
+  };
+}
+
+/**
+ * @param {string} title
+ * @param {(query: string) => void} watch
+ * @returns {(entries: Entry[]) => void}
+ */
+function section(title, watch) {
+  const box = byId("names").appendChild(element("section"));
+  box.append(element("h3", title));
+  return keyedList(
+    box.appendChild(element("ul")),
+    (/** @type {Entry} */ { name }) => name,
+    () => {
+      const item = element("li");
+      const pick = item.appendChild(element("button"));
+      const name = pick.appendChild(element("b"));
+      const size = pick.appendChild(element("span"));
+      const detail = item.appendChild(element("small"));
+      const showProperties = keyedList(
+        item.appendChild(element("div", "", "chips")),
+        (/** @type {string} */ property) => property,
+        () => {
+          const chip = element("code");
+          return [chip, (property) => chip.replaceChildren(property)];
+        },
+      );
+      return [
+        item,
+        (entry) => {
+          Object.assign(pick, { title: `Watch ${entry.query}`, onclick: () => watch(entry.query) });
+          name.textContent = entry.title;
+          size.textContent = count(entry.count);
+          detail.textContent = entry.detail;
+          showProperties(entry.properties);
+        },
+      ];
+    },
+  );
+}

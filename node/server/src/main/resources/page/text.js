@@ -1,0 +1,61 @@
+/** @import { Value } from "./abreast/index.js" */
+
+const PLAIN_NAME = /^[\p{ID_Start}_]\p{ID_Continue}*$/u;
+
+/** @param {number} number */
+export const count = (number) => number.toLocaleString("en");
+
+/**
+ * @param {number} number
+ * @param {string} noun
+ */
+export const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+/**
+ * A failure's message, as a sentence.
+ * @param {unknown} failure
+ */
+export function sentence(failure) {
+  const text = failure instanceof Error ? failure.message : String(failure);
+  return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+}
+
+/**
+ * A label, a type or a property as a query must write it.
+ * @param {string} name
+ */
+export const quoted = (name) =>
+  PLAIN_NAME.test(name) ? name : `\`${name.replaceAll("`", "``")}\``;
+
+/**
+ * A value much as Cypher writes it.
+ * @param {Value | undefined} value
+ * @returns {string}
+ */
+export function literal(value) {
+  if (typeof value === "string") return JSON.stringify(value);
+  if (typeof value !== "object" || value === null) return String(value);
+  if (Array.isArray(value)) return `[${value.map(literal).join(", ")}]`;
+  if (value instanceof Date) return /** @type {{ iso?: string }} */ (value).iso ?? value.toJSON();
+  const map = /** @type {Record<string, Value>} */ (value);
+  const keys = Object.keys(map).sort().join();
+  const properties = /** @type {Record<string, Value>} */ (map.properties);
+  if (/^id,label,(labels,)?properties$/.test(keys)) {
+    const labels = [map.labels ?? map.label].flat().map((label) => quoted(String(label)));
+    return `(:${labels.join(":")} ${literal({ id: map.id ?? null, ...properties })})`;
+  }
+  if (/^from,(key,)?properties,to,type$/.test(keys)) {
+    const detail = Object.keys(properties ?? {}).length > 0 ? ` ${literal(properties)}` : "";
+    return `${end(map.from)}-[:${quoted(String(map.type))}${detail}]->${end(map.to)}`;
+  }
+  if (keys === "$point") return `point(${literal(map.$point)})`;
+  if (/^\$(date|(local)?(date)?time|duration)$/.test(keys)) return String(map[keys]);
+  const entries = Object.entries(map).map(([key, part]) => `${quoted(key)}: ${literal(part)}`);
+  return `{${entries.join(", ")}}`;
+}
+
+/** @param {Value | undefined} vertex the label and the id of an edge's end */
+function end(vertex) {
+  if (!Array.isArray(vertex)) return literal(vertex);
+  return `(:${quoted(String(vertex[0]))} {id: ${literal(vertex[1])}})`;
+}

@@ -1,0 +1,86 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The page that every node serves, and the notices that it shares with the commands. */
+class NodePageTest extends WithTenants {
+  private static final Path BROWSER = Shell.ROOT.resolve("clients/js/browser");
+  private static final String NOTICE = "no vertex has the label `Lod`; the nearest is `Load`";
+
+  @Test
+  void eachRoleSeesWhatItMayInABrowser() throws Exception {
+    InstalledTest.requireJavaScriptTools();
+    start(1);
+    Map<String, String> tokens = new TreeMap<>(Map.of("admin", admin));
+    for (String role : List.of("read", "console")) {
+      tokens.put(role, token(role, "ann", "carrier=bolt"));
+    }
+    var brief = shell.abreast("token", "--secret-file", "secret", "--role", "read", "--seconds", 8);
+    tokens.put("brief", brief.result().strip());
+    String json = JsonMapper.shared().writeValueAsString(tokens);
+    shell.start("node", BROWSER.resolve("node-page.js"), "http://127.0.0.1:" + port, json).result();
+  }
+
+  @Test
+  void aVoterThatIsDownIsShown() throws Exception {
+    InstalledTest.requireJavaScriptTools();
+    shell.cluster(port);
+    var nodes = Wire.json(Files.readString(shell.folder.resolve("data/cluster.json")));
+    ProcessHandle.of(nodes.at("/nodes/2/pid").asLong()).orElseThrow().destroyForcibly();
+    String page = "http://127.0.0.1:" + port + "/#nodes";
+    shell.start("node", BROWSER.resolve("shows.js"), page, "leader, ready", "not heard").result();
+  }
+
+  @Test
+  void onlyThePagesOwnFilesAreServed() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    assertThat(Wire.http(port, "/", null).headers().firstValue("content-security-policy"))
+        .hasValueSatisfying(policy -> assertThat(policy).contains("default-src 'self'"));
+    for (String path : List.of("none.js", "", "../control-room/main.js", "%2e%2e/logback.xml")) {
+      assertThat(Wire.http(port, "/page/" + path, null).statusCode()).as(path).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void commandsTellOfNamesThatTheGraphLacks() throws Exception {
+    start(0);
+    String query = "MATCH (l:Lod) RETURN l.id";
+    Files.writeString(
+        shell.folder.resolve("more.json"), quoted("{'odd':{'query':'" + query + "'}}"));
+    var programs =
+        List.of(
+            run(admin, "query", "--json", query),
+            run(admin, "explain", query),
+            run(admin, "watch", "--count", "1", query),
+            run(admin, "commit", "--cypher", "MATCH (l:Lod) SET l.kg = 1"),
+            run(admin, "commit", quoted("{'if':[{'none':'" + query + "'}],'do':[]}")),
+            run(admin, "define", "more.json"));
+    for (Shell.Program program : programs) {
+      assertThat(program.result()).doesNotContain("notice");
+      assertThat(program.err()).startsWith("abreast: notice: ").endsWith(NOTICE + "\n");
+    }
+
+    assertThat(errorsOf(run(admin, "query", "@odd"))).contains(NOTICE);
+    assertThat(errorsOf(run(token("console", "ann"), "query", "@odd"))).isEmpty();
+    assertThat(errorsOf(run(admin, "query", "MATCH (l:Load) RETURN l.carrier"))).isEmpty();
+  }
+
+  private Shell.Program run(String token, String command, String... rest) throws Exception {
+    var start = Stream.of(command, url, "--token", token);
+    return shell.abreast(Stream.concat(start, Stream.of(rest)).toArray());
+  }
+
+  private static String errorsOf(Shell.Program program) throws Exception {
+    program.result();
+    return program.err();
+  }
+}
