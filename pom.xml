@@ -22,6 +22,7 @@
     <module>node/replication</module>
     <module>node/server</module>
     <module>clients/java</module>
+    <module>testing/kit</module>
     <module>tools/transfer</module>
     <module>tools/follow</module>
     <module>bench</module>
@@ -120,7 +121,7 @@
       </dependency>
       <dependency>
         <groupId>dev.abreast</groupId>
-        <artifactId>abreast-faults</artifactId>
+        <artifactId>abreast-kit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,12 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.abreast</groupId>
-      <artifactId>abreast-oracle</artifactId>
-      <scope>test</scope>
+      <artifactId>abreast-kit</artifactId>
     </dependency>
     <dependency>
       <!-- So that the command is built before the test that runs it. -->
@@ -31,10 +26,6 @@
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

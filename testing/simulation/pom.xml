@@ -12,12 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-live</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.abreast</groupId>
-      <artifactId>abreast-replication</artifactId>
+      <artifactId>abreast-server</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -29,12 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-client</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.abreast</groupId>
-      <artifactId>abreast-oracle</artifactId>
+      <artifactId>abreast-kit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

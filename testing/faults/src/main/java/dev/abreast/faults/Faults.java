@@ -1,7 +1,6 @@
 package dev.abreast.faults;
 
-import dev.abreast.faults.check.Verdict;
-import dev.abreast.faults.history.Segments;
+import dev.abreast.kit.check.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine;
@@ -33,7 +32,7 @@ public final class Faults {
   }
 
   static int exitCode(Verdict verdict) {
-    return verdict.broken().isEmpty() ? 0 : BROKEN;
+    return verdict.breaches().isEmpty() ? 0 : BROKEN;
   }
 
   @Command(description = "Checks a record again.")
@@ -52,8 +51,7 @@ public final class Faults {
         () -> false,
         event -> {
           if (client < 0 || event.client() < 0 || event.client() == client) {
-            System.out.println(
-                event.millis() + " " + event.client() + " " + event.kind() + " " + event.text());
+            System.out.println(event);
           }
         });
   }

@@ -86,7 +86,7 @@ final class RunCommand implements Callable<Integer> {
               load.options(stalling, null),
               () -> ", nodes' MiB " + cluster.residentMib(),
               running -> makeFaults(cluster, running, trial::beginFault, trial::log))
-          .broken()
+          .breaches()
           .isEmpty();
     }
   }

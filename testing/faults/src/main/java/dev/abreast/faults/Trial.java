@@ -1,11 +1,13 @@
 package dev.abreast.faults;
 
-import dev.abreast.faults.check.Checker;
-import dev.abreast.faults.check.Verdict;
-import dev.abreast.faults.history.Event;
-import dev.abreast.faults.history.MemorySample;
-import dev.abreast.faults.history.Recorder;
-import dev.abreast.faults.history.Segments;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.kit.bank.Ledger;
+import dev.abreast.kit.check.Replay;
+import dev.abreast.kit.check.Checker;
+import dev.abreast.kit.check.Verdict;
+import dev.abreast.kit.history.Event;
+import dev.abreast.kit.history.MemorySample;
+import dev.abreast.kit.history.Recorder;
 import dev.abreast.faults.load.Load;
 import dev.abreast.faults.load.LoadOptions;
 import java.io.IOException;
@@ -28,7 +30,7 @@ final class Trial {
     void play(Load load) throws IOException, InterruptedException;
   }
 
-  private final Recorder recorder;
+  private final FolderRecorder recorder;
   private final FutureTask<Verdict> verdict;
   private long lastCommits;
   private long lastOffered;
@@ -37,16 +39,18 @@ final class Trial {
   /** Keeps the record in {@code folder/record}. */
   Trial(Path folder) throws IOException {
     Path record = folder.resolve("record");
-    recorder = new Recorder(record);
+    recorder = new FolderRecorder(record);
     verdict = new FutureTask<>(() -> check(record, recorder::isGrowing));
     Thread.ofPlatform().name("checker").daemon().start(verdict);
   }
 
   static Verdict check(Path record, BooleanSupplier growing)
       throws IOException, InterruptedException {
-    var checker = new Checker(System.out, () -> !growing.getAsBoolean());
+    var verdict = new Verdict(System.out::println);
+    var replay = Replay.ofAcknowledgements(verdict, new Ledger(), () -> !growing.getAsBoolean());
+    var checker = new Checker(replay, ErrorCode::isTransient);
     Segments.read(record, growing, checker);
-    return checker.finish();
+    return checker.finish(System.out);
   }
 
   /** Runs a load through a script. {@code remark} adds to each line of progress. */

@@ -51,6 +51,13 @@ public final class NaiveStore {
     return revisions.get(Math.toIntExact(revision));
   }
 
+  /** A store that goes its own way from this revision, and knows no retry key. */
+  public NaiveStore forkAt(long revision) {
+    var fork = new NaiveStore();
+    fork.revisions.addAll(revisions.subList(1, Math.toIntExact(revision) + 1));
+    return fork;
+  }
+
   /** Applies a commit at this time, or at the last revision's if that is later. */
   public Outcome apply(long timeMillis, Commit commit) {
     RetryKey key = commit.retryKey();

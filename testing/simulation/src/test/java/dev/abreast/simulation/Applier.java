@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.check.Promise;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
@@ -18,14 +19,14 @@ import java.util.function.Consumer;
 final class Applier implements SimRaft.Machine, ReplicaStore {
   final Pool thread;
   private final Cluster cluster;
-  private final Node node;
+  private final SimulatedNode node;
   private final ByteArrayOutputStream copy = new ByteArrayOutputStream();
   private Graph graph;
   private int entries;
   private long unappliedBytes;
   private int unannounced;
 
-  Applier(Cluster cluster, Node node, Disk disk) {
+  Applier(Cluster cluster, SimulatedNode node, Disk disk) {
     this.cluster = cluster;
     this.node = node;
     graph = new Graph(cluster.settings.graph());
@@ -64,7 +65,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
         applied.outcomes().equals(entry.applied().outcomes()),
         () -> node + " decides " + applied.outcomes() + ", not " + entry.applied().outcomes());
     if (applied.block() != null) {
-      node.engine.onRevision();
+      node.coupling.onBlock(applied.block());
       node.feedThread.execute(() -> ((VoterFeed) node.feed).onBlock(applied.block()));
     }
   }
@@ -89,7 +90,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
     unappliedBytes -= block.bytes().length;
     if (!cluster.has(Bug.SKIPS_A_BLOCK) || cluster.network.random.nextInt(100) > 0) {
       graph.replay(block);
-      node.engine.onRevision();
+      node.coupling.onBlock(block);
     }
   }
 
@@ -150,10 +151,10 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
   private void replace(Graph next, Consumer<Head> announce) {
     Graph old = graph;
     Head head = next.head();
-    cluster.verdict.trace(node + " loads revision " + head.revision());
+    cluster.trace(node + " loads revision " + head.revision());
     unannounced++;
     graph = next;
-    node.engine.replaceGraph(next);
+    node.coupling.onGraph(next);
     node.feedThread.execute(() -> {
       announce.accept(head);
       unannounced--;

@@ -1,5 +1,7 @@
 package dev.abreast.simulation;
 
+import java.util.List;
+import dev.abreast.kit.check.Promise;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -21,6 +23,7 @@ enum Bug {
   CONFIRMS_READS_BY_ITSELF(Promise.READS_FRESH),
   HIDES_ITS_LAG(Promise.OLD_DATA_NEVER_LOOKS_LIVE),
   HAS_A_STOPPED_CLOCK(Promise.TIME_MOVES_ROWS),
+  FEEDS_NO_CHANGES(Promise.FEED_COMPLETE),
   BLAMES_THE_CLIENT_FOR_ITS_LAG(Promise.ANSWERS_FIT_REQUESTS),
   SKIPS_A_BLOCK(Promise.NODES_RECOVER),
   IGNORES_MODIFIES(Promise.EVERYTHING_SETTLES),
@@ -64,6 +67,8 @@ enum Bug {
           delta(it, it.revision(), it.members());
       case Response.Result it when this == READS_OLD_DATA_UNDER_A_NEW_REVISION ->
           new Response.Result(it.id(), it.revision() + 1, it.timeMillis(), it.members());
+      case Response.Changed it when this == FEEDS_NO_CHANGES ->
+          new Response.Changed(it.id(), it.revisions().stream().map(old -> new Response.Revision(old.revision(), old.timeMillis(), List.of())).toList());
       case Response.Refused it
           when this == BLAMES_THE_CLIENT_FOR_ITS_LAG && it.failure().code() == ErrorCode.BEHIND ->
           new Response.Refused(it.id(), new Failure(ErrorCode.BAD_REQUEST, "no such revision"));

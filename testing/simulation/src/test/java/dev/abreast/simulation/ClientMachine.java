@@ -1,5 +1,7 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.history.Event;
+import dev.abreast.transaction.Program;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -18,24 +20,17 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
-/** Runs the real client on the simulated network, and shows its traffic to an observer. */
+/** Runs the real client on the simulated network. */
 final class ClientMachine implements Environment {
-  /** Sees each message while the client's socket is open. */
-  interface Observer {
-    void onSent(Request request);
-
-    /** Must call {@code deliver}, which has the client act on the message before it returns. */
-    void onReceived(Response response, long writtenMillis, Runnable deliver);
-  }
-
   final SimNetwork.Program process;
-  private final Cluster cluster;
-  private final Observer observer;
 
-  ClientMachine(Cluster cluster, String name, Observer observer) {
+  private final Cluster cluster;
+  private final User user;
+
+  ClientMachine(Cluster cluster, User user) {
     this.cluster = cluster;
-    this.observer = observer;
-    process = cluster.network.new Program(new Address(name, 0));
+    this.user = user;
+    process = cluster.network.new Program(new Address(user.name, 0));
   }
 
   @Override
@@ -77,21 +72,17 @@ final class ClientMachine implements Environment {
   }
 
   private final class Wire implements Socket, Link.Listener {
-    private final String node;
     private final SocketListener listener;
     private final Link link;
     private boolean opened;
 
     Wire(String node, SocketListener listener) {
-      this.node = node;
       this.listener = listener;
-      link = process.dial(Node.clientPort(node), this);
+      link = process.dial(SimulatedNode.clientPort(node), this);
     }
 
     @Override
     public void send(byte[] json) {
-      trace(" > ", new String(json, UTF_8));
-      observer.onSent(RequestJson.decode(json, 0, json.length, null));
       link.send(json);
     }
 
@@ -107,21 +98,16 @@ final class ClientMachine implements Environment {
         listener.onOpen();
       }
       byte[] json = Arrays.copyOfRange(frame, Long.BYTES, frame.length);
-      trace(" < ", new String(json, UTF_8));
-      observer.onReceived(
-          ResponseJson.decode(json, 0, json.length),
-          ByteBuffer.wrap(frame).getLong(),
-          () -> listener.onMessage(json));
+      long writtenMillis = ByteBuffer.wrap(frame).getLong();
+      cluster.note(Event.Kind.BACKLOG, user.number, Long.toString(cluster.nowMillis() - writtenMillis));
+      listener.onMessage(json);
+      user.afterMessage(ResponseJson.decode(json, 0, json.length), writtenMillis);
     }
 
     @Override
     public void onClose(Link from, String reason) {
-      trace(" x ", reason);
+      cluster.trace(user.name + " CLOSED " + reason);
       listener.onClose(reason);
-    }
-
-    private void trace(String sign, String text) {
-      cluster.verdict.trace(process.address.host() + sign + node + " " + text);
     }
   }
 }

@@ -1,5 +1,19 @@
 package dev.abreast.simulation;
 
+import java.util.zip.CRC32;
+import java.nio.ByteBuffer;
+import dev.abreast.kit.check.Checker;
+import dev.abreast.model.Commit;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.kit.history.Event;
+import java.util.HashMap;
+import java.util.Map;
+import dev.abreast.kit.check.NaiveModel;
+import dev.abreast.kit.history.Recorder;
+import dev.abreast.kit.check.Replay;
+import java.util.TreeMap;
+import dev.abreast.kit.check.Verdict;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -13,42 +27,50 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** The nodes, their users, and the true history. Nothing moves unless {@link #run} is called. */
-final class Cluster implements AutoCloseable {
+/** The nodes, their users, and the checks on them. Nothing moves unless {@link #run} is called. */
+final class Cluster implements Recorder, AutoCloseable {
   static final String ID = "simulated";
+  private static final boolean TRACING = Boolean.getBoolean("trace");
 
   final SimNetwork network;
   final Settings settings;
-  final Verdict verdict;
-  final History history;
+  final Verdict verdict = new Verdict(this::trace);
+  final NaiveModel model = new NaiveModel();
+  final Replay replay = Replay.ofLog(verdict, model);
+  final Checker checker = new Checker(replay, this::excuses);
   final List<Address> voters;
   final SimRaft raft;
-  final List<Node> nodes = new ArrayList<>();
+  final List<SimulatedNode> nodes = new ArrayList<>();
   final List<User> users = new ArrayList<>();
+
+  /** Of all that has happened. */
+  final CRC32 digest = new CRC32();
+
+  private final Map<ByteBuffer, Commit> proposed = new HashMap<>();
+  private final TreeMap<Long, Long> revisionByMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   Cluster(SimNetwork network, Settings settings) {
     this.network = network;
     this.settings = settings;
-    verdict = new Verdict(network);
-    history = new History(verdict);
+    onProposed(CommitCodec.ownEmptyCommit(), Commit.of());
     voters = IntStream.range(0, settings.voters()).mapToObj(Cluster::address).toList();
-    raft = new SimRaft(network, voters, history::onEntry);
+    raft = new SimRaft(network, voters, this::onEntry);
     for (int i = 0; i < settings.voters() + settings.replicas(); i++) {
-      nodes.add(new Node(this, address(i), Disk.EMPTY));
+      nodes.add(new SimulatedNode(this, address(i), Disk.EMPTY));
     }
   }
 
   /** A new client that knows these nodes, and follows their hints if there are several. */
-  User connect(List<Node> known) {
-    users.add(new User(this, "u" + users.size(), known));
+  User connect(List<SimulatedNode> known) {
+    users.add(new User(this, users.size(), known));
     return users.getLast();
   }
 
   /** Starts a node again, unless that has been done already. */
-  void restart(Node node, Disk disk) {
+  void restart(SimulatedNode node, Disk disk) {
     if (nodes.contains(node)) {
       node.kill();
-      nodes.set(nodes.indexOf(node), new Node(this, node.address, disk));
+      nodes.set(nodes.indexOf(node), new SimulatedNode(this, node.address, disk));
     }
   }
 
@@ -57,9 +79,45 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Whether any sound request may get this failure. */
-  boolean excuses(Failure failure) {
-    return failure.code().isTransient()
-        || (settings.isTight() && failure.code() == ErrorCode.TOO_EXPENSIVE);
+  boolean excuses(ErrorCode code) {
+    return code.isTransient() || (settings.isTight() && code == ErrorCode.TOO_EXPENSIVE);
+  }
+
+  /** A node is about to send these bytes to the log, for a client's commit. */
+  void onProposed(byte[] bytes, Commit commit) {
+    proposed.put(ByteBuffer.wrap(bytes), commit);
+  }
+
+  private void onEntry(SimRaft.Entry entry) {
+    for (int i = 0; i < entry.commits().size(); i++) {
+      Commit commit = proposed.get(ByteBuffer.wrap(entry.commits().get(i)));
+      checker.commits.onLogged(commit, entry.timeMillis(), entry.applied().outcomes().get(i));
+    }
+    revisionByMillis.put(entry.timeMillis(), revision());
+    trace("log reaches " + revision());
+  }
+
+  long revision() {
+    return model.newest().revision();
+  }
+
+  long revisionAt(long millis) {
+    return revisionByMillis.floorEntry(millis).getValue();
+  }
+
+  @Override
+  public void add(Event.Kind kind, int client, byte[] body) {
+    var event = new Event(kind, client, nowMillis(), body);
+    trace("u" + client + " " + kind + " " + event.text());
+    checker.accept(event);
+  }
+
+  void trace(String what) {
+    String line = network.now() / 1000 + " us " + what;
+    digest.update(line.getBytes(UTF_8));
+    if (TRACING) {
+      System.out.println(line);
+    }
   }
 
   long nowMillis() {
@@ -86,7 +144,7 @@ final class Cluster implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.forEach(Node::kill);
+    nodes.forEach(SimulatedNode::kill);
     raft.close();
   }
 

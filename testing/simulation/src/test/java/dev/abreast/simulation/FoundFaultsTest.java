@@ -20,7 +20,7 @@ final class FoundFaultsTest {
     try (Stage stage = new Stage(Settings.plain(1, 1))) {
       User user = stage.connect(1);
       long added = stage.commit("{'put':['Load',1]}");
-      Node replica = stage.node(1);
+      SimulatedNode replica = stage.node(1);
       var loads = Map.of("loads", new Member("MATCH (l:Load) RETURN l.id"));
       CompletableFuture<GroupState> read = user.read(loads, new Freshness.AtLeast(added + 1));
       stage.cluster.run(100);
@@ -72,7 +72,7 @@ final class FoundFaultsTest {
   void aCheapGroupIsNotEndedForGoodBecauseItsNodeWasSlowerThanItsHistory() {
     try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow().withHistoryMillis(100))) {
       Watched group = stage.watch(stage.connect(1), "MATCH (e:Elsewhere) RETURN e.id, e.n > 0");
-      Node replica = stage.node(1);
+      SimulatedNode replica = stage.node(1);
       replica.slowLane.taskNanos = MILLISECONDS.toNanos(1_000);
       replica.workers.taskNanos = MILLISECONDS.toNanos(1_000);
 
@@ -87,7 +87,7 @@ final class FoundFaultsTest {
   void aGroupThatIsBehindOutlivesTheClosingOfItsGraph() {
     try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow())) {
       Watched group = stage.watch(stage.connect(1), "MATCH (l:Load) RETURN l.id");
-      Node replica = stage.node(1);
+      SimulatedNode replica = stage.node(1);
       replica.slowLane.stall(500);
       replica.workers.stall(500);
       stage.commit("{'put':['Load',1]}", "{'put':['Load',2]}");
@@ -105,7 +105,7 @@ final class FoundFaultsTest {
       User user = stage.connect(1);
       Watched group = stage.watch(user, "MATCH (l:Load) RETURN l.id");
       stage.node(1).applier.thread.stall(10_000);
-      stage.node(1).connections.forEach(connection -> connection.throttle(10));
+      stage.node(1).sockets.forEach(connection -> connection.throttle(10));
       stage.commit("{'put':['Load',1]}");
 
       for (int i = 0; i < 40; i++) {
@@ -127,7 +127,7 @@ final class FoundFaultsTest {
       stage.commit("{'put':['Load',1]}");
       stage.await(() -> groups.stream().noneMatch(group -> group.shown().isLive()));
 
-      stage.node(1).connections.forEach(connection -> connection.throttle(400));
+      stage.node(1).sockets.forEach(connection -> connection.throttle(400));
       for (int i = 0; i < 40; i++) {
         keepCommitting(user);
       }
@@ -142,13 +142,13 @@ final class FoundFaultsTest {
   void anOldPushComesBehindItsNoticeThoughTheSweepIsLate() {
     try (Stage stage = new Stage(Settings.plain(1, 1))) {
       Watched group = stage.watch(stage.connect(1), "MATCH (e:Elsewhere) RETURN e.n");
-      Node replica = stage.node(1);
+      SimulatedNode replica = stage.node(1);
       replica.applier.thread.taskNanos = MILLISECONDS.toNanos(1_500);
       replica.socketThreads.forEach(thread -> thread.taskNanos = MILLISECONDS.toNanos(400));
 
       stage.commitElsewhereFor(30_000);
 
-      assertThat(group.shown().revision()).isBetween(10L, stage.cluster.history.revision() - 50);
+      assertThat(group.shown().revision()).isBetween(10L, stage.cluster.revision() - 50);
       assertThat(stage.cluster.verdict.breaches()).isEmpty();
     }
   }

@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.view.watch.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.AfterEach;

@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.server.port.SimulatedSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -30,7 +31,7 @@ final class KnownWatchFaultsTest {
     try (Stage stage = new Stage(Settings.plain(3, 1))) {
       User user = stage.connect(2, 3);
       Watched group = stage.watch(user, LOADS);
-      Node first = stage.nodeOf(user);
+      SimulatedNode first = stage.nodeOf(user);
       stage.cluster.nodes.stream()
           .skip(1)
           .filter(node -> !node.equals(first))
@@ -40,7 +41,7 @@ final class KnownWatchFaultsTest {
 
       stage.cluster.network.partition(
           Set.of(first.port.address, stage.node(0).port.address), false);
-      first.connections.forEach(Connection::reset);
+      first.sockets.forEach(SimulatedSocket::reset);
       stage.cluster.run(3_000);
 
       assertThat(group.shown().revision()).isEqualTo(added);
@@ -74,11 +75,11 @@ final class KnownWatchFaultsTest {
       stage.commit();
       assertThat(stage.rows(group)).isEqualTo("[[1]]");
 
-      stage.node(1).connections.forEach(Connection::reset);
+      stage.node(1).sockets.forEach(SimulatedSocket::reset);
       stage.commit("{'put':['Load',2]}");
 
       assertThat(stage.rows(group)).isEqualTo("[[1], [2]]");
-      assertThat(group.snapshots).isOne();
+      assertThat(group.snapshots()).isOne();
     }
   }
 
@@ -90,7 +91,7 @@ final class KnownWatchFaultsTest {
       User user = stage.connect(1);
       Watched group = stage.watch(user, LOADS);
       user.machine.process.pause();
-      stage.node(1).connections.forEach(Connection::reset);
+      stage.node(1).sockets.forEach(SimulatedSocket::reset);
       stage.cluster.run(500);
       long edge = stage.commit("{'delete':['Load',1]}") + offset;
       Graph graph = stage.node(1).applier.graph();
@@ -119,7 +120,7 @@ final class KnownWatchFaultsTest {
       try (Graph graph = disk.load(GraphOptions.DEFAULT)) {
         assertThat(graph.revision()).isEqualTo(last);
         assertThat(graph.apply(0, Commit.of()))
-            .isEqualTo(new Committed(last + 1, stage.cluster.history.newest().timeMillis()));
+            .isEqualTo(new Committed(last + 1, stage.cluster.model.newest().timeMillis()));
       }
     }
   }
@@ -132,10 +133,10 @@ final class KnownWatchFaultsTest {
           Stream.generate(() -> stage.watch(user, "MATCH (e:Elsewhere) RETURN e.n"))
               .limit(300)
               .toList();
-      long before = stage.cluster.history.revision();
+      long before = stage.cluster.revision();
 
       // Less than a tenth of what the groups would send.
-      stage.node(1).connections.forEach(connection -> connection.throttle(5));
+      stage.node(1).sockets.forEach(connection -> connection.throttle(5));
       stage.commitElsewhereFor(4_000);
 
       assertThat(groups).allMatch(group -> group.shown().revision() > before + 10);
@@ -146,14 +147,14 @@ final class KnownWatchFaultsTest {
   void commitsAreAcknowledgedWhileEveryViewOfTheirNodeIsStuck() {
     try (Stage stage = stage()) {
       Watched group = stage.watch(stage.connect(0), LOADS);
-      Node node = stage.node(0);
-      node.connections.getLast().stall(60_000);
+      SimulatedNode node = stage.node(0);
+      node.sockets.getLast().stall(60_000);
       List.of(node.coordinator, node.workers, node.slowLane).forEach(pool -> pool.stall(60_000));
 
       long added = stage.commit("{'put':['Load',1]}");
       stage.commitElsewhereFor(5_000);
 
-      assertThat(stage.cluster.history.acknowledged()).isGreaterThan(added + 45);
+      assertThat(stage.cluster.checker.acknowledgedRevision()).isGreaterThan(added + 45);
       assertThat(group.shown().revision()).isLessThan(added);
     }
   }
@@ -171,7 +172,7 @@ final class KnownWatchFaultsTest {
       }
 
       assertThat(groups)
-          .allMatch(group -> stage.rows(group).equals("[[1]]") && group.snapshots == 1);
+          .allMatch(group -> stage.rows(group).equals("[[1]]") && group.snapshots() == 1);
     }
   }
 
@@ -199,7 +200,7 @@ final class KnownWatchFaultsTest {
   void aReplicaWithAStuckReaderKeepsNoMoreHistoryThanItsVoter() {
     try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow())) {
       Watched group = stage.watch(stage.connect(1), "MATCH (e:Elsewhere) RETURN e.n");
-      Node replica = stage.node(1);
+      SimulatedNode replica = stage.node(1);
       replica.slowLane.stall(40_000);
       replica.workers.stall(40_000);
 

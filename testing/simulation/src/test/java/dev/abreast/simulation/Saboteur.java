@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.server.port.SimulatedSocket;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.replication.feed.SimNetwork;
@@ -47,9 +48,9 @@ final class Saboteur {
 
   void strike() {
     Fault fault = any(mix);
-    Node node = victim();
+    SimulatedNode node = victim();
     int millis = random.nextInt(random.nextBoolean() ? 1_000 : LONGEST_MILLIS);
-    cluster.verdict.trace(fault + " " + node + " for " + millis + " ms");
+    cluster.trace(fault + " " + node + " for " + millis + " ms");
     switch (fault) {
       case CRASH -> crash(node, millis);
       case RETIRE -> {
@@ -78,14 +79,14 @@ final class Saboteur {
         pool.taskNanos = MILLISECONDS.toNanos(1L << random.nextInt(7));
         cluster.after(millis, () -> pool.taskNanos = Pool.USUAL_TASK_NANOS);
       }
-      case STALL_SOCKET -> node.connections.forEach(it -> it.stall(random.nextInt(1 + millis)));
+      case STALL_SOCKET -> node.sockets.forEach(it -> it.stall(random.nextInt(1 + millis)));
       case SLOW_SOCKET -> {
-        for (Connection connection : node.connections) {
+        for (SimulatedSocket connection : node.sockets) {
           connection.throttle(1L << random.nextInt(8));
           cluster.after(millis, () -> connection.throttle(0));
         }
       }
-      case RESET_SOCKETS -> node.connections.forEach(Connection::reset);
+      case RESET_SOCKETS -> node.sockets.forEach(SimulatedSocket::reset);
       case PAUSE_CLIENT -> {
         SimNetwork.Program client = any(cluster.users).machine.process;
         client.pause();
@@ -95,13 +96,13 @@ final class Saboteur {
   }
 
   /** Half of the time, a node that has clients. */
-  private Node victim() {
-    List<Node> busy = cluster.nodes.stream().filter(node -> !node.connections.isEmpty()).toList();
+  private SimulatedNode victim() {
+    List<SimulatedNode> busy = cluster.nodes.stream().filter(node -> !node.sockets.isEmpty()).toList();
     return any(busy.isEmpty() || random.nextBoolean() ? cluster.nodes : busy);
   }
 
   /** The node comes back with its disk as it was, as it was at an earlier crash, or empty. */
-  private void crash(Node node, int downMillis) {
+  private void crash(SimulatedNode node, int downMillis) {
     Disk current = node.kill();
     Disk disk = any(List.of(current, oldDisks.getOrDefault(node.address, current), Disk.EMPTY));
     oldDisks.put(node.address, current);

@@ -1,5 +1,7 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.check.Promise;
+import dev.abreast.kit.check.Verdict;
 import dev.abreast.graph.Head;
 import dev.abreast.live.LiveStats;
 import dev.abreast.model.BrokenInvariant;
@@ -37,15 +39,15 @@ final class Simulation {
 
   /** Prints the digest of one seed's trace. */
   public static void main(String[] arguments) {
-    System.out.println(run(Long.parseLong(arguments[0]), null).digest());
+    System.out.println(run(Long.parseLong(arguments[0]), null).digest.getValue());
   }
 
-  /** Runs one seed, with a planted bug or null. */
-  static Verdict run(long seed, Bug bug) {
+  /** Runs one seed, with a planted bug or null, and returns the stopped cluster. */
+  static Cluster run(long seed, Bug bug) {
     // Near seeds give java.util.Random near first draws.
     var network = new SimNetwork(new SplittableRandom(seed).nextLong());
     try (var cluster = new Cluster(network, Settings.random(network.random, bug))) {
-      cluster.verdict.trace(cluster.settings.toString());
+      cluster.trace(cluster.settings.toString());
       try {
         new Simulation(cluster).play(new Workload(cluster, seed));
       } catch (RuntimeException | BrokenInvariant halt) {
@@ -53,7 +55,7 @@ final class Simulation {
         halt.printStackTrace(new PrintWriter(stack));
         cluster.verdict.check(Promise.NODES_RECOVER, false, stack::toString);
       }
-      return cluster.verdict;
+      return cluster;
     }
   }
 
@@ -70,7 +72,7 @@ final class Simulation {
     cluster.run(random.nextInt(Saboteur.LONGEST_MILLIS));
     workload.stop();
     cluster.run(Saboteur.LONGEST_MILLIS);
-    verdict.trace("healed");
+    cluster.trace("healed");
     awaitNodes();
 
     awaitAnswers();
@@ -94,8 +96,8 @@ final class Simulation {
   }
 
   private void awaitNodes() {
-    cluster.runUntil(() -> cluster.nodes.stream().allMatch(Node::isReady), RECOVERY_MILLIS);
-    for (Node node : cluster.nodes) {
+    cluster.runUntil(() -> cluster.nodes.stream().allMatch(SimulatedNode::isReady), RECOVERY_MILLIS);
+    for (SimulatedNode node : cluster.nodes) {
       verdict.check(
           Promise.NODES_RECOVER, node.isReady(), () -> node + ": " + node.feed.waitingFor());
     }
@@ -109,7 +111,7 @@ final class Simulation {
   }
 
   private void awaitGroups(long mostMillis) {
-    long revision = cluster.history.revision();
+    long revision = cluster.revision();
     cluster.runUntil(() -> groups().allMatch(group -> group.isLiveAt(revision)), mostMillis);
     groups()
         .forEach(group ->
@@ -122,7 +124,7 @@ final class Simulation {
   private void checkNothingLeaks() {
     cluster.users.forEach(user -> user.client.close());
     cluster.runUntil(() -> cluster.nodes.stream().allMatch(Simulation::isIdle), LINGER_MILLIS);
-    for (Node node : cluster.nodes) {
+    for (SimulatedNode node : cluster.nodes) {
       verdict.check(
           Promise.NOTHING_LEAKS, isIdle(node), () -> node + " has " + node.engine.stats());
       Head head = node.applier.graph().head();
@@ -133,7 +135,7 @@ final class Simulation {
     }
   }
 
-  private static boolean isIdle(Node node) {
+  private static boolean isIdle(SimulatedNode node) {
     LiveStats it = node.engine.stats();
     return LongStream.of(
             it.groups(),

@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.check.Promise;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +22,7 @@ final class SimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void noFaultBreaksAPromise(long seed) {
-    assertThat(Simulation.run(seed, null).breaches().values())
+    assertThat(Simulation.run(seed, null).verdict.breaches().values())
         .as("replay with: scripts/simulate -Dseed=%d -Dtrace=true", seed)
         .isEmpty();
   }
@@ -31,14 +32,14 @@ final class SimulationTest {
   void aPlantedBugBreaksItsPromise(Bug bug) {
     assertThat(
             LongStream.range(0, 20)
-                .anyMatch(seed -> Simulation.run(seed, bug).breaches().containsKey(bug.breaks)))
+                .anyMatch(seed -> Simulation.run(seed, bug).verdict.breaches().containsKey(bug.breaks)))
         .as("one of twenty seeds breaks %s", bug.breaks)
         .isTrue();
   }
 
   @Test
-  void everyPromiseHasAPlantedBug() {
-    assertThat(Bug.values()).extracting(bug -> bug.breaks).contains(Promise.values());
+  void everyPromiseThatOnlyTheSimulationChecksHasAPlantedBug() {
+    assertThat(Bug.values()).extracting(bug -> bug.breaks).containsAll(Promise.SIMULATED_ONLY);
   }
 
   /** Another process has other identity hashes, and another order in {@code Set.of}. */
@@ -55,10 +56,10 @@ final class SimulationTest {
                 "7")
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
-    long digest = Simulation.run(7, null).digest();
+    long digest = Simulation.run(7, null).digest.getValue();
 
     assertThat(other.inputReader(UTF_8).lines()).endsWith(Long.toString(digest));
     assertThat(other.waitFor()).isZero();
-    assertThat(Simulation.run(8, null).digest()).isNotEqualTo(digest);
+    assertThat(Simulation.run(8, null).digest.getValue()).isNotEqualTo(digest);
   }
 }

@@ -27,11 +27,11 @@ final class Stage implements AutoCloseable {
     writer = connect(0);
   }
 
-  Node node(int number) {
+  SimulatedNode node(int number) {
     return cluster.nodes.get(number);
   }
 
-  Node nodeOf(User user) {
+  SimulatedNode nodeOf(User user) {
     String url = user.client.node().orElseThrow().toString();
     return cluster.nodes.stream().filter(node -> node.url().equals(url)).findFirst().orElseThrow();
   }
@@ -67,7 +67,7 @@ final class Stage implements AutoCloseable {
 
   /** The rows of a group's first member, once it is live at the newest revision. */
   String rows(Watched group) {
-    long revision = cluster.history.revision();
+    long revision = cluster.revision();
     group.sync(revision);
     await(() -> group.isLiveAt(revision));
     return group.shown().rows(group.panel(0)).toString();
@@ -84,7 +84,7 @@ final class Stage implements AutoCloseable {
   }
 
   private void awaitReady() {
-    await(() -> cluster.nodes.stream().allMatch(Node::isReady));
+    await(() -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.check.CommitChecker;
+import dev.abreast.kit.check.GroupChecker;
+import dev.abreast.kit.check.Promise;
+import dev.abreast.kit.history.Tap;
 import dev.abreast.client.Client;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.AbreastException;
@@ -21,31 +25,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** One real client. Whatever is asked through it has its answer checked. */
-final class User implements ClientMachine.Observer {
+/** One real client. The checker sees its socket, and this checks what the library makes of that. */
+final class User {
   /** Longer than the client waits between attempts. */
   private static final long TURNED_AWAY_MILLIS = 10_000;
 
+  final int number;
   final String name;
   final ClientMachine machine;
   final Client client;
   final List<Watched> groups = new ArrayList<>();
   private final Cluster cluster;
-  private final Map<Long, Watched> groupsById = new HashMap<>();
   private final List<String> unanswered = new ArrayList<>();
   private long lastSeq;
   private int groupsOpened;
   private long overloadedMillis = -TURNED_AWAY_MILLIS;
 
-  User(Cluster cluster, String name, List<Node> known) {
+  User(Cluster cluster, int number, List<SimulatedNode> known) {
     this.cluster = cluster;
-    this.name = name;
-    machine = new ClientMachine(cluster, name, this);
+    this.number = number;
+    name = "u" + number;
+    machine = new ClientMachine(cluster, this);
     client =
-        Client.builder(known.stream().map(Node::url).toList())
+        Client.builder(known.stream().map(SimulatedNode::url).toList())
             .followHints(known.size() > 1)
             .timeout(Duration.ofSeconds(2L << machine.random().nextInt(4)))
-            .environment(machine)
+            .environment(new Tap(machine, cluster, number))
             .connect();
   }
 
@@ -60,44 +65,27 @@ final class User implements ClientMachine.Observer {
    * @param again whether a client has sent it before, so that a refusal now rules nothing out
    */
   CompletableFuture<Committed> commit(Commit commit, boolean again) {
-    History history = cluster.history;
+    CommitChecker commits = cluster.checker.commits;
     return expect(
         "a commit",
         client.commit(commit),
-        committed -> {
-          history.checkOutcome(commit, committed);
-          history.onAcknowledged(committed.revision());
-        },
+        committed -> commits.onReturned(commit.retryKey(), committed),
         failure -> {
           if (!failure.code().isTransient()) {
-            history.checkOutcome(commit, failure);
+            commits.onReturned(commit.retryKey(), failure);
           } else if (!again && failure.code() != ErrorCode.UNKNOWN_OUTCOME) {
-            history.onRefused(commit.retryKey());
+            commits.onRuledOut(commit.retryKey());
           }
           return true;
         });
   }
 
   CompletableFuture<GroupState> read(Map<String, Member> members, Freshness freshness) {
-    long acknowledged = cluster.history.acknowledged();
+    long acknowledged = cluster.checker.acknowledgedRevision();
     return expect(
         "a read",
         client.query(members, freshness),
-        state -> {
-          boolean fresh =
-              switch (freshness) {
-                case Freshness.Latest _ -> state.revision() >= acknowledged;
-                case Freshness.AtLeast(long min) -> state.revision() >= min;
-                case Freshness.Exactly(long at) -> state.revision() == at;
-              };
-          cluster.verdict.check(
-              Promise.READS_FRESH,
-              fresh,
-              () ->
-                  "%s read %d for %s, after %d"
-                      .formatted(name, state.revision(), freshness, acknowledged));
-          cluster.history.checkExact(Promise.READS_EXACT, name, members, state);
-        },
+        it -> cluster.replay.checkRead(freshness, acknowledged, new GroupChecker.State(it.revision(), it.timeMillis(), "", members, it.members())),
         failure -> failure.code() == ErrorCode.COMPACTED && freshness instanceof Freshness.Exactly);
   }
 
@@ -124,7 +112,7 @@ final class User implements ClientMachine.Observer {
             Failure failure = AbreastException.find(problem).orElseThrow();
             cluster.verdict.check(
                 Promise.ANSWERS_FIT_REQUESTS,
-                cluster.excuses(failure) || fits.test(failure),
+                cluster.excuses(failure.code()) || fits.test(failure),
                 () -> what + " of " + name + " got " + failure);
           }
           return null;
@@ -150,27 +138,12 @@ final class User implements ClientMachine.Observer {
     return unanswered;
   }
 
-  @Override
-  public void onSent(Request request) {
-    if (request instanceof Request.Subscribe subscribe) {
-      groups.stream()
-          .filter(group -> group.isAskedFor(subscribe))
-          .forEach(group -> groupsById.put(subscribe.id(), group));
-    }
-  }
-
-  @Override
-  public void onReceived(Response response, long writtenMillis, Runnable deliver) {
-    Watched group = groupsById.get(response.id());
-    if (response instanceof Response.Push push && groups.contains(group)) {
-      group.onPush(push, deliver);
-    } else {
-      deliver.run();
-    }
+  /** The library has acted on a message that its node wrote at this time. */
+  void afterMessage(Response response, long writtenMillis) {
     if (response instanceof Response.Refused refused
         && refused.failure().code() == ErrorCode.OVERLOADED) {
       overloadedMillis = cluster.nowMillis();
     }
-    groups.forEach(each -> each.checkLiveAt(writtenMillis));
+    groups.forEach(each -> each.check(writtenMillis));
   }
 }

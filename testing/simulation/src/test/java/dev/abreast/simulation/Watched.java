@@ -1,5 +1,7 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.check.GroupChecker;
+import dev.abreast.kit.check.Promise;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.AbreastException;
@@ -17,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * One group of a real client, and the checks on its pushes. Its members' names start with its own.
+ * One group of a real client, and the checks on what its listener is shown. Its members' names start with its own.
  */
 final class Watched {
   /** The promise is a second. A node measures its lag four times a second. */
@@ -34,22 +36,18 @@ final class Watched {
   final String name;
   private final Cluster cluster;
   private final User user;
-  private final long floor;
   private final Group group;
   private Map<String, Member> members = new LinkedHashMap<>();
   private GroupState shown;
+  private GroupChecker wire;
   private long oldSinceMillis = NEVER;
   private long heardMillis;
   private int modifiesOpen;
-
-  /** How many pushes replaced everything. */
-  int snapshots;
 
   Watched(Cluster cluster, User user, String name, List<Member> queries) {
     this.cluster = cluster;
     this.user = user;
     this.name = name;
-    floor = cluster.history.acknowledged();
     queries.forEach(query -> members.put(panel(members.size()), query));
     group = user.client.watch(members, state -> shown = state);
     var _ =
@@ -57,7 +55,7 @@ final class Watched {
             .ended()
             .exceptionally(problem -> {
               user.groups.remove(this);
-              boolean fits = cluster.excuses(AbreastException.find(problem).orElseThrow());
+              boolean fits = cluster.excuses(AbreastException.find(problem).orElseThrow().code());
               cluster.verdict.check(
                   Promise.ANSWERS_FIT_REQUESTS, fits, () -> name + " ended: " + problem);
               return null;
@@ -83,8 +81,8 @@ final class Watched {
     return modifiesOpen > 0 ? List.of() : List.copyOf(members.keySet());
   }
 
-  boolean isAskedFor(Request.Subscribe subscribe) {
-    return subscribe.members().keySet().equals(members.keySet());
+  int snapshots() {
+    return wire.snapshots();
   }
 
   void sync(long min) {
@@ -118,7 +116,7 @@ final class Watched {
     var _ =
         user.expect(
             "a faulty modify",
-            group.modify(Map.of(panel(0), new Member("MATCH (")), List.of()),
+            group.modify(Map.of(panel(0), GroupChecker.FAULTY), List.of()),
             _ ->
                 cluster.verdict.check(
                     Promise.ANSWERS_FIT_REQUESTS, false, () -> name + " took a faulty modify"),
@@ -130,46 +128,17 @@ final class Watched {
     group.close();
   }
 
-  void onPush(Response.Push push, Runnable deliver) {
-    Verdict verdict = cluster.verdict;
-    snapshots += push instanceof Response.Snapshot ? 1 : 0;
-    if (shown == null) {
-      verdict.check(
-          Promise.READS_FRESH,
-          push.revision() >= floor,
-          () -> name + " starts at " + push.revision() + ", after " + floor);
-    } else {
-      checkFollows(push);
-    }
-    deliver.run();
-    boolean accepted = shown != null && shown.revision() == push.revision();
-    if (verdict.check(Promise.PUSHES_EXACT, accepted, () -> name + " could not apply " + push)) {
-      cluster.history.checkExact(Promise.PUSHES_EXACT, name, members, shown);
-    }
-  }
-
-  private void checkFollows(Response.Push push) {
-    long before = shown.revision();
-    Supplier<String> evidence = () -> name + " at " + before + " got " + push;
-    boolean inOrder =
-        push.revision() > before && !(push instanceof Response.Delta it && it.base() != before);
-    cluster.verdict.check(Promise.PUSHES_IN_ORDER, inOrder, evidence);
-    if (push instanceof Response.Delta delta && delta.members().isEmpty()) {
-      return;
-    }
-    boolean inSpan = push.first() > before && push.first() <= push.revision();
-    if (cluster.verdict.check(Promise.FIRST_IS_TRUE, inSpan, evidence)) {
-      members.forEach((panel, member) -> {
-        if (!RandomQueries.readsClock(member)) {
-          cluster.history.checkMember(
-              Promise.FIRST_IS_TRUE, panel, member, shown.members().get(panel), push.first() - 1);
-        }
-      });
-    }
-  }
-
-  /** The client has acted on a message that its node wrote at this time. */
-  void checkLiveAt(long writtenMillis) {
+  /** The library has acted on a message that its node wrote at this time. */
+  void check(long writtenMillis) {
+    wire = wire == null ? cluster.checker.group(user.number, members.keySet()) : wire;
+    GroupChecker.State pushed = wire == null ? null : wire.state();
+    cluster.verdict.check(
+        Promise.PUSHES_EXACT,
+        pushed == null
+            ? shown == null
+            : shown != null
+                && pushed.equals(new GroupChecker.State(shown.revision(), shown.timeMillis(), pushed.fingerprint(), members, shown.members())),
+        () -> name + " shows " + shown + " for " + members + ", but was pushed " + pushed);
     boolean afterSilence = writtenMillis - heardMillis > NOTICE_MILLIS;
     heardMillis = writtenMillis;
     if (!isLiveAt(0) || wasTrueBetween(writtenMillis - OLD_MILLIS, writtenMillis)) {
@@ -182,18 +151,17 @@ final class Watched {
         writtenMillis - oldSinceMillis <= NOTICE_MILLIS,
         () ->
             "%s looks live at %d of %d, and has been old since %d ms"
-                .formatted(name, shown.revision(), cluster.history.revision(), oldSinceMillis));
+                .formatted(name, shown.revision(), cluster.revision(), oldSinceMillis));
   }
 
   private boolean wasTrueBetween(long fromMillis, long toMillis) {
-    History history = cluster.history;
-    long from = history.revisionAt(fromMillis);
+    long from = cluster.revisionAt(fromMillis);
     return shown.revision() >= from
         || members.entrySet().stream()
             .allMatch(it ->
-                LongStream.rangeClosed(from, history.revisionAt(toMillis))
+                LongStream.rangeClosed(from, cluster.revisionAt(toMillis))
                     .anyMatch(
-                        at -> history.holds(it.getValue(), shown.members().get(it.getKey()), at)));
+                        at -> cluster.model.result(it.getValue(), at).equals(shown.members().get(it.getKey()))));
   }
 
   /** Checks, on a quiet and healthy cluster, that no threshold has passed unnoticed. */
@@ -204,7 +172,7 @@ final class Watched {
         MemberResult held = shown.members().get(panel);
         boolean current =
             LongStream.of(dueMillis, cluster.nowMillis())
-                .mapToObj(cluster.history.newest()::atTime)
+                .mapToObj(cluster.model.newest()::atTime)
                 .anyMatch(graph -> NaiveEvaluator.evaluate(member, graph).equals(held));
         cluster.verdict.check(
             Promise.TIME_MOVES_ROWS,

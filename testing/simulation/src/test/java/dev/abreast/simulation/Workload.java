@@ -56,6 +56,7 @@ final class Workload {
     }
     User first = cluster.users.getFirst();
     var _ = first.commit(first.keyed(commits.population(0)), false);
+    follow(any(cluster.users), 0);
     changePace();
     act();
   }
@@ -68,6 +69,20 @@ final class Workload {
   CompletableFuture<Committed> commitLast() {
     User user = cluster.connect(cluster.nodes);
     return user.commit(user.keyed(commits.population(cluster.nowMillis())), false);
+  }
+
+  /** Reads the change feed, and starts afresh whenever it has fallen out of a node's history. */
+  private void follow(User user, long after) {
+    var _ =
+        user.client
+            .changes(after, _ -> {})
+            .ended()
+            .exceptionally(_ -> {
+              if (gapMillis > 0) {
+                cluster.after(500, () -> follow(user, cluster.revision()));
+              }
+              return null;
+            });
   }
 
   /** Rushes and lulls, and spells with no writes, in which the cluster must commit by itself. */
@@ -119,7 +134,7 @@ final class Workload {
 
   /** Often on the things that the last few commits changed, which may share its block. */
   private Commit nextBody() {
-    Commit body = commits.next(cluster.history.newest());
+    Commit body = commits.next(cluster.model.newest());
     recent.addAll(body.changes());
     recent.subList(0, Math.max(0, recent.size() - 6)).clear();
     if (recent.isEmpty() || random.nextInt(4) > 0) {
@@ -175,7 +190,7 @@ final class Workload {
 
   /** Mostly one that exists, but perhaps long gone from history, or still to come. */
   private long recentRevision() {
-    return Math.max(0, cluster.history.revision() + 2 - random.nextInt(1 << random.nextInt(1, 9)));
+    return Math.max(0, cluster.revision() + 2 - random.nextInt(1 << random.nextInt(1, 9)));
   }
 
   private <T> T any(List<T> choices) {

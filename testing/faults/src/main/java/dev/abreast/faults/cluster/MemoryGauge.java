@@ -2,7 +2,7 @@ package dev.abreast.faults.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.faults.history.MemorySample;
+import dev.abreast.kit.history.MemorySample;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package dev.abreast.faults.load;
 
+import dev.abreast.kit.bank.Bank;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -7,9 +8,9 @@ import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.client.JdkEnvironment;
-import dev.abreast.faults.history.Event;
-import dev.abreast.faults.history.Recorder;
-import dev.abreast.faults.history.Tap;
+import dev.abreast.kit.history.Event;
+import dev.abreast.kit.history.Recorder;
+import dev.abreast.kit.history.Tap;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;

@@ -1,0 +1,43 @@
+package dev.abreast.kit.bank;
+
+import dev.abreast.cypher.Cypher;
+import java.util.List;
+import dev.abreast.model.Member;
+import java.util.Map;
+
+/** The queries of the {@link Bank}. Each has one parameter, the id of the vertex it starts from. */
+enum Panel {
+  ROSTER("MATCH (a:Account)-[:IN]->(:Team {id:$id}) RETURN a.id AS account, a.balance AS balance"),
+  TOTAL(
+      "MATCH (:Team {id:$id})<-[:IN]-(a:Account) RETURN count(a) AS size, sum(a.balance) AS total"),
+  RICHEST(
+      "MATCH (a:Account)-[:IN]->(:Team {id:$id}) WHERE a.balance > 0"
+          + " RETURN a.balance AS balance, a.id AS account ORDER BY balance DESC LIMIT 2"),
+  TEAMMATES(
+      "MATCH (:Account {id:$id})-[:IN]->(t:Team)<-[:IN]-(o:Account)"
+          + " RETURN t.id AS team, o.id AS account"),
+  COUNTER("MATCH (c:Counter {id:$id}) RETURN c.count AS n");
+
+  private static final Panel[] ALL = values();
+
+  final List<String> columns;
+  private final String query;
+
+  Panel(String query) {
+    this.query = query;
+    columns = Cypher.parse(query).columns();
+  }
+
+  Member at(long id) {
+    return new Member(query, Map.of("id", id));
+  }
+
+  static Panel of(Member member) {
+    for (Panel panel : ALL) {
+      if (panel.query.equals(member.query())) {
+        return panel;
+      }
+    }
+    throw new IllegalArgumentException("the record holds a foreign query: " + member.query());
+  }
+}

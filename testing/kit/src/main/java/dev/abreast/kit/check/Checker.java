@@ -1,0 +1,277 @@
+package dev.abreast.kit.check;
+
+import java.util.HashSet;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import java.util.function.Consumer;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.kit.history.Event;
+import dev.abreast.model.Freshness;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.io.PrintStream;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
+/** Takes a record's events in order, pairs answers with requests, and hands them to the checks. */
+public final class Checker implements Consumer<Event> {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Asked(Request request, long acknowledgedRevision) {}
+
+  /** A group's newest subscription. */
+  private static final class Attempt {
+    final GroupChecker group;
+
+    /** When the node accepted it or last said that it lags; never while it is not served. */
+    long excusedAtMillis = NEVER;
+
+    Attempt(GroupChecker group) {
+      this.group = group;
+    }
+  }
+
+  private static final class ClientState {
+    final Map<Long, Asked> calls = new HashMap<>();
+    final Map<Long, Attempt> attempts = new HashMap<>();
+
+    /** A sync or a modify may cross the error that ends its group, and then finds none. */
+    final Set<Long> endedIds = new HashSet<>();
+
+    String node = "no node";
+    boolean stalls;
+    long backlogMillis;
+    @Nullable Long committedMillis;
+    @Nullable FeedChecker feed;
+  }
+
+  public final CommitChecker commits;
+
+  private final Verdict verdict;
+  private final Replay replay;
+  private final Predicate<ErrorCode> excused;
+  private final MemoryChecker memory;
+  private final StalenessChecker staleness;
+  private final Delays pauses = new Delays("longest pause of any writer");
+  private final Delays ages = new Delays("longest that any console was out of date");
+  private final Map<Integer, ClientState> clients = new HashMap<>();
+  private long position;
+  private long newestRevision;
+  private long acknowledgedRevision;
+  private boolean settled;
+
+  /** {@code excused} are the errors that any sound request may get. */
+  public Checker(Replay replay, Predicate<ErrorCode> excused) {
+    this.replay = replay;
+    this.excused = excused;
+    verdict = replay.verdict;
+    commits = new CommitChecker(replay);
+    memory = new MemoryChecker(verdict);
+    staleness = new StalenessChecker(replay);
+  }
+
+  /** The highest revision that any writer has been told of. */
+  public long acknowledgedRevision() {
+    return acknowledgedRevision;
+  }
+
+  /** A client's group is known by its members' names. Null if it has subscribed to none such. */
+  public @Nullable GroupChecker group(int client, Set<String> names) {
+    return client(client).attempts.values().stream()
+        .map(attempt -> attempt.group)
+        .filter(group -> group.hasMembers(names))
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
+  public void accept(Event event) {
+    if (settled) {
+      return;
+    }
+    staleness.onTime(event.millis(), acknowledgedRevision);
+    ClientState client = client(event.client());
+    var seen = new Seen(event, position++, client.node, newestRevision, acknowledgedRevision);
+    switch (event.kind()) {
+      case SENT -> onSent(client, seen);
+      case RECEIVED -> {
+        onReceived(client, seen);
+        client.backlogMillis = 0;
+      }
+      case BACKLOG -> client.backlogMillis = Long.parseLong(event.text());
+      case OPENED -> {
+        client.node = event.text();
+        client.attempts.values().forEach(attempt -> attempt.excusedAtMillis = NEVER);
+      }
+      case STALLS -> client.stalls = true;
+      case FAULT -> {
+        pauses.onFault(event.text());
+        ages.onFault(event.text());
+      }
+      case NODE_FAILED -> verdict.check(Promise.NODES_RECOVER, false, seen, () -> "");
+      case COMMIT_FAILED -> verdict.check(Promise.RESTARTS_FAIL_NO_COMMIT, false, seen, () -> "");
+      case MEMORY -> memory.onSample(seen);
+      case SETTLED -> onSettled(seen);
+    }
+  }
+
+  /** Prints the summary, once a record that should have settled is over. */
+  public Verdict finish(PrintStream out) {
+    verdict.check(Promise.EVERYTHING_SETTLES, settled, () -> "the run was cut short");
+    replay.comparisons.judge();
+    pauses.print(out);
+    ages.print(out);
+    verdict.print(out);
+    return verdict;
+  }
+
+  private ClientState client(int number) {
+    return clients.computeIfAbsent(number, _ -> new ClientState());
+  }
+
+  private void onSent(ClientState client, Seen seen) {
+    byte[] json = seen.event().body();
+    Request request = RequestJson.decode(json, 0, json.length, null);
+    switch (request) {
+      case Request.Commit(long id, Commit commit) -> {
+        client.calls.put(id, new Asked(request, acknowledgedRevision));
+        commits.onSent(requireNonNull(commit.retryKey()), seen);
+      }
+      case Request.Query _ ->
+          client.calls.put(request.id(), new Asked(request, acknowledgedRevision));
+      case Request.Subscribe subscribe -> {
+        GroupChecker known = group(seen.client(), subscribe.members().keySet());
+        var attempt = new Attempt(known == null ? new GroupChecker(replay, null) : known);
+        client.attempts.values().removeIf(earlier -> earlier.group.equals(known));
+        client.attempts.put(subscribe.id(), attempt);
+        attempt.group.onSubscribe(subscribe, acknowledgedRevision);
+      }
+      case Request.Modify modify ->
+          requireNonNull(client.attempts.get(modify.id())).group.onModify(modify);
+      case Request.Changes changes -> client.feed = new FeedChecker(replay, changes);
+      default -> {}
+    }
+  }
+
+  private void onReceived(ClientState client, Seen seen) {
+    Response response;
+    try {
+      response = ResponseJson.decode(seen.event().body(), 0, seen.event().body().length);
+    } catch (ProtocolViolation e) {
+      verdict.check(Promise.ANSWERS_FIT_REQUESTS, false, seen, e::toString);
+      return;
+    }
+    Asked asked = client.calls.remove(response.id());
+    Request request = asked == null ? null : asked.request();
+    verdict.check(
+        Promise.ANSWERS_FIT_REQUESTS,
+        fits(response, request, client),
+        seen,
+        () -> "it answers " + request);
+    if (request instanceof Request.Commit commit) {
+      onCommitAnswered(client, commit.commit(), response, seen);
+    } else if (asked != null
+        && request instanceof Request.Query query
+        && response instanceof Response.Result result) {
+      var read = new GroupChecker.State(result.revision(), result.timeMillis(), "", query.members(), result.members());
+      replay.checkRead(query.freshness(), asked.acknowledgedRevision(), read, seen);
+      newestRevision = Math.max(newestRevision, result.revision());
+    } else if (client.feed != null && response instanceof Response.Changed changed) {
+      client.feed.onChanged(changed, seen);
+    } else {
+      onGroupNews(client, response, seen);
+    }
+  }
+
+  private boolean fits(Response response, @Nullable Request request, ClientState client) {
+    Attempt attempt = client.attempts.get(response.id());
+    return switch (response) {
+      case Response.Committed _ -> request instanceof Request.Commit;
+      case Response.Result _ -> request instanceof Request.Query;
+      case Response.Push _ -> attempt != null && !client.endedIds.contains(response.id());
+      case Response.Refused refused -> {
+        ErrorCode code = refused.failure().code();
+        yield switch (code) {
+          case OUTCOME_FORGOTTEN, UNKNOWN_OUTCOME -> request instanceof Request.Commit;
+          case COMPACTED ->
+              request == null
+                  ? attempt == null && client.feed != null
+                  : request instanceof Request.Query it && it.freshness() instanceof Freshness.Exactly;
+          case BAD_REQUEST -> client.endedIds.contains(response.id());
+          case BAD_QUERY -> refused.isModify() && attempt != null && isFaulty(attempt.group.openModify());
+          default ->
+              excused.test(code)
+                  || (request instanceof Request.Commit && CommitChecker.isOutcome(code));
+        };
+      }
+      default -> request == null;
+    };
+  }
+
+  private static boolean isFaulty(Request.@Nullable Modify modify) {
+    return modify != null && modify.set().containsValue(GroupChecker.FAULTY);
+  }
+
+  private void onCommitAnswered(ClientState client, Commit commit, Response response, Seen seen) {
+    if (response instanceof Response.Committed it) {
+      commits.onAnswered(commit, new Committed(it.revision(), it.timeMillis()), seen);
+      if (client.committedMillis != null) {
+        pauses.add(seen.millis() - client.committedMillis);
+      }
+      client.committedMillis = seen.millis();
+      acknowledgedRevision = Math.max(acknowledgedRevision, it.revision());
+      newestRevision = Math.max(newestRevision, it.revision());
+    } else if (response instanceof Response.Refused refused) {
+      commits.onAnswered(commit, refused.failure(), seen);
+    }
+  }
+
+  private void onGroupNews(ClientState client, Response response, Seen seen) {
+    Attempt attempt = client.attempts.get(response.id());
+    if (attempt != null) {
+      switch (response) {
+        case Response.Subscribed _, Response.Lagging _ -> attempt.excusedAtMillis = seen.millis();
+        case Response.Refused refused when refused.isModify() -> attempt.group.onModifyRefused();
+        case Response.Refused _, Response.Unsubscribed _ -> {
+          attempt.excusedAtMillis = NEVER;
+          client.endedIds.add(response.id());
+        }
+        case Response.Push push -> {
+          attempt.group.onPush(push, seen);
+          newestRevision = Math.max(newestRevision, push.revision());
+          if (!client.stalls && push.first() > 0) {
+            ages.add(seen.millis() - staleness.acknowledgedAtMillis(push.first()));
+          }
+        }
+        default -> {}
+      }
+    }
+    for (Attempt each : client.attempts.values()) {
+      GroupChecker.State held = each.group.state();
+      if (held != null && !client.stalls) {
+        staleness.check(held, each.excusedAtMillis, seen.millis() - client.backlogMillis, seen);
+      }
+    }
+  }
+
+  private void onSettled(Seen seen) {
+    settled = true;
+    commits.onSettled();
+    clients.forEach((number, client) -> {
+      for (Attempt attempt : client.attempts.values()) {
+        GroupChecker.State held = attempt.group.state();
+        verdict.check(
+            Promise.EVERYTHING_SETTLES,
+            held != null && held.revision() >= acknowledgedRevision,
+            seen,
+            () -> "client %d ended with %s, short of %d".formatted(number, held, acknowledgedRevision));
+      }
+    });
+  }
+}

@@ -1,0 +1,64 @@
+package dev.abreast.server.port;
+
+import java.util.concurrent.Executor;
+import dev.abreast.live.Lane;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import dev.abreast.replication.feed.SimNetwork;
+/** A socket thread with the simulation's clocks. It is in this package to reach the real session. */
+public final class SimulatedSocketThread implements SessionThread {
+  final Backend backend;
+  final Silences silences;
+
+  private final SimNetwork.Program process;
+  private final Executor thread;
+  private final LongSupplier unixMillis;
+  private final Lane lane;
+  private final LagNews lagNews;
+
+  public SimulatedSocketThread(
+      Backend backend, SimNetwork.Program process, Executor thread, LongSupplier unixMillis) {
+    this.backend = backend;
+    this.process = process;
+    this.thread = thread;
+    this.unixMillis = unixMillis;
+    lane = backend.engine().lane(thread);
+    lagNews = new LagNews(backend.engine()::lagMillis);
+    silences = new Silences(this, backend.replication()::epoch);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    process.schedule(delayNanos, () -> execute(task));
+  }
+
+  @Override
+  public Lane lane() {
+    return lane;
+  }
+
+  @Override
+  public LagNews lagNews() {
+    return lagNews;
+  }
+
+  @Override
+  public long nanoTime() {
+    return process.nanoTime();
+  }
+
+  @Override
+  public long unixMillis() {
+    return unixMillis.getAsLong();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return process.random();
+  }
+}

@@ -1,0 +1,209 @@
+package dev.abreast.simulation;
+
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.Background;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.server.Coupling;
+import dev.abreast.transaction.Program;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.ResponseJson;
+import java.util.Set;
+import dev.abreast.server.port.SimulatedSocket;
+import dev.abreast.server.port.SimulatedSocketThread;
+import dev.abreast.server.port.Traffic;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.abreast.live.ClusterLink;
+import dev.abreast.live.Lane;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.feed.FeedOptions;
+import dev.abreast.live.Host;
+import dev.abreast.server.access.Gate;
+import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.feed.ReplicaFeed;
+import dev.abreast.replication.feed.SimNetwork;
+import dev.abreast.replication.feed.VoterFeed;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** One run of a node: the real feed, live engine and sessions, joined by the server's own code. */
+final class SimulatedNode implements SimulatedSocket.Hooks {
+  private static final int SOCKET_THREADS = 2;
+  private static final int SLOW_LANE_THREADS = 2;
+  private static final int MOST_SKEW_MILLIS = 200;
+
+  final Address address;
+  final SimNetwork.Program process;
+
+  /** The client port has an address of its own, so that a partition may spare it. */
+  final SimNetwork.Program port;
+
+  final Pool feedThread;
+  final Pool coordinator;
+  final Pool workers;
+  final Pool slowLane;
+  final List<Pool> socketThreads = new ArrayList<>();
+  final List<SimulatedSocket> sockets = new ArrayList<>();
+  final Applier applier;
+  final Feed feed;
+  final LiveEngine engine;
+  final Coupling coupling;
+  private final Cluster cluster;
+  private final SimulatedReplication replication;
+  private final List<SimulatedSocketThread> sessionThreads = new ArrayList<>();
+
+  /** What it leaves behind when it is killed. */
+  private Disk lastDisk;
+
+
+  SimulatedNode(Cluster cluster, Address address, Disk disk) {
+    this.cluster = cluster;
+    this.address = address;
+    process = cluster.network.new Program(address);
+    port = cluster.network.new Program(clientPort(address.host()));
+    feedThread = new Pool(process, 1);
+    coordinator = new Pool(process, 1);
+    workers = new Pool(process, 3);
+    slowLane = new Pool(process, SLOW_LANE_THREADS);
+    applier = new Applier(cluster, this, disk);
+    replication = new SimulatedReplication(cluster, this);
+    feed = newFeed(disk);
+    var traffic = new Traffic(Integer.MAX_VALUE, 1, new PrometheusRegistry());
+    coupling = new Coupling(cluster.settings.live(), traffic);
+    coupling.onGraph(applier.graph());
+    engine = coupling.startEngine(replication, threadsAndClocks(), new Pool(process, 1));
+    var background = new Background(workers, workers, workers, engine.context.work);
+    var backend = new Backend(address.host(), replication, engine, new Gate(null, Set.of()), traffic, background);
+    while (socketThreads.size() < SOCKET_THREADS) {
+      socketThreads.add(new Pool(process, 1));
+      sessionThreads.add(new SimulatedSocketThread(backend, process, socketThreads.getLast(), cluster::nowMillis));
+    }
+    process.acceptor = feed::accept;
+    port.acceptor = this::accept;
+    feedThread.execute(feed::start);
+    tick();
+  }
+
+  static Address clientPort(String host) {
+    return new Address(host, 80);
+  }
+
+  String url() {
+    return "http://" + address;
+  }
+
+  List<Pool> pools() {
+    var pools = new ArrayList<>(List.of(applier.thread, coordinator, workers, slowLane));
+    pools.addAll(socketThreads);
+    return pools;
+  }
+
+  boolean isReady() {
+    return replication.ready();
+  }
+
+  void pause() {
+    process.pause();
+    port.pause();
+  }
+
+  void resume() {
+    process.resume();
+    port.resume();
+  }
+
+  /** Stops it at once, and returns a disk with all that it had applied. */
+  Disk kill() {
+    if (!process.isDead()) {
+      lastDisk = applier.save();
+      process.kill();
+      port.kill();
+      sockets.clear();
+      applier.graph().close();
+    }
+    return lastDisk;
+  }
+
+  private Feed newFeed(Disk disk) {
+    long batchGapNanos = MILLISECONDS.toNanos(4L * process.random().nextInt(2));
+    var options =
+        new FeedOptions(
+            address.host(),
+            url(),
+            address,
+            cluster.voters,
+            1,
+            2,
+            cluster.settings.ringBytes(),
+            1,
+            batchGapNanos);
+    return cluster.voters.contains(address)
+        ? new VoterFeed(
+            process, replication, options, cluster.raft.new Member(process, applier, disk.entries()))
+        : new ReplicaFeed(process, replication, options, applier);
+  }
+
+  private Host threadsAndClocks() {
+    long skewMillis = process.random().nextInt(-MOST_SKEW_MILLIS, MOST_SKEW_MILLIS);
+    return new Host(
+            coordinator,
+            workers,
+            3,
+            slowLane,
+            SLOW_LANE_THREADS,
+            () -> NANOSECONDS.toMillis(process.nanoTime()),
+            () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis);
+  }
+
+  private void tick() {
+    process.schedule(MILLISECONDS.toNanos(LiveEngine.TIMER_MILLIS), this::tick);
+    engine.onTimer();
+  }
+
+  private Link.Listener accept(Link link) {
+    SimulatedSocketThread thread = sessionThreads.get(process.random().nextInt(SOCKET_THREADS));
+    sockets.add(new SimulatedSocket(thread, link, this));
+    return sockets.getLast();
+  }
+
+  @Override
+  public byte[] onRequest(byte[] json) {
+    Request sent = RequestJson.decode(json, 0, json.length, Cluster.ID);
+    Bug bug = cluster.settings.bug();
+    Request taken = bug == null ? sent : bug.distort(sent, toString());
+    if (taken instanceof Request.Commit it) {
+      cluster.onProposed(CommitCodec.encode(it.commit()), ((Request.Commit) sent).commit());
+    }
+    return bug == null ? json : RequestJson.encode(taken);
+  }
+
+  @Override
+  public byte[] onResponse(byte[] json) {
+    Bug bug = cluster.settings.bug();
+    return bug == null ? json : ResponseJson.encode(bug.distort(ResponseJson.decode(json, 0, json.length)));
+  }
+
+  @Override
+  public boolean onClose(SimulatedSocket socket) {
+    sockets.remove(socket);
+    return !cluster.has(Bug.KEEPS_CLOSED_CONSOLES);
+  }
+
+  @Override
+  public String toString() {
+    return address.host();
+  }
+}
