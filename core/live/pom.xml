@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.abreast</groupId>
-      <artifactId>abreast-oracle</artifactId>
+      <artifactId>abreast-kit</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -2,61 +2,34 @@ package dev.abreast.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.kit.check.GroupChecker.State;
+import dev.abreast.kit.check.NaiveModel;
+import dev.abreast.kit.check.Promise;
+import dev.abreast.kit.check.Replay;
+import dev.abreast.kit.check.Verdict;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
-import dev.abreast.model.Failure;
-import dev.abreast.model.Member;
-import dev.abreast.model.MemberResult;
-import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveGraph;
-import dev.abreast.oracle.NaiveStore;
-import dev.abreast.oracle.RandomQueries;
-import java.util.HashMap;
-import java.util.Map;
+import org.assertj.core.api.Assertions;
 
-/** The oracle's copy of every revision, and the checks that rest on it. */
+/** The oracle's copy of every revision. */
 final class History {
-  private record Question(Member member, long revision) {}
-
-  private final NaiveStore store = new NaiveStore();
-  private final Map<Question, MemberResult> answers = new HashMap<>();
+  final NaiveModel model = new NaiveModel();
 
   void add(Commit commit, Committed committed) {
-    assertThat(store.apply(committed.timeMillis(), commit)).isEqualTo(committed);
+    assertThat(model.apply(commit, committed.revision(), committed.timeMillis()))
+        .as("%s is %s", commit, committed)
+        .isTrue();
   }
 
   NaiveGraph newest() {
-    return store.newest();
-  }
-
-  void check(Screen.State state) {
-    assertThat(state.timeMillis()).isEqualTo(store.at(state.revision()).timeMillis());
-    assertThat(state.results().keySet()).isEqualTo(state.members().keySet());
-    state.members().forEach((name, member) -> check(member, state.revision(), state, name));
+    return model.newest();
   }
 
   /** Checks that the members which do not use the clock are still the same at a later revision. */
-  void checkUnchangedAt(long revision, Screen.State state) {
-    state
-        .members()
-        .forEach((name, member) -> {
-          if (!RandomQueries.readsClock(member)) {
-            check(member, revision, state, name);
-          }
-        });
-  }
-
-  private void check(Member member, long revision, Screen.State state, String name) {
-    MemberResult expected =
-        answers.computeIfAbsent(
-            new Question(member, revision),
-            _ -> NaiveEvaluator.evaluate(member, store.at(revision)));
-    assertThat(comparable(state.results().get(name)))
-        .as("%s, pushed at %d and checked at %d", member, state.revision(), revision)
-        .isEqualTo(comparable(expected));
-  }
-
-  private static Object comparable(MemberResult result) {
-    return result instanceof Failure failure ? failure.code() : result;
+  void checkUnchangedAt(long revision, State state) {
+    Replay replay = Replay.deferred(new Verdict(Assertions::fail), model);
+    replay.checkUnchanged(Promise.EVERYTHING_SETTLES, state, revision);
+    replay.finish();
   }
 }

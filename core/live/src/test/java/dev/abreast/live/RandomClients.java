@@ -2,6 +2,7 @@ package dev.abreast.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.kit.check.GroupChecker;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.oracle.RandomQueries;
@@ -86,7 +87,7 @@ final class RandomClients {
   }
 
   private void replaceAMember(Client client) {
-    Screen.State state = client.screen.state(client.id);
+    GroupChecker.State state = client.screen.state(client.id);
     if (state != null && !client.screen.hasModifyPending(client.id)) {
       String old = state.members().keySet().iterator().next();
       client.screen.send(new Request.Modify(client.id, Map.of("m" + ++ids, query()), List.of(old)));
@@ -94,7 +95,7 @@ final class RandomClients {
   }
 
   private void reconnect(Client client) {
-    Screen.State state = client.screen.state(client.id);
+    GroupChecker.State state = client.screen.state(client.id);
     checkRefusals(client);
     client.screen.close();
     client.screen = connect.get();
@@ -128,7 +129,7 @@ final class RandomClients {
     for (Client client : clients) {
       checkRefusals(client);
       if (client.screen.isWatching(client.id)) {
-        Screen.State state = client.screen.state(client.id);
+        GroupChecker.State state = client.screen.state(client.id);
         assertThat(state.revision()).isGreaterThanOrEqualTo(client.synced);
         assertThat(client.screen.hasModifyPending(client.id)).isFalse();
         history.checkUnchangedAt(history.newest().revision(), state);

@@ -59,7 +59,7 @@ final class RealThreadsTest {
             seed,
             () -> {
               int lane = screens.size() % lanes.size();
-              screens.add(new Screen(lanes.get(lane), laneThreads.get(lane)));
+              screens.add(new Screen(lanes.get(lane), laneThreads.get(lane), history));
               return screens.getLast();
             });
     var commits = new RandomCommits(seed);
@@ -87,7 +87,7 @@ final class RealThreadsTest {
 
     assertThat(thrown).isEmpty();
     clients.checkUpToDate(history);
-    screens.forEach(screen -> screen.verify(history));
+    screens.forEach(Screen::verify);
   }
 
   private void apply(LiveEngine engine, Commit commit) {

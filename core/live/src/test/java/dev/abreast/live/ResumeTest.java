@@ -7,7 +7,7 @@ import static dev.abreast.protocol.Protocol.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Definitions;
-import dev.abreast.live.Screen.State;
+import dev.abreast.kit.check.GroupChecker.State;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;

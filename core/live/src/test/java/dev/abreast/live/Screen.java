@@ -2,68 +2,54 @@ package dev.abreast.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.kit.check.GroupChecker;
+import dev.abreast.kit.check.GroupChecker.State;
+import dev.abreast.kit.check.Replay;
+import dev.abreast.kit.check.Verdict;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
-import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 
-/** A client of one console, which applies its pushes and keeps them for checking. */
+/** A client of one console, whose pushes and results go to the kit's checks. */
 final class Screen implements Outlet {
-  /** A whole group as a client holds it. */
-  record State(
-      long revision,
-      long timeMillis,
-      String fingerprint,
-      Map<String, Member> members,
-      Map<String, MemberResult> results) {}
-
-  private record Step(State before, long first, State after) {}
-
-  private static final class Watched {
-    /** The members after each count of modifies, as far as none was refused. */
-    final List<Map<String, Member>> versions = new ArrayList<>();
-
-    final ArrayDeque<Request.Modify> unanswered = new ArrayDeque<>();
-    long min;
-    State state;
-  }
-
   private final Console console;
   private final Executor laneThread;
-  private final Map<Long, Watched> groups = new HashMap<>();
+  private final Map<Long, GroupChecker> groups = new HashMap<>();
   private final Map<Long, Request.Query> queries = new HashMap<>();
   private final List<Response> unflushed = new ArrayList<>();
   private final List<Response> unread = new ArrayList<>();
-  private final List<Step> steps = new ArrayList<>();
+  private final Verdict verdict = new Verdict(_ -> {});
+  private final Replay replay;
   private volatile boolean writable = true;
   volatile long delayMillis;
 
-  Screen(Lane lane, Executor laneThread) {
+  Screen(Lane lane, Executor laneThread, History history) {
+    replay = Replay.deferred(verdict, history.model);
     console = lane.open(this);
     this.laneThread = laneThread;
   }
 
-  synchronized void send(Request request) {
+  void send(Request request) {
+    send(request, null);
+  }
+
+  private synchronized void send(Request request, State held) {
     switch (request) {
-      case Request.Subscribe subscribe -> {
-        var group = new Watched();
-        group.versions.add(subscribe.members());
-        group.min = subscribe.min();
-        groups.putIfAbsent(subscribe.id(), group);
+      case Request.Subscribe subscribe when !groups.containsKey(subscribe.id()) -> {
+        groups.put(subscribe.id(), new GroupChecker(replay, held));
+        groups.get(subscribe.id()).onSubscribe(subscribe, 0);
       }
       case Request.Modify modify when groups.containsKey(modify.id()) ->
-          groups.get(modify.id()).unanswered.add(modify);
+          groups.get(modify.id()).onModify(modify);
       case Request.Query query -> queries.put(query.id(), query);
       default -> {}
     }
@@ -74,13 +60,11 @@ final class Screen implements Outlet {
     send(new Request.Subscribe(id, members));
   }
 
-  synchronized void resume(long id, State held) {
+  void resume(long id, State held) {
     send(
         new Request.Subscribe(
-            id, held.members(), Protocol.NONE, held.revision(), held.fingerprint(), 2000));
-    if (isWatching(id)) {
-      groups.get(id).state = held;
-    }
+            id, held.members(), Protocol.NONE, held.revision(), held.fingerprint(), 2000),
+        held);
   }
 
   void setWritable(boolean now) {
@@ -120,12 +104,12 @@ final class Screen implements Outlet {
   }
 
   synchronized boolean hasModifyPending(long id) {
-    return !groups.get(id).unanswered.isEmpty();
+    return groups.get(id).openModify() != null;
   }
 
   /** What the group shows, or null before its first push. */
   synchronized State state(long id) {
-    return groups.containsKey(id) ? groups.get(id).state : null;
+    return groups.containsKey(id) ? groups.get(id).state() : null;
   }
 
   List<List<Object>> rows(long id, String member) {
@@ -155,18 +139,20 @@ final class Screen implements Outlet {
   }
 
   private void receive(Response response) {
-    Watched group = groups.get(response.id());
+    GroupChecker group = groups.get(response.id());
     switch (response) {
-      case Response.Push push -> apply(group, push);
+      case Response.Push push -> group.onPush(push);
       case Response.Result result -> {
-        var members = queries.remove(result.id()).members();
+        Request.Query query = queries.remove(result.id());
         var state =
-            new State(result.revision(), result.timeMillis(), "", members, result.members());
-        steps.add(new Step(null, Protocol.NONE, state));
+            new State(
+                result.revision(), result.timeMillis(), "", query.members(), result.members());
+        replay.checkRead(query.freshness(), 0, state);
       }
       case Response.Refused refused when refused.isModify() -> {
         if (group != null) {
-          boolean isFaulty = isFaulty(group.unanswered.remove());
+          boolean isFaulty = isFaulty(group.openModify());
+          group.onModifyRefused();
           assertThat(isFaulty || refused.failure().code() == ErrorCode.OVERLOADED)
               .as("%s refuses a sound modify", refused)
               .isTrue();
@@ -182,63 +168,10 @@ final class Screen implements Outlet {
     return modify.set().containsKey("faulty") || modify.drop().contains("faulty");
   }
 
-  private void apply(Watched group, Response.Push push) {
-    State before = group.state;
-    var results = new HashMap<String, MemberResult>();
-    boolean modified = push.version() != Protocol.NONE;
-    assertThat(modified && push.version() < group.versions.size()).as("version repeats").isFalse();
-    List<String> mustBeWhole = takeModifies(group, push.version());
-    Map<String, Member> members = group.versions.getLast();
-    String fingerprint;
-    boolean hasFirst = before != null;
-    switch (push) {
-      case Response.Snapshot snapshot -> {
-        results.putAll(snapshot.members());
-        fingerprint = snapshot.fingerprint();
-      }
-      case Response.Delta delta -> {
-        assertThat(delta.base()).isEqualTo(before.revision());
-        assertThat(delta.fingerprint() != null).isEqualTo(modified);
-        results.putAll(before.results());
-        results.keySet().retainAll(members.keySet());
-        mustBeWhole.forEach(results::remove);
-        delta.members().forEach((name, to) -> results.put(name, to.applyTo(results.get(name))));
-        fingerprint = modified ? delta.fingerprint() : before.fingerprint();
-        hasFirst = modified || !delta.members().isEmpty();
-      }
-    }
-    assertThat(push.revision()).isGreaterThanOrEqualTo(group.min);
-    if (hasFirst) {
-      assertThat(push.first()).isBetween(before.revision() + 1, push.revision());
-    }
-    if (before != null) {
-      assertThat(push.revision()).isGreaterThan(before.revision());
-    }
-    group.state = new State(push.revision(), push.timeMillis(), fingerprint, members, results);
-    steps.add(new Step(before, push.first(), group.state));
-  }
-
-  private static List<String> takeModifies(Watched group, long version) {
-    var set = new ArrayList<String>();
-    while (group.versions.size() <= version) {
-      Request.Modify modify = group.unanswered.remove();
-      var members = new LinkedHashMap<>(group.versions.getLast());
-      modify.drop().forEach(members::remove);
-      members.putAll(modify.set());
-      set.addAll(modify.set().keySet());
-      group.versions.add(members);
-    }
-    return set;
-  }
-
   /** Checks each push and result against a fresh evaluation, and each {@code first} too. */
-  synchronized void verify(History history) {
+  synchronized void verify() {
     assertThat(unflushed).isEmpty();
-    for (Step step : steps) {
-      history.check(step.after);
-      if (step.before != null && step.first > step.before.revision() + 1) {
-        history.checkUnchangedAt(step.first - 1, step.before);
-      }
-    }
+    replay.finish();
+    assertThat(verdict.breaches().values()).isEmpty();
   }
 }

@@ -72,7 +72,7 @@ final class TestNode implements AutoCloseable {
   }
 
   Screen connect() {
-    screens.add(new Screen(lanes.get(screens.size() % lanes.size()), Runnable::run));
+    screens.add(new Screen(lanes.get(screens.size() % lanes.size()), Runnable::run, history));
     return screens.getLast();
   }
 
@@ -147,6 +147,6 @@ final class TestNode implements AutoCloseable {
   @Override
   public void close() {
     graph.close();
-    screens.forEach(screen -> screen.verify(history));
+    screens.forEach(Screen::verify);
   }
 }

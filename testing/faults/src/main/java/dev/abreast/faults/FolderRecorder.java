@@ -2,8 +2,6 @@ package dev.abreast.faults;
 
 import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.Recorder;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

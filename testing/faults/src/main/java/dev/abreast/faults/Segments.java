@@ -1,8 +1,8 @@
 package dev.abreast.faults;
 
-import dev.abreast.kit.history.Event;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.abreast.kit.history.Event;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

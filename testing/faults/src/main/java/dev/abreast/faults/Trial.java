@@ -1,15 +1,14 @@
 package dev.abreast.faults;
 
-import dev.abreast.model.ErrorCode;
+import dev.abreast.faults.load.Load;
+import dev.abreast.faults.load.LoadOptions;
 import dev.abreast.kit.bank.Ledger;
-import dev.abreast.kit.check.Replay;
 import dev.abreast.kit.check.Checker;
+import dev.abreast.kit.check.Replay;
 import dev.abreast.kit.check.Verdict;
 import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.MemorySample;
-import dev.abreast.kit.history.Recorder;
-import dev.abreast.faults.load.Load;
-import dev.abreast.faults.load.LoadOptions;
+import dev.abreast.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalTime;

@@ -1,10 +1,10 @@
 package dev.abreast.simulation;
 
-import dev.abreast.kit.check.Promise;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
+import dev.abreast.kit.check.Promise;
 import dev.abreast.replication.feed.ReplicaStore;
 import dev.abreast.replication.feed.SimRaft;
 import dev.abreast.replication.feed.VoterFeed;

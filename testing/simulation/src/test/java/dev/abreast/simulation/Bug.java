@@ -1,6 +1,5 @@
 package dev.abreast.simulation;
 
-import java.util.List;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
@@ -11,6 +10,7 @@ import dev.abreast.protocol.MemberUpdate;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import java.util.List;
 import java.util.Map;
 
 /** A fault that can be planted in every node, and the promise whose check must catch it. */
@@ -68,7 +68,11 @@ enum Bug {
       case Response.Result it when this == READS_OLD_DATA_UNDER_A_NEW_REVISION ->
           new Response.Result(it.id(), it.revision() + 1, it.timeMillis(), it.members());
       case Response.Changed it when this == FEEDS_NO_CHANGES ->
-          new Response.Changed(it.id(), it.revisions().stream().map(old -> new Response.Revision(old.revision(), old.timeMillis(), List.of())).toList());
+          new Response.Changed(
+              it.id(),
+              it.revisions().stream()
+                  .map(old -> new Response.Revision(old.revision(), old.timeMillis(), List.of()))
+                  .toList());
       case Response.Refused it
           when this == BLAMES_THE_CLIENT_FOR_ITS_LAG && it.failure().code() == ErrorCode.BEHIND ->
           new Response.Refused(it.id(), new Failure(ErrorCode.BAD_REQUEST, "no such revision"));

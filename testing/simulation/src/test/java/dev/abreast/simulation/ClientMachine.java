@@ -1,19 +1,15 @@
 package dev.abreast.simulation;
 
-import dev.abreast.kit.history.Event;
-import dev.abreast.transaction.Program;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.client.Environment;
-import dev.abreast.protocol.Request;
-import dev.abreast.protocol.RequestJson;
-import dev.abreast.protocol.Response;
+import dev.abreast.kit.history.Event;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
+import dev.abreast.transaction.Program;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -99,7 +95,8 @@ final class ClientMachine implements Environment {
       }
       byte[] json = Arrays.copyOfRange(frame, Long.BYTES, frame.length);
       long writtenMillis = ByteBuffer.wrap(frame).getLong();
-      cluster.note(Event.Kind.BACKLOG, user.number, Long.toString(cluster.nowMillis() - writtenMillis));
+      cluster.note(
+          Event.Kind.BACKLOG, user.number, Long.toString(cluster.nowMillis() - writtenMillis));
       listener.onMessage(json);
       user.afterMessage(ResponseJson.decode(json, 0, json.length), writtenMillis);
     }

@@ -1,31 +1,30 @@
 package dev.abreast.simulation;
 
-import java.util.zip.CRC32;
-import java.nio.ByteBuffer;
-import dev.abreast.kit.check.Checker;
-import dev.abreast.model.Commit;
-import dev.abreast.graph.CommitCodec;
-import dev.abreast.kit.history.Event;
-import java.util.HashMap;
-import java.util.Map;
-import dev.abreast.kit.check.NaiveModel;
-import dev.abreast.kit.history.Recorder;
-import dev.abreast.kit.check.Replay;
-import java.util.TreeMap;
-import dev.abreast.kit.check.Verdict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.kit.check.Checker;
+import dev.abreast.kit.check.NaiveModel;
+import dev.abreast.kit.check.Replay;
+import dev.abreast.kit.check.Verdict;
+import dev.abreast.kit.history.Event;
+import dev.abreast.kit.history.Recorder;
+import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.feed.SimRaft;
 import dev.abreast.replication.peer.Address;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /** The nodes, their users, and the checks on them. Nothing moves unless {@link #run} is called. */
 final class Cluster implements Recorder, AutoCloseable {

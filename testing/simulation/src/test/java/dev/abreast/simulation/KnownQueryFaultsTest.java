@@ -1,6 +1,5 @@
 package dev.abreast.simulation;
 
-import dev.abreast.view.watch.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.AfterEach;

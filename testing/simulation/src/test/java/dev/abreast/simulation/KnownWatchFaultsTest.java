@@ -1,6 +1,5 @@
 package dev.abreast.simulation;
 
-import dev.abreast.server.port.SimulatedSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -9,6 +8,7 @@ import dev.abreast.graph.GraphStats;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Member;
+import dev.abreast.server.port.SimulatedSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package dev.abreast.simulation;
 
-import dev.abreast.server.port.SimulatedSocket;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.server.port.SimulatedSocket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,8 @@ final class Saboteur {
 
   /** Half of the time, a node that has clients. */
   private SimulatedNode victim() {
-    List<SimulatedNode> busy = cluster.nodes.stream().filter(node -> !node.sockets.isEmpty()).toList();
+    List<SimulatedNode> busy =
+        cluster.nodes.stream().filter(node -> !node.sockets.isEmpty()).toList();
     return any(busy.isEmpty() || random.nextBoolean() ? cluster.nodes : busy);
   }
 

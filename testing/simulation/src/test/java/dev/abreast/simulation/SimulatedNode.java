@@ -1,43 +1,34 @@
 package dev.abreast.simulation;
 
-import dev.abreast.server.port.Backend;
-import dev.abreast.server.port.Background;
-import dev.abreast.graph.CommitCodec;
-import dev.abreast.server.Coupling;
-import dev.abreast.transaction.Program;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import dev.abreast.protocol.Request;
-import dev.abreast.protocol.RequestJson;
-import dev.abreast.protocol.ResponseJson;
-import java.util.Set;
-import dev.abreast.server.port.SimulatedSocket;
-import dev.abreast.server.port.SimulatedSocketThread;
-import dev.abreast.server.port.Traffic;
-import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.abreast.live.ClusterLink;
-import dev.abreast.live.Lane;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Host;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.model.BrokenInvariant;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.feed.FeedOptions;
-import dev.abreast.live.Host;
-import dev.abreast.server.access.Gate;
-import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.ReplicaFeed;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.feed.VoterFeed;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
+import dev.abreast.server.Coupling;
+import dev.abreast.server.access.Gate;
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.Background;
+import dev.abreast.server.port.SimulatedSocket;
+import dev.abreast.server.port.SimulatedSocketThread;
+import dev.abreast.server.port.Traffic;
+import dev.abreast.transaction.Program;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.Set;
 
 /** One run of a node: the real feed, live engine and sessions, joined by the server's own code. */
 final class SimulatedNode implements SimulatedSocket.Hooks {
@@ -68,7 +59,6 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   /** What it leaves behind when it is killed. */
   private Disk lastDisk;
 
-
   SimulatedNode(Cluster cluster, Address address, Disk disk) {
     this.cluster = cluster;
     this.address = address;
@@ -86,10 +76,13 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     coupling.onGraph(applier.graph());
     engine = coupling.startEngine(replication, threadsAndClocks(), new Pool(process, 1));
     var background = new Background(workers, workers, workers, engine.context.work);
-    var backend = new Backend(address.host(), replication, engine, new Gate(null, Set.of()), traffic, background);
+    var backend =
+        new Backend(
+            address.host(), replication, engine, new Gate(null, Set.of()), traffic, background);
     while (socketThreads.size() < SOCKET_THREADS) {
       socketThreads.add(new Pool(process, 1));
-      sessionThreads.add(new SimulatedSocketThread(backend, process, socketThreads.getLast(), cluster::nowMillis));
+      sessionThreads.add(
+          new SimulatedSocketThread(backend, process, socketThreads.getLast(), cluster::nowMillis));
     }
     process.acceptor = feed::accept;
     port.acceptor = this::accept;
@@ -152,20 +145,23 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
             batchGapNanos);
     return cluster.voters.contains(address)
         ? new VoterFeed(
-            process, replication, options, cluster.raft.new Member(process, applier, disk.entries()))
+            process,
+            replication,
+            options,
+            cluster.raft.new Member(process, applier, disk.entries()))
         : new ReplicaFeed(process, replication, options, applier);
   }
 
   private Host threadsAndClocks() {
     long skewMillis = process.random().nextInt(-MOST_SKEW_MILLIS, MOST_SKEW_MILLIS);
     return new Host(
-            coordinator,
-            workers,
-            3,
-            slowLane,
-            SLOW_LANE_THREADS,
-            () -> NANOSECONDS.toMillis(process.nanoTime()),
-            () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis);
+        coordinator,
+        workers,
+        3,
+        slowLane,
+        SLOW_LANE_THREADS,
+        () -> NANOSECONDS.toMillis(process.nanoTime()),
+        () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis);
   }
 
   private void tick() {
@@ -193,7 +189,9 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   @Override
   public byte[] onResponse(byte[] json) {
     Bug bug = cluster.settings.bug();
-    return bug == null ? json : ResponseJson.encode(bug.distort(ResponseJson.decode(json, 0, json.length)));
+    return bug == null
+        ? json
+        : ResponseJson.encode(bug.distort(ResponseJson.decode(json, 0, json.length)));
   }
 
   @Override

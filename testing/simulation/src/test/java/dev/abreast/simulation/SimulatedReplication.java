@@ -1,26 +1,28 @@
 package dev.abreast.simulation;
 
-import dev.abreast.model.AbreastException;
-import dev.abreast.replication.peer.Address;
-import dev.abreast.model.BrokenInvariant;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.graph.Graph;
-import java.util.List;
-import java.util.function.LongConsumer;
-import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.BrokenInvariant;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
-import dev.abreast.replication.feed.Summary;
-import java.util.concurrent.TimeUnit;
-import dev.abreast.replication.voter.Voter;
 import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.replication.feed.Host;
 import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Summary;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.voter.Voter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** The real feed and graph of one node, as the server sees them. An operator's calls are left out. */
+/**
+ * The real feed and graph of one node, as the server sees them. An operator's calls are left out.
+ */
 final class SimulatedReplication implements Replication, Host {
   private final Cluster cluster;
   private final SimulatedNode node;

@@ -1,8 +1,8 @@
 package dev.abreast.simulation;
 
+import dev.abreast.graph.Head;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.kit.check.Verdict;
-import dev.abreast.graph.Head;
 import dev.abreast.live.LiveStats;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.replication.feed.SimNetwork;
@@ -96,7 +96,8 @@ final class Simulation {
   }
 
   private void awaitNodes() {
-    cluster.runUntil(() -> cluster.nodes.stream().allMatch(SimulatedNode::isReady), RECOVERY_MILLIS);
+    cluster.runUntil(
+        () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady), RECOVERY_MILLIS);
     for (SimulatedNode node : cluster.nodes) {
       verdict.check(
           Promise.NODES_RECOVER, node.isReady(), () -> node + ": " + node.feed.waitingFor());

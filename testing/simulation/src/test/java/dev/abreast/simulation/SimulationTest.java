@@ -1,9 +1,9 @@
 package dev.abreast.simulation;
 
-import dev.abreast.kit.check.Promise;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.kit.check.Promise;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +32,8 @@ final class SimulationTest {
   void aPlantedBugBreaksItsPromise(Bug bug) {
     assertThat(
             LongStream.range(0, 20)
-                .anyMatch(seed -> Simulation.run(seed, bug).verdict.breaches().containsKey(bug.breaks)))
+                .anyMatch(
+                    seed -> Simulation.run(seed, bug).verdict.breaches().containsKey(bug.breaks)))
         .as("one of twenty seeds breaks %s", bug.breaks)
         .isTrue();
   }

@@ -1,11 +1,11 @@
 package dev.abreast.simulation;
 
+import dev.abreast.client.Client;
+import dev.abreast.client.GroupState;
 import dev.abreast.kit.check.CommitChecker;
 import dev.abreast.kit.check.GroupChecker;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.kit.history.Tap;
-import dev.abreast.client.Client;
-import dev.abreast.client.GroupState;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -14,11 +14,9 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
-import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +83,11 @@ final class User {
     return expect(
         "a read",
         client.query(members, freshness),
-        it -> cluster.replay.checkRead(freshness, acknowledged, new GroupChecker.State(it.revision(), it.timeMillis(), "", members, it.members())),
+        it ->
+            cluster.replay.checkRead(
+                freshness,
+                acknowledged,
+                new GroupChecker.State(it.revision(), it.timeMillis(), "", members, it.members())),
         failure -> failure.code() == ErrorCode.COMPACTED && freshness instanceof Freshness.Exactly);
   }
 

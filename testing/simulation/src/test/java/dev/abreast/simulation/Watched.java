@@ -1,25 +1,22 @@
 package dev.abreast.simulation;
 
-import dev.abreast.kit.check.GroupChecker;
-import dev.abreast.kit.check.Promise;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
+import dev.abreast.kit.check.GroupChecker;
+import dev.abreast.kit.check.Promise;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.NaiveEvaluator;
-import dev.abreast.oracle.RandomQueries;
-import dev.abreast.protocol.Request;
-import dev.abreast.protocol.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * One group of a real client, and the checks on what its listener is shown. Its members' names start with its own.
+ * One group of a real client, and the checks on what its listener is shown. Its members' names
+ * start with its own.
  */
 final class Watched {
   /** The promise is a second. A node measures its lag four times a second. */
@@ -137,7 +134,13 @@ final class Watched {
         pushed == null
             ? shown == null
             : shown != null
-                && pushed.equals(new GroupChecker.State(shown.revision(), shown.timeMillis(), pushed.fingerprint(), members, shown.members())),
+                && pushed.equals(
+                    new GroupChecker.State(
+                        shown.revision(),
+                        shown.timeMillis(),
+                        pushed.fingerprint(),
+                        members,
+                        shown.members())),
         () -> name + " shows " + shown + " for " + members + ", but was pushed " + pushed);
     boolean afterSilence = writtenMillis - heardMillis > NOTICE_MILLIS;
     heardMillis = writtenMillis;
@@ -160,8 +163,11 @@ final class Watched {
         || members.entrySet().stream()
             .allMatch(it ->
                 LongStream.rangeClosed(from, cluster.revisionAt(toMillis))
-                    .anyMatch(
-                        at -> cluster.model.result(it.getValue(), at).equals(shown.members().get(it.getKey()))));
+                    .anyMatch(at ->
+                        cluster
+                            .model
+                            .result(it.getValue(), at)
+                            .equals(shown.members().get(it.getKey()))));
   }
 
   /** Checks, on a quiet and healthy cluster, that no threshold has passed unnoticed. */

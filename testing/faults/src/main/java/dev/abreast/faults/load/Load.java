@@ -1,6 +1,5 @@
 package dev.abreast.faults.load;
 
-import dev.abreast.kit.bank.Bank;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.client.JdkEnvironment;
+import dev.abreast.kit.bank.Bank;
 import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.Recorder;
 import dev.abreast.kit.history.Tap;

@@ -1,28 +1,29 @@
 package dev.abreast.kit.bank;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import dev.abreast.model.Committed;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
-import dev.abreast.model.MemberResult;
-import dev.abreast.kit.check.Model;
-import dev.abreast.model.Outcome;
-import dev.abreast.protocol.Response;
-import dev.abreast.model.Rows;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.kit.check.Model;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.Rows;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.Response;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Bank} at every revision, and its panels written out by hand. It knows only the commits
@@ -54,9 +55,16 @@ public final class Ledger implements Model {
   private final Map<VertexId, Item> byName = new HashMap<>();
   private final List<Item> byNumber = new ArrayList<>();
   private final List<List<Item>> rosters = new ArrayList<>();
+  private final LongArrayList times = new LongArrayList();
+  private long firstRevision;
 
   @Override
   public boolean apply(Commit commit, long revision, long timeMillis) {
+    firstRevision = times.isEmpty() ? revision : firstRevision;
+    while (firstRevision + times.size() < revision) {
+      times.add(UNKNOWN_TIME);
+    }
+    times.add(timeMillis);
     boolean isSound = outcomeAfter(revision - 1, timeMillis, commit) instanceof Committed;
     for (Change change : commit.changes()) {
       switch (change) {
@@ -92,6 +100,12 @@ public final class Ledger implements Model {
   }
 
   @Override
+  public long timeMillis(long revision) {
+    long place = revision - firstRevision;
+    return place >= 0 && place < times.size() ? times.getLong((int) place) : UNKNOWN_TIME;
+  }
+
+  @Override
   public boolean agreesWith(Response.Revision told) {
     return told.changes().stream().allMatch(it -> happenedAt(it, told.revision()));
   }
@@ -122,7 +136,11 @@ public final class Ledger implements Model {
   public MemberResult result(Member member, long revision) {
     Panel panel = Panel.of(member);
     long id = (Long) requireNonNull(member.params().get("id"));
-    return new Rows(panel.columns, rows(panel, id, revision).stream().map(Collections::<@Nullable Object>unmodifiableList).toList());
+    return new Rows(
+        panel.columns,
+        rows(panel, id, revision).stream()
+            .map(Collections::<@Nullable Object>unmodifiableList)
+            .toList());
   }
 
   private List<List<Long>> rows(Panel panel, long id, long revision) {

@@ -1,8 +1,8 @@
 package dev.abreast.kit.bank;
 
 import dev.abreast.cypher.Cypher;
-import java.util.List;
 import dev.abreast.model.Member;
+import java.util.List;
 import java.util.Map;
 
 /** The queries of the {@link Bank}. Each has one parameter, the id of the vertex it starts from. */
@@ -20,7 +20,9 @@ enum Panel {
 
   private static final Panel[] ALL = values();
 
+  @SuppressWarnings("ImmutableEnumChecker") // Nobody changes it.
   final List<String> columns;
+
   private final String query;
 
   Panel(String query) {

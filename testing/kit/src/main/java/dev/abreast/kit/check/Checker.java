@@ -1,24 +1,26 @@
 package dev.abreast.kit.check;
 
-import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.kit.history.Event;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
-import java.util.function.Consumer;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.kit.history.Event;
 import dev.abreast.model.Freshness;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.io.PrintStream;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Takes a record's events in order, pairs answers with requests, and hands them to the checks. */
 public final class Checker implements Consumer<Event> {
   private static final long NEVER = Long.MAX_VALUE;
@@ -179,7 +181,9 @@ public final class Checker implements Consumer<Event> {
     } else if (asked != null
         && request instanceof Request.Query query
         && response instanceof Response.Result result) {
-      var read = new GroupChecker.State(result.revision(), result.timeMillis(), "", query.members(), result.members());
+      var read =
+          new GroupChecker.State(
+              result.revision(), result.timeMillis(), "", query.members(), result.members());
       replay.checkRead(query.freshness(), asked.acknowledgedRevision(), read, seen);
       newestRevision = Math.max(newestRevision, result.revision());
     } else if (client.feed != null && response instanceof Response.Changed changed) {
@@ -202,9 +206,11 @@ public final class Checker implements Consumer<Event> {
           case COMPACTED ->
               request == null
                   ? attempt == null && client.feed != null
-                  : request instanceof Request.Query it && it.freshness() instanceof Freshness.Exactly;
+                  : request instanceof Request.Query it
+                      && it.freshness() instanceof Freshness.Exactly;
           case BAD_REQUEST -> client.endedIds.contains(response.id());
-          case BAD_QUERY -> refused.isModify() && attempt != null && isFaulty(attempt.group.openModify());
+          case BAD_QUERY ->
+              refused.isModify() && attempt != null && isFaulty(attempt.group.openModify());
           default ->
               excused.test(code)
                   || (request instanceof Request.Commit && CommitChecker.isOutcome(code));
@@ -270,7 +276,9 @@ public final class Checker implements Consumer<Event> {
             Promise.EVERYTHING_SETTLES,
             held != null && held.revision() >= acknowledgedRevision,
             seen,
-            () -> "client %d ended with %s, short of %d".formatted(number, held, acknowledgedRevision));
+            () ->
+                "client %d ended with %s, short of %d"
+                    .formatted(number, held, acknowledgedRevision));
       }
     });
   }

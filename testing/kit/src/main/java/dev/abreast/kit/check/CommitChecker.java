@@ -1,21 +1,23 @@
 package dev.abreast.kit.check;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.abreast.model.Outcome;
-import dev.abreast.model.RetryKey;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /** Follows each commit through its attempts to its one outcome. */
 public final class CommitChecker {
   private static final long REMEMBERED_MILLIS = 60_000;
@@ -191,7 +193,8 @@ public final class CommitChecker {
   }
 
   private List<@Nullable Decided> seqs(RetryKey key) {
-    List<@Nullable Decided> seqs = decidedBySeq.computeIfAbsent(key.writer(), _ -> new ArrayList<>());
+    List<@Nullable Decided> seqs =
+        decidedBySeq.computeIfAbsent(key.writer(), _ -> new ArrayList<>());
     while (seqs.size() <= key.seq()) {
       seqs.add(null);
     }

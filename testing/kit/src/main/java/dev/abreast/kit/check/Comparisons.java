@@ -1,11 +1,12 @@
 package dev.abreast.kit.check;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Compares members' results with the model's. That is most of the checker's work, so where it may
  * use all cores it gathers a batch, during which the model stands still.
@@ -61,6 +62,11 @@ final class Comparisons {
         it.seen(),
         () ->
             "\"%s\" at revision %d: %s%n  holds %s%n  wants %s"
-                .formatted(it.name(), it.at(), it.member(), it.result(), model.result(it.member(), it.at())));
+                .formatted(
+                    it.name(),
+                    it.at(),
+                    it.member(),
+                    it.result(),
+                    model.result(it.member(), it.at())));
   }
 }

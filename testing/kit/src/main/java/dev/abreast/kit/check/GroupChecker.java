@@ -1,20 +1,22 @@
 package dev.abreast.kit.check;
 
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /** Follows one group across its connections, as the wire shows it, and checks each push. */
 public final class GroupChecker {
   /** What a load sets in a modify that must be refused. */
@@ -112,7 +114,8 @@ public final class GroupChecker {
             && delta.version() == Protocol.NONE;
     if (held != null && !isEmpty) {
       boolean inSpan = push.first() > before && push.first() <= push.revision();
-      if (verdict.check(Promise.FIRST_IS_TRUE, inSpan, seen, follows) && push.first() - 1 > before) {
+      if (verdict.check(Promise.FIRST_IS_TRUE, inSpan, seen, follows)
+          && push.first() - 1 > before) {
         replay.checkUnchanged(Promise.FIRST_IS_TRUE, held, push.first() - 1, seen);
       }
     }
@@ -154,7 +157,8 @@ public final class GroupChecker {
           throw new ProtocolViolation("a delta has a fingerprint exactly when it has a version");
         }
         delta.members().forEach((name, it) -> results.put(name, it.applyTo(results.get(name))));
-        fingerprint = Objects.requireNonNullElse(delta.fingerprint(), requireNonNull(held).fingerprint());
+        fingerprint =
+            Objects.requireNonNullElse(delta.fingerprint(), requireNonNull(held).fingerprint());
       }
     }
     if (!results.keySet().equals(members.keySet())) {

@@ -5,8 +5,11 @@ import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Outcome;
 import dev.abreast.protocol.Response;
+
 /** What the graph must be at every revision. Only {@link #apply} changes it. */
 public interface Model {
+  long UNKNOWN_TIME = -1;
+
   /**
    * Makes a revision of a commit that the cluster accepted, and says whether it should have.
    * Revisions come in order, and any that are left out were empty.
@@ -15,6 +18,9 @@ public interface Model {
 
   /** What would become of a commit at this time, on the graph of this revision. */
   Outcome outcomeAfter(long revision, long timeMillis, Commit commit);
+
+  /** A revision's time, or {@link #UNKNOWN_TIME} if it was left out. */
+  long timeMillis(long revision);
 
   MemberResult result(Member member, long revision);
 

@@ -2,17 +2,21 @@ package dev.abreast.kit.check;
 
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.Outcome;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
-import dev.abreast.model.Outcome;
 import dev.abreast.protocol.Response;
-/** The oracle as a model. It takes any commit and query, but only on a small graph and one thread. */
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The oracle as a model. It takes any commit and query, but needs a small graph, every revision
+ * from the first, and one thread.
+ */
 public final class NaiveModel implements Model {
   private record Question(Member member, long revision) {}
 
@@ -25,16 +29,12 @@ public final class NaiveModel implements Model {
 
   @Override
   public boolean apply(Commit commit, long revision, long timeMillis) {
-    fillTo(revision - 1);
-    Outcome outcome = store.apply(timeMillis, commit);
-    fillTo(revision);
-    return outcome instanceof Committed it && it.revision() == revision;
+    return store.apply(timeMillis, commit).equals(new Committed(revision, timeMillis));
   }
 
-  private void fillTo(long revision) {
-    while (newest().revision() < revision) {
-      store.apply(0, Commit.of());
-    }
+  @Override
+  public long timeMillis(long revision) {
+    return store.at(revision).timeMillis();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.abreast.kit.check;
 
 import java.util.Set;
+
 /** What Abreast promises its clients. A test plants a bug for each, to see its check fire. */
 public enum Promise {
   /** An acknowledged commit is in every later read exactly once, and a refused one in none. */

@@ -1,27 +1,22 @@
 package dev.abreast.kit.check;
 
-import java.util.function.BiConsumer;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Freshness;
-import java.util.function.Predicate;
-import dev.abreast.oracle.RandomQueries;
-import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
-import dev.abreast.model.MemberResult;
-import dev.abreast.protocol.Response;
+import dev.abreast.oracle.RandomQueries;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Applies accepted commits to the model in order, and runs the checks that wait for them. */
 public final class Replay {
-  private static final long UNKNOWN_TIME = -1;
 
   private record Acknowledged(Commit commit, long timeMillis, Seen seen) {}
 
@@ -33,10 +28,6 @@ public final class Replay {
   private final TreeMap<Long, Acknowledged> unapplied = new TreeMap<>();
   private final Long2ObjectMap<List<Runnable>> waiting = new Long2ObjectOpenHashMap<>();
 
-  /** The time of each revision from {@link #firstRevision} to {@link #revision}. */
-  private final LongArrayList times = new LongArrayList();
-
-  private long firstRevision;
   private long revision = -1;
   private long lastTimeMillis;
   private long emptyCommitsAllowed;
@@ -49,7 +40,8 @@ public final class Replay {
   }
 
   /** Learns of commits from their writers. While a load runs, its cores must be left to it. */
-  public static Replay ofAcknowledgements(Verdict verdict, Model model, BooleanSupplier mayUseAllCores) {
+  public static Replay ofAcknowledgements(
+      Verdict verdict, Model model, BooleanSupplier mayUseAllCores) {
     return new Replay(verdict, model, false, mayUseAllCores);
   }
 
@@ -57,8 +49,12 @@ public final class Replay {
   public static Replay ofLog(Verdict verdict, Model model) {
     var replay = new Replay(verdict, model, true, () -> false);
     replay.revision = 0;
-    replay.times.add(0);
     return replay;
+  }
+
+  /** Leaves the model to its caller, and compares nothing with it until {@link #finish}. */
+  public static Replay deferred(Verdict verdict, Model model) {
+    return new Replay(verdict, model, false, () -> false);
   }
 
   boolean followsLog() {
@@ -75,7 +71,7 @@ public final class Replay {
   }
 
   /** Takes the log's next commit. */
-  public void add(Commit commit, Committed outcome) {
+  void add(Commit commit, Committed outcome) {
     add(commit, outcome, Seen.UNRECORDED);
     advance(Long.MAX_VALUE);
   }
@@ -108,14 +104,13 @@ public final class Replay {
   }
 
   /** Runs the checks that still wait: they lie before the first commit, or after the last. */
-  void finish() {
+  public void finish() {
     runChecks(waiting.keySet().toLongArray());
   }
 
   private void apply(long next, Acknowledged acknowledged) {
     Seen seen = acknowledged.seen();
-    if (times.isEmpty()) {
-      firstRevision = next;
+    if (revision < 0) {
       revision = next - 1;
     }
     long gap = next - revision - 1;
@@ -123,9 +118,6 @@ public final class Replay {
     verdict.check(
         Promise.REVISIONS_DENSE, dense, seen, () -> gap + " revisions before it are gone");
     emptyCommitsAllowed -= dense ? gap : 0;
-    while (times.size() < next - firstRevision) {
-      times.add(UNKNOWN_TIME);
-    }
     long earlierMillis = lastTimeMillis;
     verdict.check(
         Promise.TIME_NEVER_GOES_BACK,
@@ -133,7 +125,6 @@ public final class Replay {
         seen,
         () -> "an earlier revision has the time " + earlierMillis);
     lastTimeMillis = acknowledged.timeMillis();
-    times.add(lastTimeMillis);
     Commit commit = acknowledged.commit();
     boolean sound = model.apply(commit, next, lastTimeMillis);
     if (!sound || !commit.guards().isEmpty()) {
@@ -150,7 +141,10 @@ public final class Replay {
     if (wanted <= revision) {
       check.run();
     } else if (followsLog) {
-      verdict.check(Promise.REVISIONS_DENSE, false, () -> "a client is told of " + wanted + ", but the log ends at " + revision);
+      verdict.check(
+          Promise.REVISIONS_DENSE,
+          false,
+          () -> "a client is told of " + wanted + ", but the log ends at " + revision);
     } else {
       waiting.computeIfAbsent(wanted, _ -> new ArrayList<>()).add(check);
     }
@@ -170,13 +164,10 @@ public final class Replay {
     at(
         at,
         () -> {
-          long known =
-              at >= firstRevision && at <= revision
-                  ? times.getLong((int) (at - firstRevision))
-                  : UNKNOWN_TIME;
+          long known = model.timeMillis(at);
           verdict.check(
               Promise.TIME_NEVER_GOES_BACK,
-              known == UNKNOWN_TIME || known == timeMillis,
+              known == Model.UNKNOWN_TIME || known == timeMillis,
               seen,
               () -> "this revision was acknowledged with the time " + known);
         });
@@ -198,7 +189,9 @@ public final class Replay {
         Promise.READS_FRESH,
         fresh,
         seen,
-        () -> "%d answers %s, after %d was acknowledged".formatted(read.revision(), asked, acknowledged));
+        () ->
+            "%d answers %s, after %d was acknowledged"
+                .formatted(read.revision(), asked, acknowledged));
     verdict.check(
         Promise.READS_EXACT,
         read.results().keySet().equals(read.members().keySet()),
@@ -226,12 +219,17 @@ public final class Replay {
   }
 
   private void compare(
-      GroupChecker.State state, long at, Function<Member, Promise> promise, Predicate<Member> counts, Seen seen) {
+      GroupChecker.State state,
+      long at,
+      Function<Member, Promise> promise,
+      Predicate<Member> counts,
+      Seen seen) {
     BiConsumer<String, Member> claim =
         (name, member) -> {
           if (counts.test(member)) {
             comparisons.add(
-                new Comparisons.Claim(promise.apply(member), name, member, state.results().get(name), at, seen));
+                new Comparisons.Claim(
+                    promise.apply(member), name, member, state.results().get(name), at, seen));
           }
         };
     at(at, () -> state.members().forEach(claim));

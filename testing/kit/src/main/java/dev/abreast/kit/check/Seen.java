@@ -19,7 +19,9 @@ record Seen(
   /** The end of a report on a breach. */
   String describe() {
     String who = client() == Event.NOBODY ? "" : ", client " + client() + " on " + node;
-    return position < 0 ? "" : "%n  at %.3f s%s: %s".formatted(millis() / 1000.0, who, event.text());
+    return position < 0
+        ? ""
+        : "%n  at %.3f s%s: %s".formatted(millis() / 1000.0, who, event.text());
   }
 
   int client() {

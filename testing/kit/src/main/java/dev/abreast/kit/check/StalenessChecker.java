@@ -1,10 +1,12 @@
 package dev.abreast.kit.check;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.LongStream;
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.model.Member;
 import dev.abreast.oracle.RandomQueries;
-import static java.util.Objects.requireNonNull;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
+
 /** Checks that a group which is well behind is told so, or hears nothing at all. */
 final class StalenessChecker {
   /** The promise is a second. The rest allows for the way to the recorder on a busy machine. */

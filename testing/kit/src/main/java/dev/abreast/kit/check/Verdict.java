@@ -1,12 +1,13 @@
 package dev.abreast.kit.check;
 
+import java.io.PrintStream;
 import java.util.Collections;
-import java.util.function.Consumer;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.io.PrintStream;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+
 /** How often each promise was checked and broken. The first few breaches are reported at once. */
 public final class Verdict {
   private static final int SHOWN_PER_PROMISE = 5;
@@ -25,7 +26,9 @@ public final class Verdict {
     this.report = report;
   }
 
-  /** Counts one check, and returns whether it holds. It never throws, as a future would hide that. */
+  /**
+   * Counts one check, and returns whether it holds. It never throws, as a future would hide that.
+   */
   public boolean check(Promise promise, boolean holds, Supplier<String> evidence) {
     return check(promise, holds, Seen.UNRECORDED, evidence);
   }

@@ -1,14 +1,13 @@
 package dev.abreast.kit.check;
 
-import dev.abreast.model.ErrorCode;
-import dev.abreast.kit.bank.Ledger;
-import java.util.Set;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.kit.bank.Ledger;
+import dev.abreast.model.ErrorCode;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

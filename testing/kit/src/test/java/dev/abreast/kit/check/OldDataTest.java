@@ -4,8 +4,8 @@ import static dev.abreast.protocol.Protocol.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.CommitBuilder;
-import dev.abreast.kit.history.Event;
 import dev.abreast.kit.bank.Bank;
+import dev.abreast.kit.history.Event;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
@@ -17,8 +17,6 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

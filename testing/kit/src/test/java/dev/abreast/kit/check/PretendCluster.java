@@ -3,9 +3,9 @@ package dev.abreast.kit.check;
 import static dev.abreast.protocol.Protocol.NONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.kit.bank.Bank;
 import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.MemorySample;
-import dev.abreast.kit.bank.Bank;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;

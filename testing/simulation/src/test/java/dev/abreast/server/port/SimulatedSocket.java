@@ -1,16 +1,17 @@
 package dev.abreast.server.port;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Outlet;
+import dev.abreast.live.budget.Account;
+import dev.abreast.model.MemoryCharge;
+import dev.abreast.replication.peer.Link;
+import dev.abreast.server.access.Grant;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import dev.abreast.graph.CommitCodec;
-import dev.abreast.server.access.Grant;
-import dev.abreast.model.MemoryCharge;
-import dev.abreast.live.Outlet;
-import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import dev.abreast.live.budget.Account;
-import dev.abreast.replication.peer.Link;
 
 /**
  * A node's end of a client's socket, under the real {@link Session}. Its buffer holds few messages,
@@ -125,7 +126,10 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
   public void send(byte[] bytes, int offset, int length) {
     byte[] json = hooks.onResponse(Arrays.copyOfRange(bytes, offset, offset + length));
     unsent.add(
-        ByteBuffer.allocate(Long.BYTES + json.length).putLong(thread.unixMillis()).put(json).array());
+        ByteBuffer.allocate(Long.BYTES + json.length)
+            .putLong(thread.unixMillis())
+            .put(json)
+            .array());
     full |= unsent.size() >= capacity;
     if (!closed) {
       thread.silences.spoke(timerSlot);

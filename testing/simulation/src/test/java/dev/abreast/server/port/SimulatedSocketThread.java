@@ -1,11 +1,14 @@
 package dev.abreast.server.port;
 
-import java.util.concurrent.Executor;
 import dev.abreast.live.Lane;
+import dev.abreast.replication.feed.SimNetwork;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import dev.abreast.replication.feed.SimNetwork;
-/** A socket thread with the simulation's clocks. It is in this package to reach the real session. */
+
+/**
+ * A socket thread with the simulation's clocks. It is in this package to reach the real session.
+ */
 public final class SimulatedSocketThread implements SessionThread {
   final Backend backend;
   final Silences silences;
