@@ -45,7 +45,7 @@ public record Backend(
 
   /** Whether clients should be sent here. */
   public boolean isReady() {
-    return replication.ready() && !traffic.isDraining();
+    return replication.ready() && !traffic.isDraining() && !traffic.isWarmingUp();
   }
 
   /** Throws {@code unavailable} until the graph is known to be this cluster's history. */
