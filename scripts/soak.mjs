@@ -3,18 +3,16 @@
 // comes twice: ids, labels, edge types, property names, record sizes, writers, query texts and
 // connections are all ever new. It uses 12 ports from PORT, and exits with 1 if anything grows.
 //   scripts/soak.mjs [MINUTES [PORT [LAUNCHER]]]
-import { execFile, spawn } from "node:child_process";
+import { execFile } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
-import { once } from "node:events";
-import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { connect } from "../clients/js/src/node.js";
+import { OWN_LAUNCHER, startCluster } from "./local-cluster.mjs";
 
-const OWN_LAUNCHER = fileURLToPath(new URL("../abreast", import.meta.url));
 const [minutes = "30", port = "17400", launcher = OWN_LAUNCHER] = process.argv.slice(2);
 const COMMITS_A_SECOND = 1000;
 const LIVE_PARCELS = 30_000;
@@ -28,7 +26,7 @@ const WRITER_BYTES = 160;
 /** How far each figure's low point may rise from the run's middle third to its last. */
 const SLACK = { residentMiB: 48, heapMiB: 2, graphMiB: 4, diskMiB: 128, files: 20, threads: 8 };
 
-/** @typedef {{ url: string, pid: number, data: string }} Node */
+/** @typedef {import("./local-cluster.mjs").Node} Node */
 /** @typedef {Record<keyof typeof SLACK | "writers", number>} Sample */
 /** @typedef {ReturnType<typeof connect>} Client */
 
@@ -190,18 +188,8 @@ function judge(name, samples) {
 
 const folder = mkdtempSync(join(tmpdir(), "abreast-soak-"));
 console.log(`The nodes' logs and histograms are in ${folder}`);
-const cluster = spawn(launcher, ["cluster", "--dir", folder, "--replicas", "1", "--port", port], {
-  stdio: ["ignore", "ignore", "inherit"],
-  env: { ABREAST_JAVA_OPTS: "-Xmx512m", ...process.env },
-});
-process.on("exit", () => cluster.kill());
-for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(2));
-while (!existsSync(join(folder, "cluster.json"))) {
-  if (cluster.exitCode !== null) process.exit(2);
-  await sleep(100);
-}
-/** @type {(Node & { name: string })[]} */
-const nodes = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8")).nodes;
+const options = ["--replicas", "1", "--port", port];
+const { nodes, stop } = await startCluster(launcher, folder, options, { ABREAST_JAVA_OPTS: "-Xmx512m" });
 const load = new Load(nodes.map((node) => node.url));
 const samples = nodes.map(() => /** @type {Sample[]} */ ([]));
 const start = performance.now();
@@ -218,7 +206,6 @@ for (let round = 1; round <= SAMPLES; round++) {
 await load.stop();
 console.log(load.counts);
 const verdicts = nodes.map((node, i) => judge(node.name, samples[i]));
-cluster.kill();
-await once(cluster, "exit");
+await stop();
 if (verdicts.includes(false) || load.counts.failures) process.exitCode = 1;
 else rmSync(folder, { recursive: true });
