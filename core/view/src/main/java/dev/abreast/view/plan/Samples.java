@@ -86,10 +86,13 @@ public final class Samples {
     double weights = 0;
     double logs = 0;
     double degrees = 0;
+    // Commits change the counts meanwhile, and a sort needs keys that hold still.
     List<Name> labels =
         graph.labels().stream()
-            .sorted(Comparator.comparingLong(label -> -graph.estimates().vertices(label)))
+            .map(label -> Map.entry(label, graph.estimates().vertices(label)))
+            .sorted(Comparator.comparingLong(counted -> -counted.getValue()))
             .limit(LABELS_TRIED)
+            .map(Map.Entry::getKey)
             .toList();
     for (Name label : labels) {
       int[] vertices = vertices(graph, label);
