@@ -2,6 +2,7 @@ package dev.abreast.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,12 +12,17 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
 
-/** A file of UTF-8 text, which is compressed if its name ends in {@code .gz}. */
+/** A file of UTF-8 text, which is compressed if its name ends in {@code .gz} or {@code .zip}. */
 record TextFile(Path path) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
@@ -91,8 +97,36 @@ record TextFile(Path path) {
   }
 
   private InputStream open() throws IOException {
+    if (name().endsWith(".zip")) {
+      return openOnlyEntry();
+    }
     InputStream in = Files.newInputStream(path);
-    return path.toString().endsWith(".gz") ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    return name().endsWith(".gz") ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+  }
+
+  /** Passes over folders and hidden files, such as those that macOS adds. */
+  private InputStream openOnlyEntry() throws IOException {
+    List<String> names;
+    try (ZipFile archive = new ZipFile(path.toFile())) {
+      names =
+          archive.stream()
+              .map(ZipEntry::getName)
+              .filter(name -> name.matches("(.*/)?[^./][^/]*"))
+              .toList();
+    }
+    if (names.size() != 1) {
+      throw new IllegalArgumentException(
+          "%s holds %d files, not one: unpack it, and name them".formatted(path, names.size()));
+    }
+    // Unlike a ZipFile's streams, this one checks the entry's checksum.
+    var in = new ZipInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES));
+    for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
+      if (entry.getName().equals(names.getFirst())) {
+        return in;
+      }
+    }
+    in.close();
+    throw new ZipException("the archive is damaged");
   }
 
   private IOException explain(IOException problem) throws IOException {
