@@ -1,5 +1,6 @@
 # Three voters and two replicas. Untried: it has not been run on Kubernetes.
-# Make the secret first, with a certificate for the names by which clients reach the nodes:
+# Set each --client-url to the URL by which clients reach the Service, since they may not reach pods.
+# Make the secret first, with a certificate for that name:
 #   openssl rand -hex 32 > secret && kubectl create secret generic abreast --from-file=secret \
 #     --from-file=chain.pem --from-file=key.pem
 apiVersion: v1
@@ -67,6 +68,7 @@ spec:
             - --data=/data/abreast
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).nodes:7400
+            - --client-url=https://abreast:7400
             - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
             - --secret-file=/secret/secret
             - --tls-cert=/secret/chain.pem
@@ -122,6 +124,7 @@ spec:
             - --data=/data/abreast
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).nodes:7400
+            - --client-url=https://abreast:7400
             - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
             - --secret-file=/secret/secret
             - --tls-cert=/secret/chain.pem

@@ -189,7 +189,9 @@ function judge(name, samples) {
 const folder = mkdtempSync(join(tmpdir(), "abreast-soak-"));
 console.log(`The nodes' logs and histograms are in ${folder}`);
 const options = ["--replicas", "1", "--port", port];
-const { nodes, stop } = await startCluster(launcher, folder, options, { ABREAST_JAVA_OPTS: "-Xmx512m" });
+const { nodes, stop } = await startCluster(launcher, folder, options, {
+  ABREAST_JAVA_OPTS: "-Xmx512m",
+});
 const load = new Load(nodes.map((node) => node.url));
 const samples = nodes.map(() => /** @type {Sample[]} */ ([]));
 const start = performance.now();

@@ -2,7 +2,9 @@ package dev.abreast.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.protocol.HostNames;
 import dev.abreast.protocol.Protocol;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -51,9 +53,22 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
       HttpClient http, URI node, Executor clientThread, Environment.SocketListener listener) {
     var socket = new JdkSocket(clientThread, listener);
     var address = URI.create(node.toString().replaceFirst("^http", "ws") + Protocol.WEBSOCKET_PATH);
-    socket.reportFailure(
-        http.newWebSocketBuilder().connectTimeout(OPEN_TIMEOUT).buildAsync(address, socket));
+    WebSocket.Builder builder = http.newWebSocketBuilder().connectTimeout(OPEN_TIMEOUT);
+    socket.reportFailure(resolve(address).thenCompose(found -> builder.buildAsync(found, socket)));
     return socket;
+  }
+
+  private static CompletableFuture<URI> resolve(URI address) {
+    if (!HostNames.hasUnderscore(address)) {
+      return CompletableFuture.completedFuture(address);
+    }
+    return CompletableFuture.supplyAsync(() -> {
+      try {
+        return HostNames.resolved(address);
+      } catch (IOException e) {
+        throw new CompletionException(e);
+      }
+    });
   }
 
   @Override

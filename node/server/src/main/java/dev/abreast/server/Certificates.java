@@ -3,6 +3,7 @@ package dev.abreast.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.peer.TlsFiles;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -71,23 +72,15 @@ final class Certificates {
   }
 
   private static SslContext load(NodeConfig.Tls files) throws IOException {
-    SslContext context;
     try {
-      context =
-          SslContextBuilder.forServer(
-                  files.certificateChain().toFile(), files.privateKey().toFile())
-              .build();
-    } catch (IllegalArgumentException unreadable) {
-      throw new IOException(
-          unreadable.getMessage() + "; give PEM files, with an RSA or EC key in PKCS #8",
-          unreadable);
+      SslContext context = TlsFiles.forServer(files.certificateChain(), files.privateKey()).build();
+      if (!canShakeHands(context)) {
+        throw TlsFiles.notAPair(files.certificateChain(), files.privateKey());
+      }
+      return context;
+    } catch (IllegalArgumentException faulty) {
+      throw new IOException(faulty.getMessage(), faulty);
     }
-    if (!canShakeHands(context)) {
-      throw new IOException(
-          "the key in %s is not that of the first certificate in %s"
-              .formatted(files.privateKey(), files.certificateChain()));
-    }
-    return context;
   }
 
   /** In memory, with a client that checks only that the key belongs to the certificate. */

@@ -74,10 +74,10 @@ class BulkImportTest extends InShell {
     write(otherDialect(SHIPS), otherDialect(CREW), otherDialect(POSTS));
     assertThat(load("--delimiter=; --array-delimiter=U+007C --quote=' " + FILES)).isEqualTo(GRAPH);
 
-    write(SHIPS, CREW, POSTS.replace(",post,", ",post:string[],").replace("Cook", "Cook;Deck hand"));
+    write(
+        SHIPS, CREW, POSTS.replace(",post,", ",post:string[],").replace("Cook", "Cook;Deck hand"));
     assertThat(load(FILES))
-        .isEqualTo(
-            GRAPH.replaceAll("Master|Pilot", "[$0]").replace("Cook", "[Cook, Deck hand]"));
+        .isEqualTo(GRAPH.replaceAll("Master|Pilot", "[$0]").replace("Cook", "[Cook, Deck hand]"));
   }
 
   @Test

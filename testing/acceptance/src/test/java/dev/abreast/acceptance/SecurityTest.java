@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest extends InShell {
   private static final String SECRET = "0f5c1d7e9a3b48c2a6e1f0d4b7c8e912";
@@ -48,7 +50,7 @@ class SecurityTest extends InShell {
   @Test
   void aRenewedCertificateIsServedWithoutARestart() throws Exception {
     String make =
-        "for n in a b; do openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=$n -addext subjectAltName=IP:127.0.0.1 -keyout $n.key -out $n.pem; done; cp a.key key; cp a.pem cert";
+        "for n in a b; do openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=$n -addext subjectAltName=IP:127.0.0.1 -keyout $n.key -out $n.pem; done; cp a.key key; cp a.pem cert";
     shell.start("bash", "-ec", make).result();
     String address = "127.0.0.1:" + port;
     Shell.Program node =
@@ -135,15 +137,16 @@ class SecurityTest extends InShell {
     }
   }
 
-  @Test
-  void clientsAndPeersSpeakTls() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"rsa:2048", "ed25519"})
+  void clientsAndPeersSpeakTls(String keyType) throws Exception {
     shell
         .start(
             "openssl",
             "req",
             "-x509",
             "-newkey",
-            "rsa:2048",
+            keyType,
             "-nodes",
             "-subj",
             "/CN=abreast",

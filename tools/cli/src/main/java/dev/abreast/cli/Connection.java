@@ -5,6 +5,7 @@ import dev.abreast.client.Client;
 import dev.abreast.client.ClientBuilder;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.protocol.HostNames;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -172,7 +173,9 @@ final class Connection {
             URI.create(
                 withScheme(url).replaceFirst("(?i)^ws", "http").replaceFirst("(/v1/ws)?/*$", path));
         try {
-          return bodyOf(http.send(request.uri(node).build(), BodyHandlers.ofInputStream()));
+          return bodyOf(
+              http.send(
+                  request.uri(HostNames.resolved(node)).build(), BodyHandlers.ofInputStream()));
         } catch (IOException e) {
           problems.add(url + ": " + describe(e));
         } catch (AbreastException e) {

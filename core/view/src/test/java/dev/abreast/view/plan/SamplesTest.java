@@ -33,7 +33,8 @@ final class SamplesTest {
       Snapshot still = graph.pinNewest();
       Random random = new Random(1);
       Estimates moving =
-          answering(Estimates.class, still.estimates(), "vertices", () -> random.nextLong(100, 120));
+          answering(
+              Estimates.class, still.estimates(), "vertices", () -> random.nextLong(100, 120));
       Snapshot busy = answering(Snapshot.class, still, "estimates", () -> moving);
 
       for (int i = 0; i < 20; i++) {

@@ -48,9 +48,7 @@ public final class PeerSecurity {
    */
   public PeerSecurity withTls(Path certificateChain, Path privateKey) throws IOException {
     SslContext accepting =
-        SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
-            .protocols("TLSv1.3")
-            .build();
+        TlsFiles.forServer(certificateChain, privateKey).protocols("TLSv1.3").build();
     SslContext dialling =
         SslContextBuilder.forClient()
             .trustManager(InsecureTrustManagerFactory.INSTANCE)

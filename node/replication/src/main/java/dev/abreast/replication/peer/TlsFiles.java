@@ -1,0 +1,73 @@
+package dev.abreast.replication.peer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Reads a certificate chain and its key. Netty's own reader knows only RSA, DSA and EC keys. */
+public final class TlsFiles {
+  private TlsFiles() {}
+
+  /**
+   * Starts the settings of a server that shows this chain.
+   *
+   * @throws IllegalArgumentException if a file does not hold what it should
+   */
+  public static SslContextBuilder forServer(Path certificateChain, Path privateKey)
+      throws IOException {
+    List<X509Certificate> chain = new ArrayList<>();
+    try {
+      for (byte[] encoded : blocks(certificateChain, "CERTIFICATE")) {
+        chain.add(
+            (X509Certificate)
+                CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(encoded)));
+      }
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(certificateChain + " has a damaged certificate", e);
+    }
+    var encoded = new PKCS8EncodedKeySpec(blocks(privateKey, "PRIVATE KEY").getFirst());
+    try {
+      var keys = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());
+      return SslContextBuilder.forServer(keys.generatePrivate(encoded), chain);
+    } catch (GeneralSecurityException e) {
+      throw notAPair(certificateChain, privateKey);
+    }
+  }
+
+  public static IllegalArgumentException notAPair(Path certificateChain, Path privateKey) {
+    return new IllegalArgumentException(
+        "the key in %s is not that of the first certificate in %s"
+            .formatted(privateKey, certificateChain));
+  }
+
+  /** The blocks of one kind in a PEM file, of which there is at least one. */
+  private static List<byte[]> blocks(Path file, String kind) throws IOException {
+    List<byte[]> blocks =
+        Pattern.compile("-BEGIN " + kind + "-+([^-]+)-+END")
+            .matcher(Files.readString(file, ISO_8859_1))
+            .results()
+            .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+            .toList();
+    if (blocks.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s has no BEGIN %s; give PEM files, with an unencrypted key in PKCS #8"
+              .formatted(file, kind));
+    }
+    return blocks;
+  }
+}
