@@ -103,7 +103,7 @@ class BulkImportTest extends InShell {
 
   @Test
   void labelsAndTypesOnTheCommandLineAndIdSpaces() throws Exception {
-    String[] ships = withoutLastColumn(SHIPS).split("(?<=\n)");
+    String[] ships = withoutLastColumn(SHIPS).split("(?<=\n)", -1);
     write(ships[0] + ships[1], withoutLastColumn(CREW), POSTS);
     Files.writeString(file("ferries.csv"), ships[0] + ships[2]);
     assertThat(
