@@ -7,6 +7,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import dev.abreast.view.hub.Hubs;
+import dev.abreast.view.operator.Censuses;
 import dev.abreast.view.operator.Setting;
 import dev.abreast.view.operator.Surges;
 import dev.abreast.view.operator.Tuning;
@@ -74,7 +75,11 @@ public final class Planner {
     this.interest = interest;
     setting =
         new Setting(
-            limits, tuning, new Hubs(limits.memoryBytes() / 2), new Surges(limits.memoryBytes()));
+            limits,
+            tuning,
+            new Hubs(limits.memoryBytes() / 2),
+            new Surges(limits.memoryBytes()),
+            new Censuses());
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 
@@ -154,6 +159,7 @@ public final class Planner {
   /** Call this a few times a second. */
   public void tidy(Snapshot newest, long nowMillis) {
     setting.hubs().tidy(newest, nowMillis);
+    setting.censuses().tidy(newest, nowMillis);
   }
 
   /**

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class AgreementTest {
   private static final int QUERIES = 12;
-  private static final int PATH_QUERIES = 8;
+  private static final int PATH_QUERIES = Integer.getInteger("pathQueries", 8);
   private static final int ADVANCES = 30;
 
   /** Queries for the paths that random ones seldom take. Each seed runs some of them. */

@@ -97,18 +97,6 @@ class SearchTest {
     }
   }
 
-  @Test
-  void aNegativeCostFailsTheQueryUntilItIsMended() {
-    try (Roads roads = new Roads(3, 0)) {
-      Watched watched = roads.watch(between(ROUTE, 0, 2));
-      roads.commit(road(0, 1, -4L));
-      assertThat(watched.catchUp().failure().message())
-          .isEqualTo("COST must be finite and not negative, but got -4");
-      roads.commit(road(0, 1, 0.5));
-      assertThat(watched.catchUp().rows()).containsExactly(List.of(List.of(0L, 3L, 4L, 1L, 2L)));
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"*1..12", "*", "*2..", "*2..12"})
   void whereALongChainLeadsCostsNoListOfItsPaths(String length) {
@@ -138,7 +126,7 @@ class SearchTest {
       long held = watched.view.memoryBytes();
       roads.commit(new Change.Delete(depot(899)));
       assertThat(watched.catchUp().rows()).isEmpty();
-      assertThat(held).isGreaterThan(100_000);
+      assertThat(held).isGreaterThan(30_000);
       assertThat(watched.view.memoryBytes()).isBetween(0L, 5000L);
     }
   }

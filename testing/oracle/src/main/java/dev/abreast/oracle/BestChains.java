@@ -64,6 +64,8 @@ final class BestChains {
           Comparator.comparing(Partial::least)
               .thenComparing(each -> each.chain.edges, Order.TOTAL));
 
+  private boolean hasNegativeCost;
+
   BestChains(Hop hop, Row row, Handles graph, Values values) {
     this.hop = hop;
     this.search = requireNonNull(hop.search());
@@ -88,7 +90,7 @@ final class BestChains {
     List<Chain> chains = new ArrayList<>();
     Length first = null;
     add(
-        new Chain(List.of(), null),
+        new Chain(List.of(), hasNegativeCost ? Costs.NEGATIVE : null),
         (VertexHandle) requireNonNull(row.get(hop.left())),
         Length.NONE);
     for (Partial next = queue.poll(); next != null; next = queue.poll()) {
@@ -169,6 +171,7 @@ final class BestChains {
       cost = search.cost() == null ? cost : Costs.checked(values.of(search.cost(), inside));
     } catch (QueryError error) {
       least = error.least(least);
+      hasNegativeCost |= error.equals(Costs.NEGATIVE);
     }
     steps.add(new Step(from, edge, to, new Length(cost, 1), least));
   }

@@ -131,6 +131,10 @@ final class RandomPaths {
         "abs(coalesce(r.f, 0.1))",
         "r.n",
         "coalesce(r.n, 2) - 1",
+        "coalesce(r.n, 1) * (coalesce(a.n, 2) - 1)",
+        "coalesce(r[toLower('N')], 2) - 1 + abs(coalesce(r.f, 0))",
+        "coalesce(startNode(r).n, 3) - coalesce(r.n, 0)",
+        mayUseClock ? "coalesce(sign(timestamp() - r.t), 1)" : "coalesce(r.f, 1)",
         "coalesce(endNode(r).n, 1)");
   }
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * edge twice, but may use those of the pattern's other hops.
  *
  * <p>A step that no test rejects may be taken, even if a test or its cost fails. A cost that fails
- * counts as 0. A chain that is matched fails as a condition does, with its steps' least error.
+ * counts as 0. A chain that is matched fails as a condition does, with its steps' least error. If
+ * any such step in the whole graph has a negative cost, every chain has that error too.
  *
  * @param count how many chains, a {@code Long} that is not negative; null for one
  * @param roles the variables through which the tests and the cost see one step

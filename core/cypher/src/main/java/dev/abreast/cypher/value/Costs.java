@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class Costs {
   public static final Number ZERO = 0L;
 
+  /** It names no edge, since that may be one which the asker is not meant to see. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It is a value, and has no trace.
+  public static final QueryError NEGATIVE =
+      new QueryError(
+          "COST is negative on an edge that the search may take; mend that edge, or leave it out"
+              + " with a WHERE in the step");
+
   private Costs() {}
 
   /** A value as the cost of one edge. */
@@ -17,11 +24,34 @@ public final class Costs {
     if (!(value instanceof Number number)) {
       throw QueryError.needs("COST", "a number", value);
     }
-    double real = number.doubleValue();
-    if (real < 0 || !Double.isFinite(real)) {
-      throw new QueryError("COST must be finite and not negative, but got " + number);
+    if (isNegative(number)) {
+      throw NEGATIVE;
     }
-    return Equality.groupKey(number) instanceof Long whole ? whole : new BigDecimal(real);
+    if (!isCost(number)) {
+      throw new QueryError("COST must be finite, but got " + number);
+    }
+    return Equality.groupKey(number) instanceof Long whole
+        ? whole
+        : new BigDecimal(number.doubleValue());
+  }
+
+  /** Whether {@link #checked} takes a value. */
+  public static boolean isCost(@Nullable Object value) {
+    return value instanceof Number number
+        && number.doubleValue() >= 0
+        && Double.isFinite(number.doubleValue());
+  }
+
+  /** Minus infinity, which dividing by -0.0 gives, counts only as not finite. */
+  public static boolean isNegative(@Nullable Object value) {
+    return value instanceof Number number
+        && number.doubleValue() < 0
+        && Double.isFinite(number.doubleValue());
+  }
+
+  /** What a value counts as while a path is being chosen. */
+  public static Number orZero(@Nullable Object value) {
+    return isCost(value) ? checked(value) : ZERO;
   }
 
   public static Number add(Number a, Number b) {

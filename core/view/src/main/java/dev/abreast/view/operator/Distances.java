@@ -44,8 +44,7 @@ final class Distances {
   private static final int BYTES = 600;
   private static final int ELEMENT_BYTES = 16;
 
-  final Explorer explorer;
-
+  private final Explorer explorer;
   private final SearchStep step;
   private final Trail root;
   private final int target;

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ public final class Edges {
   /** Hears of an edge, as one of its ends sees it. */
   interface Crossing {
     void visit(int near, long edge, int far);
+  }
+
+  /** Tests an edge, as one of its ends sees it. */
+  interface CrossingTest {
+    boolean test(int near, long edge, int far);
   }
 
   private final List<Name> types;
@@ -130,6 +136,41 @@ public final class Edges {
     }
   }
 
+  /** Whether any way that an edge of its types can be followed passes a test. */
+  boolean anyWay(long edge, Snapshot graph, CrossingTest test) {
+    int from = graph.from(edge);
+    int to = graph.to(edge);
+    return hasTypeOf(edge, graph)
+        && ((has(Direction.OUT) && test.test(from, edge, to))
+            || (has(Direction.IN) && test.test(to, edge, from)));
+  }
+
+  /** Whether any edge of its types that comes to a vertex or leaves it passes a test. */
+  boolean anyAround(int vertex, Snapshot graph, LongPredicate test) {
+    var around = new Edges(types, List.of(Direction.OUT, Direction.IN));
+    Walk walk = Walk.take();
+    boolean passes = false;
+    while (!passes && around.advance(walk, vertex, Snapshot.NONE, graph)) {
+      passes = test.test(walk.edge);
+    }
+    walk.giveBack();
+    return passes;
+  }
+
+  /** Visits the steps that one of the run's touches may have changed, if they still exist. */
+  void forEachTouched(int touch, Run run, long lastWork, Crossing visitor) {
+    long detail = run.touches.detail(touch);
+    run.charge(1);
+    if (!Keys.concernsEdges(run.touches.key(touch))) {
+      forEach((int) detail, run, lastWork, visitor);
+      reversed()
+          .forEach(
+              (int) detail, run, lastWork, (far, edge, near) -> visitor.visit(near, edge, far));
+    } else if (run.graph().hasEdge(detail)) {
+      eachWay(detail, run.graph(), visitor);
+    }
+  }
+
   /** The same edges, as their far ends see them. */
   Edges reversed() {
     return new Edges(types, directions.stream().map(Direction::reverse).toList());
@@ -145,6 +186,15 @@ public final class Edges {
     for (int segment = 0; segment < segments(); segment += directions.size()) {
       visitor.accept(Keys.type(type(segment)));
     }
+  }
+
+  boolean isTypeKey(long key) {
+    for (int segment = 0; segment < segments(); segment += directions.size()) {
+      if (key == Keys.type(type(segment))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long estimateDegree(int vertex, Snapshot graph) {

@@ -10,28 +10,42 @@ import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.watch.Load;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes single steps for one search, and notes what they read. The frame holds the search's row.
  */
 final class Explorer {
+  /** The aspects that a step depends on. */
+  final long edgeMask;
+
+  final long vertexMask;
+
+  /** If not null, trails go only to these vertices, and their edges are not among the reads. */
+  @Nullable IntSet within;
+
   private final SearchStep step;
 
   /** The vertices whose edges are among the reads so far, and those whose properties are. */
   private final IntOpenHashSet passed = new IntOpenHashSet(0);
 
   private final IntOpenHashSet inspected = new IntOpenHashSet(0);
-  private final long edgeMask;
-  private final long vertexMask;
 
   /** What has been read since it was last taken. Null for a one-off read. */
   private @Nullable Reads reads;
 
+  /** Of the step last judged: the value of its cost if it has one, and its least error so far. */
+  private boolean hasCost;
+
+  private @Nullable Object cost;
+  private @Nullable QueryError error;
+
   Explorer(SearchStep step, Run run) {
     this.step = step;
-    this.edgeMask = Keys.EXISTENCE | mask(true, run.graph());
-    this.vertexMask = mask(false, run.graph());
+    this.edgeMask = Keys.EXISTENCE | SearchStep.mask(step.rules.reads(), true, run.graph());
+    this.vertexMask = SearchStep.mask(step.rules.reads(), false, run.graph());
     this.reads = run.watches == null ? null : new Reads();
   }
 
@@ -61,7 +75,9 @@ final class Explorer {
     }
 
     @Nullable Trail take(Run run) {
-      return extend(run, from, walk.edge, walk.vertex, walk.cursor);
+      return within == null || within.contains(walk.vertex)
+          ? extend(run, from, walk.edge, walk.vertex, walk.cursor)
+          : null;
     }
   }
 
@@ -71,24 +87,50 @@ final class Explorer {
 
   /** The trail with one more edge, or null if a test rejects that step. */
   @Nullable Trail extend(Run run, Trail from, long edge, int far, @Nullable Cursor cursor) {
-    for (SearchStep.Read read : step.rules.reads()) {
-      int vertex = read.ofNear() ? from.vertex : far;
-      if (read.load().kind() == Load.Kind.VERTEX_PROPERTY) {
-        noteProperties(vertex);
+    noteEnds(from.vertex, far);
+    if (!judge(run, from.vertex, edge, far, cursor, reads)) {
+      return null;
+    }
+    Number sum = from.cost;
+    if (hasCost) {
+      try {
+        sum = Costs.add(sum, Costs.checked(cost));
+      } catch (QueryError bad) {
+        error = bad.least(error);
       }
-      run.set(read.slot(), read.load().read(run.graph(), vertex, edge, cursor));
     }
-    run.charge(step.rules.tests().size());
-    run.recordIn(reads);
-    try {
-      return judge(run, from, edge, far);
-    } finally {
-      run.recordIn(null);
+    return new Trail(from, edge, far, from.hops + 1, sum, error);
+  }
+
+  /**
+   * The {@linkplain Weights weight} of a step. It notes only the reads by which the step could get
+   * lighter, other than those of its edge.
+   */
+  double weigh(Run run, int near, long edge, int far, @Nullable Cursor cursor) {
+    Reads log = reads;
+    Reads own = step.isTracked && log != null ? new Reads() : null;
+    boolean mayBeTaken = judge(run, near, edge, far, cursor, own);
+    if (log != null && !(mayBeTaken && step.costsByEdge)) {
+      noteEnds(near, far);
+      if (own != null) {
+        log.addAll(own);
+      }
     }
+    if (!mayBeTaken) {
+      return Weights.REJECTED;
+    }
+    return step.rules.cost() == null ? Weights.HOP : Weights.of(cost);
+  }
+
+  /** Whether a step may be taken at a negative cost. */
+  boolean isNegative(Run run, int near, long edge, int far) {
+    noteEnds(near, far);
+    return judge(run, near, edge, far, null, reads) && Costs.isNegative(cost);
   }
 
   /** Forgets all reads but those of one path. */
   void keepOnly(Trail path) {
+    within = null;
     passed.clear();
     passed.trim();
     inspected.clear();
@@ -115,35 +157,69 @@ final class Explorer {
     return taken == null ? new Reads() : taken;
   }
 
-  private @Nullable Trail judge(Run run, Trail from, long edge, int far) {
-    QueryError least = null;
-    for (Code test : step.rules.tests()) {
+  /** Whether no test rejects a step. If so, it has worked out the step's cost. */
+  private boolean judge(
+      Run run, int near, long edge, int far, @Nullable Cursor cursor, @Nullable Reads log) {
+    List<SearchStep.Read> loads = step.rules.reads();
+    for (int i = 0; i < loads.size(); i++) {
+      loads.get(i).into(run, near, edge, far, cursor);
+    }
+    run.charge(step.rules.tests().size());
+    hasCost = false;
+    cost = null;
+    error = null;
+    run.recordIn(log);
+    try {
+      if (!passesTests(run)) {
+        return false;
+      }
+      SearchStep.Cost rule = step.rules.cost();
+      if (rule != null) {
+        cost = rule.code().scalar().eval(run);
+        hasCost = true;
+      }
+    } catch (QueryError ofCost) {
+      error = ofCost.least(error);
+    } finally {
+      run.recordIn(null);
+    }
+    return true;
+  }
+
+  private boolean passesTests(Run run) {
+    List<Code> tests = step.rules.tests();
+    for (int i = 0; i < tests.size(); i++) {
       try {
-        if (!Logic.accepts(test.scalar().eval(run))) {
-          return null;
+        if (!Logic.accepts(tests.get(i).scalar().eval(run))) {
+          return false;
         }
-      } catch (QueryError error) {
-        least = error.least(least);
+      } catch (QueryError ofTest) {
+        error = ofTest.least(error);
       }
     }
-    Number cost = from.cost;
-    Code code = step.rules.cost();
-    if (code != null) {
-      try {
-        cost = Costs.add(cost, Costs.checked(code.scalar().eval(run)));
-      } catch (QueryError error) {
-        least = error.least(least);
-      }
-    }
-    return new Trail(from, edge, far, from.hops + 1, cost, least);
+    return true;
   }
 
   void noteEdges(int vertex) {
     Reads log = reads;
-    if (log != null && passed.add(vertex)) {
+    if (log != null && within == null && passed.add(vertex)) {
       step.rules
           .edges()
           .keys(vertex, Snapshot.NONE, key -> log.add(key, edgeMask, Reads.ANY_DETAIL));
+    }
+  }
+
+  void noteEdge(long edge, Snapshot graph) {
+    if (reads != null) {
+      reads.add(Keys.between(graph.from(edge), graph.type(edge), graph.to(edge)), edgeMask, edge);
+    }
+  }
+
+  private void noteEnds(int near, int far) {
+    for (SearchStep.Read read : step.rules.reads()) {
+      if (read.load().kind() == Load.Kind.VERTEX_PROPERTY) {
+        noteProperties(read.ofNear() ? near : far);
+      }
     }
   }
 
@@ -151,13 +227,5 @@ final class Explorer {
     if (reads != null && vertexMask != 0 && inspected.add(vertex)) {
       reads.add(Keys.vertex(vertex), vertexMask, vertex);
     }
-  }
-
-  private long mask(boolean ofEdges, Snapshot graph) {
-    long mask = 0;
-    for (SearchStep.Read read : step.rules.reads()) {
-      mask |= read.load().isOfEdge() == ofEdges ? read.load().mask(graph) : 0;
-    }
-    return mask;
   }
 }

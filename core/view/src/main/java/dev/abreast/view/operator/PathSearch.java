@@ -2,6 +2,7 @@ package dev.abreast.view.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Costs;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Snapshot;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The best trail that begins with a given prefix is one {@link Sweep} away. So a lower bound is
  * met by sweeping from every prefix of that length, and after each path the next best is among the
  * sweeps from the prefixes that branch off it, as in Yen's algorithm. Most searches need neither.
+ * One that is for the best paths between two ends sweeps only their {@link Corridor}.
  */
 final class PathSearch {
   private static final int FOUND_BYTES = 48;
@@ -55,6 +57,9 @@ final class PathSearch {
 
   final Explorer explorer;
 
+  /** Null unless the steps have costs. */
+  final @Nullable CostCheck costs;
+
   private final Run run;
   private final SearchStep step;
   private final Trail root;
@@ -68,6 +73,7 @@ final class PathSearch {
   private long bytes;
 
   private int readsCounted;
+  private @Nullable Corridor corridor;
   private @Nullable Sweep onlySweep;
   private boolean soughtCycleApart;
   private @Nullable Trail lastTaken;
@@ -86,10 +92,16 @@ final class PathSearch {
             : new ArrayList<>(1);
     this.explorer = new Explorer(step, run);
     this.distances = new Distances(step, explorer, root, target, needsOnlyEnds());
+    SearchStep.Cost cost = step.rules.cost();
+    this.costs = cost == null ? null : new CostCheck(run, cost.terms(), explorer);
     if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
       jobs.push(this::takeNext);
       jobs.push(() -> sweepPrefixes(root, target));
+      if (hasCorridor()) {
+        jobs.push(() -> narrow(new TwoWaySearch(run, step, explorer, source, target)));
+      }
     }
+    jobs.push(this::checkCosts);
   }
 
   /** Works for about one slice, and says whether it has finished. */
@@ -98,7 +110,7 @@ final class PathSearch {
       run.charge(1);
       jobs.pop().run();
     }
-    hold((long) Searches.READ_BYTES * (explorer.readCount() - readsCounted));
+    hold((long) KeptSearch.READ_BYTES * (explorer.readCount() - readsCounted));
     readsCounted = explorer.readCount();
     if (jobs.isEmpty()) {
       hold(-bytes);
@@ -111,15 +123,52 @@ final class PathSearch {
     if (step.isTracked || run.watches == null) {
       return null;
     }
-    if (needsOnlyEnds() && target != Snapshot.NONE && lastTaken != null) {
-      explorer.keepOnly(lastTaken);
+    if (keepsOnlyItsPath()) {
+      explorer.keepOnly(requireNonNull(lastTaken));
       return distances;
     }
-    if (onlySweep == null || !onlySweep.isByVertex() || (soughtCycleApart && !needsOnlyEnds())) {
+    if (corridor != null
+        || onlySweep == null
+        || !onlySweep.isByVertex()
+        || (soughtCycleApart && !needsOnlyEnds())) {
       return null;
     }
     distances.adopt(onlySweep, soughtCycleApart);
     return distances;
+  }
+
+  /** Once finished: the same, for a search that has no {@link #distances}. */
+  @Nullable Corridor corridor() {
+    return run.watches == null || keepsOnlyItsPath() ? null : corridor;
+  }
+
+  private boolean keepsOnlyItsPath() {
+    return !step.isTracked && needsOnlyEnds() && target != Snapshot.NONE && lastTaken != null;
+  }
+
+  /** Whether the paths wanted are the best of all walks between two vertices. */
+  private boolean hasCorridor() {
+    return target != Snapshot.NONE
+        && target != root.vertex
+        && count == 1
+        && step.wanted.length().min() <= 1
+        && (step.rules.cost() == null || step.wanted.length().isUnbounded());
+  }
+
+  private void checkCosts() {
+    if (costs != null && !costs.proceed(run)) {
+      jobs.push(this::checkCosts);
+    }
+  }
+
+  private void narrow(TwoWaySearch search) {
+    if (search.proceed()) {
+      bytes += search.bytes;
+      corridor = search.corridor(step);
+      explorer.within = corridor.vertices;
+    } else {
+      jobs.push(() -> narrow(search));
+    }
   }
 
   private boolean needsOnlyEnds() {
@@ -271,7 +320,7 @@ final class PathSearch {
       suffix = new Suffix(at, suffix);
     }
     List<EdgeRef> edges = new ArrayList<>();
-    QueryError least = null;
+    QueryError least = costs != null && costs.foundNegative ? Costs.NEGATIVE : null;
     int end = root.vertex;
     for (; suffix != null; suffix = suffix.rest) {
       run.charge(1);
@@ -279,6 +328,9 @@ final class PathSearch {
       end = at.vertex;
       least = at.error == null ? least : at.error.least(least);
       distances.putOnPath(at);
+      if (corridor != null) {
+        corridor.putOnPath(at.edge, run.graph());
+      }
       if (step.needsPath) {
         edges.add(EdgeRef.of(run.graph(), at.edge));
       }

@@ -1,6 +1,8 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.ast.Hop.Length;
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.watch.Load;
@@ -17,14 +19,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SearchStep extends StatefulStep {
   /** A value of one step that the rules read: of its edge, or of its near or its far vertex. */
-  public record Read(int slot, Load load, boolean ofNear) {}
+  public record Read(int slot, Load load, boolean ofNear) {
+    void into(Frame frame, int near, long edge, int far, @Nullable Cursor cursor) {
+      frame.set(slot, load.read(frame.graph(), ofNear ? near : far, edge, cursor));
+    }
+  }
+
+  /**
+   * What a step costs.
+   *
+   * @param formula the same, if it can be worked out outside a view
+   */
+  public record Cost(Code code, @Nullable StepFormula formula, NegativeTerms terms) {}
 
   /**
    * Which edges may be taken, and at what cost. The code runs once the reads are in their slots.
    */
-  public record Rules(Edges edges, List<Read> reads, List<Code> tests, @Nullable Code cost) {
+  public record Rules(Edges edges, List<Read> reads, List<Code> tests, @Nullable Cost cost) {
     Stream<Code> codes() {
-      return Stream.concat(tests.stream(), Stream.ofNullable(cost));
+      return Stream.concat(tests.stream(), Stream.ofNullable(cost).map(Cost::code));
+    }
+
+    List<Read> readBy(List<Code> codes) {
+      return reads.stream()
+          .filter(read -> codes.stream().anyMatch(code -> code.reads().get(read.slot)))
+          .toList();
     }
   }
 
@@ -50,6 +69,11 @@ public final class SearchStep extends StatefulStep {
   /** Whether the rules read more of the graph than their {@link Read}s, or read the clock. */
   final boolean isTracked;
 
+  /** Whether the cost reads nothing that can change but properties of the step's edge. */
+  final boolean costsByEdge;
+
+  final CheaperSteps cheaperSteps;
+
   private final boolean canFail;
 
   /** Whether a later step reads the path. */
@@ -69,6 +93,21 @@ public final class SearchStep extends StatefulStep {
     this.slots = slots;
     this.isTracked = rules.codes().anyMatch(Code::tracked);
     this.canFail = rules.cost != null || rules.codes().anyMatch(Code::canFail);
+    this.costsByEdge =
+        rules.cost == null
+            || (!rules.cost.code.tracked()
+                && rules.readBy(List.of(rules.cost.code)).stream()
+                    .noneMatch(read -> read.load.kind() == Load.Kind.VERTEX_PROPERTY));
+    this.cheaperSteps = new CheaperSteps(rules);
+  }
+
+  /** The aspects of edges, or else of vertices, that some reads depend on. */
+  static long mask(List<Read> reads, boolean ofEdges, Snapshot graph) {
+    long mask = 0;
+    for (Read read : reads) {
+      mask |= read.load.isOfEdge() == ofEdges ? read.load.mask(graph) : 0;
+    }
+    return mask;
   }
 
   /** Whether a path can have an error. */
@@ -92,6 +131,9 @@ public final class SearchStep extends StatefulStep {
         .forEach(watches::add);
     if (isTracked) {
       watches.add("the properties and times that each step reads");
+    }
+    if (rules.cost != null) {
+      watches.add("negative costs anywhere");
     }
     return watches;
   }

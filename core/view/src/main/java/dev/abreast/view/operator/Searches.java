@@ -3,7 +3,6 @@ package dev.abreast.view.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.eval.Reads;
 import dev.abreast.view.operator.PathSearch.Found;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
@@ -24,48 +23,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the paths of a {@link SearchStep} with what they were read from. Rows that ask for the same
- * search share one entry. When a read is touched, the entry's {@link Distances} mostly bring its
- * paths up to date; otherwise it searches again, and emits the difference.
+ * search share one entry. When a read is touched, the entry can mostly repair its paths; otherwise
+ * it searches again, and emits the difference.
  */
 final class Searches extends Operator {
-  /** With the watch that it needs. */
-  static final int READ_BYTES = 140;
-
-  private static final int ENTRY_BYTES = 120;
-  private static final long[] NO_READS = {};
-
   private final SearchStep step;
 
   /** Numbers the entries, by the values in {@link SearchStep#given}. */
   private final RowTable keys = new RowTable(0);
 
   private final RowBags rows = new RowBags();
-  private final Int2ObjectOpenHashMap<Entry> entries = new Int2ObjectOpenHashMap<>(1);
-  private final Readers<Entry> readers = new Readers<>();
+  private final Int2ObjectOpenHashMap<KeptSearch> entries = new Int2ObjectOpenHashMap<>(1);
+  private final Readers<KeptSearch> readers = new Readers<>();
 
   /** No entry expires before this. */
   private long expiryMillis = Long.MAX_VALUE;
 
-  private static final class Entry {
-    final int number;
-
-    /** Those of its search, and then those of each repair. */
-    final List<long[]> reads = new ArrayList<>(1);
-
-    Collection<Found> found = List.of();
-    @Nullable Distances distances;
-    long expiryMillis = Long.MAX_VALUE;
-    long readCount;
-
-    Entry(int number) {
-      this.number = number;
-    }
-
-    /** Without its paths, which are counted one by one. */
-    long bytes() {
-      return ENTRY_BYTES + READ_BYTES * readCount + (distances == null ? 0 : distances.bytes());
-    }
-  }
+  /** Whether any entry has had watches that the readers don't know of. */
+  private boolean hasOwnWatches;
 
   /** Paths that came or went, to be joined with some rows. */
   private static final class Change {
@@ -105,13 +80,24 @@ final class Searches extends Operator {
     for (int i = 0; i < run.touches.size(); i++) {
       int touch = i;
       readers.forEach(
-          run.touches.key(i), run.touches.detail(i), entry -> touchesOf(run, entry).add(touch));
+          run.touches.key(i),
+          run.touches.detail(i),
+          entry -> {
+            touchesOf(run, entry).add(touch);
+            if (step.isTracked) {
+              entry.spoil();
+            }
+          });
+    }
+    if (hasOwnWatches) {
+      entries.values().forEach(entry -> noteOwnTouches(run, entry));
     }
     if (expiryMillis <= run.clockMillis()) {
       expiryMillis = Long.MAX_VALUE;
-      for (Entry entry : entries.values()) {
+      for (KeptSearch entry : entries.values()) {
         if (entry.expiryMillis <= run.clockMillis()) {
           touchesOf(run, entry);
+          entry.spoil();
         } else {
           expiryMillis = Math.min(expiryMillis, entry.expiryMillis);
         }
@@ -132,17 +118,26 @@ final class Searches extends Operator {
   @Override
   void release(Watches watches) {
     readers.release(watches);
+    entries.values().forEach(entry -> entry.releaseOwn(watches));
+  }
+
+  private void noteOwnTouches(Run run, KeptSearch entry) {
+    for (int i = 0; i < run.touches.size(); i++) {
+      if (entry.isConcernedBy(run.touches.key(i), run.touches.detail(i), run.graph())) {
+        touchesOf(run, entry).add(i);
+      }
+    }
   }
 
   /** Marks an entry as stale. */
-  private IntList touchesOf(Run run, Entry entry) {
+  private IntList touchesOf(Run run, KeptSearch entry) {
     Work work = (Work) run.task(step);
     work.busy = true;
     return work.stale.computeIfAbsent(entry, _ -> new IntArrayList(2));
   }
 
   private final class Work extends Task {
-    final Object2ObjectLinkedOpenHashMap<Entry, IntList> stale =
+    final Object2ObjectLinkedOpenHashMap<KeptSearch, IntList> stale =
         new Object2ObjectLinkedOpenHashMap<>(1);
 
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
@@ -154,7 +149,7 @@ final class Searches extends Operator {
     /** The search in progress, its entry, and that one's key. */
     private @Nullable PathSearch search;
 
-    private @Nullable Entry searched;
+    private @Nullable KeptSearch searched;
     private @Nullable Object[] key = {};
 
     @Override
@@ -178,7 +173,7 @@ final class Searches extends Operator {
           conclude(run, requireNonNull(searched), current);
         }
       } else if (!stale.isEmpty()) {
-        Entry entry = stale.firstKey();
+        KeptSearch entry = stale.firstKey();
         refresh(run, entry, stale.removeFirst());
       } else {
         admit(run, waiting.getFirst());
@@ -196,12 +191,12 @@ final class Searches extends Operator {
       run.restore(step.input, row.values);
       key = run.capture(step.given);
       int number = keys.findOrAdd(key);
-      Entry entry = entries.get(number);
+      KeptSearch entry = entries.get(number);
       if (entry == null) {
         if (run.watches == null && searched != null) {
           dropIfEmpty(run, searched.number);
         }
-        entry = new Entry(number);
+        entry = new KeptSearch(number);
         entries.put(number, entry);
         run.hold(entry.bytes());
         run.holdGrowth(keys);
@@ -220,26 +215,24 @@ final class Searches extends Operator {
       }
     }
 
-    private void refresh(Run run, Entry entry, IntList touches) {
+    private void refresh(Run run, KeptSearch entry, IntList touches) {
       key = keys.key(entry.number);
       run.restore(step.given, key);
       long oldBytes = entry.bytes();
-      Distances distances = entry.distances;
-      Distances.Repaired repaired = distances == null ? null : distances.repair(run, touches);
-      if (distances == null || repaired == null) {
-        entry.distances = null;
+      Distances.Repaired repaired = entry.repair(run, step, touches, readers);
+      if (repaired == null) {
         run.hold(entry.bytes() - oldBytes);
         search(run, entry);
         return;
       }
-      addReads(run, entry, distances.explorer.takeReads());
+      expiryMillis = Math.min(expiryMillis, entry.expiryMillis);
       entry.found.addAll(repaired.came());
       repaired.went().forEach(entry.found::remove);
       run.hold(entry.bytes() - oldBytes + bytesOf(repaired.came()) - bytesOf(repaired.went()));
       announce(entry, repaired.came(), repaired.went());
     }
 
-    private void search(Run run, Entry entry) {
+    private void search(Run run, KeptSearch entry) {
       int source = (Integer) requireNonNull(step.source.scalar().eval(run));
       int target =
           step.target != null
@@ -249,10 +242,11 @@ final class Searches extends Operator {
       search = new PathSearch(run, step, source, target);
     }
 
-    private void conclude(Run run, Entry entry, PathSearch done) {
+    private void conclude(Run run, KeptSearch entry, PathSearch done) {
       long oldBytes = entry.bytes();
-      entry.distances = done.distances();
-      replaceReads(run, entry, done.explorer.takeReads());
+      entry.adopt(run, done, readers);
+      hasOwnWatches |= entry.hasOwnWatches();
+      expiryMillis = Math.min(expiryMillis, entry.expiryMillis);
       run.hold(entry.bytes() - oldBytes - bytesOf(entry.found));
       if (!rows.isEmpty(entry.number)) {
         announce(entry, without(done.found, entry.found), without(entry.found, done.found));
@@ -260,7 +254,7 @@ final class Searches extends Operator {
       entry.found = done.found;
     }
 
-    private void announce(Entry entry, List<Found> came, List<Found> went) {
+    private void announce(KeptSearch entry, List<Found> came, List<Found> went) {
       if (!came.isEmpty() || !went.isEmpty()) {
         List<Row> all = rows.rows(entry.number);
         changes.add(new Change(key, all, came, 1));
@@ -287,32 +281,14 @@ final class Searches extends Operator {
   }
 
   private void dropIfEmpty(Run run, int number) {
-    Entry entry = rows.isEmpty(number) ? entries.remove(number) : null;
+    KeptSearch entry = rows.isEmpty(number) ? entries.remove(number) : null;
     if (entry != null) {
-      run.hold(-entry.bytes() - bytesOf(entry.found));
-      replaceReads(run, entry, new Reads());
+      long bytes = entry.bytes() + bytesOf(entry.found);
+      entry.drop(run, readers);
+      run.hold(-bytes);
       keys.remove(number);
       run.holdGrowth(keys);
     }
-  }
-
-  private void addReads(Run run, Entry entry, Reads reads) {
-    if (reads.size() > 0) {
-      entry.reads.add(reads.triples());
-      entry.readCount += reads.size();
-      readers.replace(entry, NO_READS, entry.reads.getLast(), requireNonNull(run.watches));
-    }
-  }
-
-  /** The new come first, so that a key in both stays watched. */
-  private void replaceReads(Run run, Entry entry, Reads reads) {
-    List<long[]> old = List.copyOf(entry.reads);
-    entry.reads.clear();
-    entry.readCount = 0;
-    addReads(run, entry, reads);
-    old.forEach(each -> readers.replace(entry, each, NO_READS, requireNonNull(run.watches)));
-    entry.expiryMillis = reads.expiryMillis();
-    expiryMillis = Math.min(expiryMillis, entry.expiryMillis);
   }
 
   private static long bytesOf(Collection<Found> paths) {

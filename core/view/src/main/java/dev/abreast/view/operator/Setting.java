@@ -4,4 +4,5 @@ import dev.abreast.view.ViewLimits;
 import dev.abreast.view.hub.Hubs;
 
 /** What all the views of one node run with. */
-public record Setting(ViewLimits limits, Tuning tuning, Hubs hubs, Surges surges) {}
+public record Setting(
+    ViewLimits limits, Tuning tuning, Hubs hubs, Surges surges, Censuses censuses) {}

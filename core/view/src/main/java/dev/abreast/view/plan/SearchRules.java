@@ -14,14 +14,17 @@ import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.operator.Edges;
+import dev.abreast.view.operator.NegativeTerms;
 import dev.abreast.view.operator.SearchStep;
+import dev.abreast.view.operator.StepFormula;
 import dev.abreast.view.watch.Load;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Plans a {@link Search}. */
 public final class SearchRules {
@@ -31,11 +34,15 @@ public final class SearchRules {
    */
   private static final int LONG_CHAIN = 4;
 
+  private final Search search;
   private final Flow flow;
   private final List<Expr> parts;
   private final List<SearchStep.Read> reads = new ArrayList<>();
+  private final Map<Variable, Binding.Stored> declared = new LinkedHashMap<>();
+  private final List<Code> compiled = new ArrayList<>();
 
   private SearchRules(Search search, Flow flow) {
+    this.search = search;
     this.flow = flow;
     this.parts = search.expressions().stream().flatMap(flow.draft::within).toList();
   }
@@ -67,7 +74,7 @@ public final class SearchRules {
   }
 
   static SearchStep step(Move.Follow move, Search search, Edges edges, Flow flow) {
-    SearchStep.Rules rules = of(search, edges, move.fromLeft(), flow);
+    SearchStep.Rules rules = new SearchRules(search, flow).rules(edges, move.fromLeft());
     var expressions = new Expressions(flow);
     return new SearchStep(
         expressions.handle(move.near().variable(), Kind.VERTEX),
@@ -87,36 +94,70 @@ public final class SearchRules {
     return Code.pure(frame -> error.eval(frame) == null, step.slots.error()).failingIf(true);
   }
 
-  private static SearchStep.Rules of(Search search, Edges edges, boolean fromLeft, Flow flow) {
-    var rules = new SearchRules(search, flow);
+  private SearchStep.Rules rules(Edges edges, boolean fromLeft) {
     search
         .roles()
         .forEach((variable, role) ->
-            rules.declare(
-                variable, role == Search.Role.EDGE, (role == Search.Role.LEFT) == fromLeft));
-    var expressions = new Expressions(flow);
+            declare(variable, role == Search.Role.EDGE, (role == Search.Role.LEFT) == fromLeft));
     List<Code> tests =
         search.tests().stream()
-            .map(test -> expressions.compile(test).code().failingIf(!Syntax.isBoolean(test)))
+            .map(test -> compile(test).failingIf(!Syntax.isBoolean(test)))
             .toList();
-    Code cost = search.cost() == null ? null : expressions.compile(search.cost()).code();
-    List<Code> all = Stream.concat(tests.stream(), Stream.ofNullable(cost)).toList();
-    if (!rules.hasSubquery()) {
-      rules.reads.removeIf(read -> all.stream().noneMatch(code -> code.reads().get(read.slot())));
+    SearchStep.Cost cost = search.cost() == null ? null : cost(search.cost(), edges);
+    if (parts.stream().noneMatch(Expr.Subquery.class::isInstance)) {
+      reads.removeIf(read -> compiled.stream().noneMatch(code -> code.reads().get(read.slot())));
     }
-    return new SearchStep.Rules(edges, List.copyOf(rules.reads), tests, cost);
+    return new SearchStep.Rules(edges, List.copyOf(reads), tests, cost);
+  }
+
+  private SearchStep.Cost cost(Expr cost, Edges edges) {
+    Code code = compile(cost);
+    List<Code> fixed = new ArrayList<>();
+    List<Code> ofStep = new ArrayList<>();
+    BitSet parameters = new BitSet();
+    boolean hasOthers = false;
+    for (Expr term : CostTerms.of(cost, search.tests()).distinct().toList()) {
+      Code part = Clock.isFixed(term, flow) ? compile(term) : null;
+      if (part == null || !isOfStepAlone(term, part)) {
+        hasOthers = true;
+      } else if (flow.draft.within(term).noneMatch(search.roles()::containsKey)) {
+        fixed.add(part);
+      } else {
+        ofStep.add(part);
+        parameters.or(Derivations.parameters(term, flow));
+      }
+    }
+    StepFormula isSuspect =
+        ofStep.isEmpty()
+            ? null
+            : new StepFormula(NegativeTerms.anyIsNegative(ofStep), parameters, reads);
+    return new SearchStep.Cost(
+        code,
+        code.tracked() ? null : new StepFormula(code, Derivations.parameters(cost, flow), reads),
+        new NegativeTerms(edges, isSuspect, fixed, hasOthers));
+  }
+
+  /** Whether it reads nothing of the graph but the step. It has no clock and no subquery. */
+  private boolean isOfStepAlone(Expr expr, Code code) {
+    return !code.tracked()
+        || search.roles().keySet().containsAll(Syntax.variables(flow.draft.within(expr)));
+  }
+
+  /** A subquery must be given the step's edge and ends as values, without their properties. */
+  private Code compile(Expr expr) {
+    boolean hasSubquery = flow.draft.within(expr).anyMatch(Expr.Subquery.class::isInstance);
+    declared.forEach((variable, stored) ->
+        flow.bind(
+            variable, hasSubquery ? new Binding.Local(stored.slot(), stored.kind()) : stored));
+    compiled.add(new Expressions(flow).compile(expr).code());
+    return compiled.getLast();
   }
 
   /**
    * Has the search read the properties that the rules name, which is cheaper than tracking them.
    */
   private void declare(Variable variable, boolean isEdge, boolean isNear) {
-    Kind kind = isEdge ? Kind.EDGE : Kind.VERTEX;
     int value = read(new Load(isEdge ? Load.Kind.EDGE : Load.Kind.VERTEX, null), isNear);
-    if (hasSubquery()) {
-      flow.bind(variable, new Binding.Local(value, kind));
-      return;
-    }
     Map<String, Integer> properties = new HashMap<>();
     for (Expr part : parts) {
       if (part instanceof Expr.Property(var subject, String name) && subject.equals(variable)) {
@@ -128,11 +169,7 @@ public final class SearchRules {
         properties.computeIfAbsent(name, _ -> read(load, isNear));
       }
     }
-    flow.bind(variable, new Binding.Stored(value, kind, properties));
-  }
-
-  private boolean hasSubquery() {
-    return parts.stream().anyMatch(Expr.Subquery.class::isInstance);
+    declared.put(variable, new Binding.Stored(value, isEdge ? Kind.EDGE : Kind.VERTEX, properties));
   }
 
   private int read(Load load, boolean ofNear) {

@@ -1,0 +1,127 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Roads.ROUTE;
+import static dev.abreast.view.Roads.between;
+import static dev.abreast.view.Roads.depot;
+import static dev.abreast.view.Roads.road;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.cypher.value.Costs;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Member;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The route is in one corner of the grid, and the road that goes wrong is in the opposite one. */
+class NegativeCostTest {
+  private static final int SIDE = 30;
+  private static final int FAR = SIDE * SIDE - 1;
+
+  private static Member route(String step) {
+    return between(
+        "MATCH p = ANY CHEAPEST (:Depot {id: $from}) (()-[r:ROAD]->(stop) "
+            + step
+            + ")+ (:Depot {id: $to}) RETURN length(p)",
+        0,
+        2);
+  }
+
+  private static void assertFails(Roads roads, Watched watched, Member member, boolean fails) {
+    assertThat(List.of(watched.catchUp(), roads.read(member)))
+        .allSatisfy(result ->
+            assertThat(result.failure()).isEqualTo(fails ? Costs.NEGATIVE.failure() : null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COST r.km",
+        "COST 2 * r.km + 1",
+        "COST 10 - (5 - r.km)",
+        "COST r[toLower('KM')]",
+        "COST r.km + sign(timestamp() - r.km)",
+        "WHERE r.km > -100 COST r.km",
+        "WHERE EXISTS { (stop)-->() } COST r.km"
+      })
+  void aNegativeCostFarFromTheRouteFailsItUntilItIsMended(String step) {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member member = route(step);
+      Watched watched = roads.watch(member);
+      assertFails(roads, watched, member, false);
+      roads.commit(road(FAR, FAR - 1, -40L), road(FAR - 1, FAR, -40.5));
+      assertFails(roads, watched, member, true);
+      roads.commit(road(FAR, FAR - 1, 4L));
+      assertFails(roads, watched, member, true);
+      roads.commit(Warehouse.unlink(depot(FAR - 1), "ROAD", depot(FAR)));
+      assertFails(roads, watched, member, false);
+      watched.close();
+    }
+  }
+
+  @Test
+  void aStepThatATestRejectsFailsNothing() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member member = between(ROUTE, 0, 2);
+      Watched watched = roads.watch(member);
+      roads.commit(Roads.setClosed(FAR, true), road(FAR - 1, FAR, -1L));
+      assertFails(roads, watched, member, false);
+      roads.commit(Roads.setClosed(FAR, false));
+      assertFails(roads, watched, member, true);
+      roads.commit(Roads.setClosed(FAR, true));
+      assertFails(roads, watched, member, false);
+    }
+  }
+
+  @Test
+  void aVertexCanMakeACostNegative() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member member = route("COST r.km + coalesce(stop.delay, 0)");
+      Watched watched = roads.watch(member);
+      roads.commit(road(FAR - 1, FAR, 5L), road(FAR - SIDE, FAR, 5L));
+      for (long delay : new long[] {-5, -6, 1}) {
+        roads.commit(Warehouse.put(depot(FAR), Map.of("delay", delay)));
+        assertFails(roads, watched, member, delay == -6);
+      }
+    }
+  }
+
+  @Test
+  void aLowerBoundOnTheCostSparesTheScanAndTheWake() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member member = route("WHERE r.km >= 0 COST r.km");
+      Watched watched = roads.watch(member);
+      roads.commit(road(FAR, FAR - 1, -1L));
+      assertFails(roads, watched, member, false);
+      assertThat(watched.advances).isEqualTo(1);
+      assertThat(watched.view.work()).isLessThan(SIDE * SIDE);
+    }
+  }
+
+  @Test
+  void viewsWithOtherRatesAndTestsShareOneScan() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      long first = roads.watch(route("WHERE stop.id <> 7 COST r.km * 2")).view.work();
+      roads.changeACost();
+      long second = roads.watch(route("WHERE stop.id <> 8 COST r.km * 3")).view.work();
+      assertThat(first).isGreaterThan(4 * SIDE * SIDE);
+      assertThat(second).isLessThan(SIDE * SIDE);
+    }
+  }
+
+  @Test
+  void aReadOfAnOlderRevisionSeesTheCostsOfItsTime() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      ViewKey key = roads.planner.key(between(ROUTE, 0, 2));
+      Snapshot sound = roads.graph.pinNewest();
+      roads.commit(road(FAR, FAR - 1, -1L));
+      Snapshot broken = roads.graph.pinNewest();
+      roads.commit(road(FAR, FAR - 1, 1L));
+      assertThat(Watched.read(roads.planner, key, roads.graph.pinNewest()).failure()).isNull();
+      assertThat(Watched.read(roads.planner, key, broken).failure()).isNotNull();
+      assertThat(Watched.read(roads.planner, key, sound).failure()).isNull();
+    }
+  }
+}
