@@ -16,7 +16,7 @@ import { connect } from "../clients/js/src/node.js";
 const OWN_LAUNCHER = fileURLToPath(new URL("../abreast", import.meta.url));
 const [oldLauncher, port = "17400", newLauncher = OWN_LAUNCHER] = process.argv.slice(2);
 const LANES = 16;
-const PATIENCE_MS = 90_000;
+const TIMEOUT_MS = 90_000;
 
 /** @typedef {{ ready: boolean, role: string, revision: number, feature_level?: number }} Status */
 
@@ -25,7 +25,7 @@ const PATIENCE_MS = 90_000;
  * @param {() => Promise<unknown> | unknown} condition
  */
 async function until(what, condition) {
-  const end = Date.now() + PATIENCE_MS;
+  const end = Date.now() + TIMEOUT_MS;
   while (!(await condition())) {
     assert(Date.now() < end, `waited in vain for ${what}`);
     await sleep(100);

@@ -6,10 +6,10 @@ import { encode } from "./json.js";
 import { Suspicion } from "./suspicion.js";
 
 /** Longer than an election, during which no other node could do better. */
-const PATIENCE_MS = 1500;
+const MOVE_AFTER_MS = 1500;
 
 /** For each further node, once the trouble has outlasted an election. */
-const LATER_PATIENCE_MS = 300;
+const LATER_MOVE_AFTER_MS = 300;
 
 /**
  * These come from the log, which looks up `writer` and `seq` first, so they settle every attempt.
@@ -42,7 +42,7 @@ export function call(session, request, answerOp, turn) {
     let firstSentHere;
     /** @type {Failure | undefined} */
     let lastRefusal;
-    let patienceMs = PATIENCE_MS;
+    let moveAfterMs = MOVE_AFTER_MS;
     let inFlight = false;
     /** Whether an attempt that is over may have been applied. */
     let inDoubt = false;
@@ -88,14 +88,14 @@ export function call(session, request, answerOp, turn) {
         lastRefusal = failure;
         // Moving sends every call again, which would feed an overload.
         const waitedMs = performance.now() - (firstSentHere ?? 0);
-        return failure.code !== "overloaded" && waitedMs >= patienceMs;
+        return failure.code !== "overloaded" && waitedMs >= moveAfterMs;
       },
       disconnected() {
         inDoubt ||= inFlight;
         inFlight = false;
         firstSentHere = undefined;
         turn?.attemptEnded(false);
-        if (lastRefusal) patienceMs = LATER_PATIENCE_MS;
+        if (lastRefusal) moveAfterMs = LATER_MOVE_AFTER_MS;
       },
       failed(error, answered) {
         finish();

@@ -144,8 +144,8 @@ export class Link {
     this.#enter("closed");
   }
 
-  /** In a storm of connections a healthy node may be slow to greet, so patience grows with silences. */
-  get #patienceMs() {
+  /** In a storm of connections a healthy node may be slow to greet, so its time grows with silences. */
+  get #helloTimeoutMs() {
     return SILENCE_MS * Math.min(1 + Math.floor(this.#silences / this.#nodes.size), 5);
   }
 
@@ -234,7 +234,10 @@ export class Link {
       return;
     }
     const waitMs = leastWaitMs + backoffMs(50, 2000, this.#failures++);
-    this.#redial = setTimeout(() => this.#dial(to ?? this.#nodes.next(), this.#patienceMs), waitMs);
+    this.#redial = setTimeout(
+      () => this.#dial(to ?? this.#nodes.next(), this.#helloTimeoutMs),
+      waitMs,
+    );
     const cause = `${left.node} ${reason}`;
     if (left.hello) this.#listener.onDisconnected(cause, loss);
     const status = this.#hasBeenGreeted ? "reconnecting" : "connecting";

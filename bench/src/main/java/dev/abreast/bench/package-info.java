@@ -5,7 +5,7 @@
  * <pre>
  * coordinator:  commits.jsonl -> Pacer -> Writers -> cluster -> answers -> Ledger (revision, due time)
  *                                                       |                     |
- * console host: Socket (stamps) -> Crew (parses, checks) -> samples ->     Scorer -> Report
+ * console host: Socket (stamps) -> ConsoleThread (parses, checks) -> samples ->     Scorer -> Report
  * </pre>
  */
 @NullMarked

@@ -1,7 +1,7 @@
 package dev.abreast.bench.commits;
 
 import dev.abreast.bench.net.Dialer;
-import dev.abreast.bench.net.Lane;
+import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Committed;
@@ -24,7 +24,7 @@ public final class GraphLoader implements Writer.Listener {
   /** Added to each commit's size, so that the window also bounds the number of small ones. */
   private static final int OVERHEAD_BYTES = 512;
 
-  private static final int PATIENCE_SECONDS = 60;
+  private static final int TIMEOUT_SECONDS = 60;
   private static final long BYTES_BETWEEN_NOTES = 1_000_000_000;
 
   private final Semaphore window = new Semaphore(WINDOW_BYTES);
@@ -47,15 +47,15 @@ public final class GraphLoader implements Writer.Listener {
   public static void load(Dialer dialer, WorkloadFolder folder, Consumer<String> notes)
       throws IOException, InterruptedException {
     GraphLoader loader = new GraphLoader(notes);
-    Writer writer = new Writer(Lane.onSocketThread(dialer), 0, true, loader);
-    try (ReadAhead lines = new ReadAhead(folder.graph(), 0)) {
+    Writer writer = new Writer(LinkOwner.onSocketThread(dialer), 0, true, loader);
+    try (BackgroundReader lines = new BackgroundReader(folder.graph(), 0)) {
       loader.send(lines, writer);
     } finally {
       writer.close();
     }
   }
 
-  private void send(ReadAhead lines, Writer writer) throws InterruptedException {
+  private void send(BackgroundReader lines, Writer writer) throws InterruptedException {
     List<Writer.Job> batch = new ArrayList<>();
     int batchBytes = 0;
     for (CommitLine line; (line = lines.next()) != null; ) {
@@ -83,7 +83,7 @@ public final class GraphLoader implements Writer.Listener {
   }
 
   private void reserve(int weight) throws InterruptedException {
-    boolean reserved = window.tryAcquire(weight, PATIENCE_SECONDS, TimeUnit.SECONDS);
+    boolean reserved = window.tryAcquire(weight, TIMEOUT_SECONDS, TimeUnit.SECONDS);
     Failure refusal = failure;
     if (refusal != null) {
       throw new AbreastException(refusal);
@@ -91,7 +91,7 @@ public final class GraphLoader implements Writer.Listener {
     if (!reserved) {
       throw new AbreastException(
           ErrorCode.UNAVAILABLE,
-          "the cluster took none of the graph's commits for " + PATIENCE_SECONDS + " s");
+          "the cluster took none of the graph's commits for " + TIMEOUT_SECONDS + " s");
     }
   }
 

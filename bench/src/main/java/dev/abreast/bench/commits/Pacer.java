@@ -5,7 +5,7 @@ import dev.abreast.bench.measure.Findings;
 import dev.abreast.bench.measure.Ledger;
 import dev.abreast.bench.measure.Window;
 import dev.abreast.bench.net.Dialer;
-import dev.abreast.bench.net.Lane;
+import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Committed;
@@ -34,14 +34,14 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
   /** Beyond this many unanswered commits, later ones wait in their file. They stay due. */
   private static final int MOST_UNANSWERED = 1_000_000;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Set<ErrorCode> REFUSALS_ON_THE_DATA =
       EnumSet.of(
           ErrorCode.GUARD_FAILED, ErrorCode.MISSING_VERTEX, ErrorCode.BAD_VALUE, ErrorCode.EXPIRED);
 
   private final Pace pace;
   private final Ledger ledger;
-  private final ReadAhead lines;
+  private final BackgroundReader lines;
   private final List<Writer> writers = new ArrayList<>();
   private final Findings failures = new Findings();
   private @Nullable CommitLine next;
@@ -52,13 +52,13 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
       throws IOException, InterruptedException {
     this.pace = pace;
     this.ledger = ledger;
-    lines = new ReadAhead(folder.commits(), pace.skip());
+    lines = new BackgroundReader(folder.commits(), pace.skip());
     next = lines.next();
     for (int number = 0; number < pace.writers(); number++) {
-      writers.add(new Writer(Lane.onSocketThread(dialer), number, false, this));
+      writers.add(new Writer(LinkOwner.onSocketThread(dialer), number, false, this));
     }
     if (!Clock.awaitZero(
-        () -> writers.stream().filter(writer -> !writer.isUp()).count(), PATIENCE)) {
+        () -> writers.stream().filter(writer -> !writer.isUp()).count(), TIMEOUT)) {
       throw new AbreastException(ErrorCode.UNAVAILABLE, "the writers could not connect");
     }
   }
@@ -87,7 +87,7 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
         ledger.onSent(batch.size());
         nextWriter().submit(batch);
         lastSentNanos = now;
-      } else if (room <= 0 && now - lastSentNanos > PATIENCE.toNanos()) {
+      } else if (room <= 0 && now - lastSentNanos > TIMEOUT.toNanos()) {
         break;
       }
       if (batch.size() < BATCH) {
@@ -95,9 +95,9 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
       }
     }
     window.close(Math.min(due, end));
-    if (!Clock.awaitZero(ledger::unanswered, PATIENCE)) {
+    if (!Clock.awaitZero(ledger::unanswered, TIMEOUT)) {
       for (long left = ledger.unanswered(); left > 0; left--) {
-        failures.add("one that had no answer for " + PATIENCE.toSeconds() + " s");
+        failures.add("one that had no answer for " + TIMEOUT.toSeconds() + " s");
       }
     }
   }

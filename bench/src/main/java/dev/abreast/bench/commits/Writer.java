@@ -1,8 +1,8 @@
 package dev.abreast.bench.commits;
 
 import dev.abreast.bench.measure.Clock;
-import dev.abreast.bench.net.Lane;
 import dev.abreast.bench.net.Link;
+import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -28,7 +28,7 @@ final class Writer implements Link.Owner {
   private static final long LEAST_PAUSE_MILLIS = 10;
 
   /** A node that refuses for longer than an election takes is left for another. */
-  private static final long PATIENCE_NANOS = 1500 * Clock.NANOS_PER_MILLI;
+  private static final long TIMEOUT_NANOS = 1500 * Clock.NANOS_PER_MILLI;
 
   /** A commit, and what its sender wants back with the outcome. */
   record Job(long number, long dueNanos, CommitLine line) {}
@@ -47,7 +47,7 @@ final class Writer implements Link.Owner {
   private record Numbered(long seq, Job job) {}
 
   private final String name = "bench-" + UUID.randomUUID().toString().substring(0, 13);
-  private final Lane lane;
+  private final LinkOwner linkOwner;
   private final Link link;
   private final boolean keepsOrder;
   private final Listener listener;
@@ -66,17 +66,18 @@ final class Writer implements Link.Owner {
    * @param keepsOrder whether a retry first waits for every other answer, so that as few commits as
    *     possible overtake it
    */
-  Writer(Lane lane, int number, boolean keepsOrder, Listener listener) {
-    this.lane = lane;
+  Writer(LinkOwner linkOwner, int number, boolean keepsOrder, Listener listener) {
+    this.linkOwner = linkOwner;
     this.keepsOrder = keepsOrder;
     this.listener = listener;
-    link = new Link(lane, number, false, this);
-    lane.thread().execute(link::open);
+    link = new Link(linkOwner, number, false, this);
+    linkOwner.thread().execute(link::open);
   }
 
   /** Any thread may call it. */
   void submit(List<Job> jobs) {
-    lane.thread()
+    linkOwner
+        .thread()
         .execute(() -> {
           jobs.forEach(job -> fresh.add(new Numbered(nextSeq++, job)));
           pump();
@@ -90,7 +91,7 @@ final class Writer implements Link.Owner {
 
   /** Any thread may call it. */
   void close() {
-    lane.thread().execute(link::close);
+    linkOwner.thread().execute(link::close);
   }
 
   @Override
@@ -150,12 +151,12 @@ final class Writer implements Link.Owner {
     if (refusedSinceNanos == 0) {
       refusedSinceNanos = nanos;
     }
-    if (failure.code() != ErrorCode.OVERLOADED && nanos - refusedSinceNanos > PATIENCE_NANOS) {
+    if (failure.code() != ErrorCode.OVERLOADED && nanos - refusedSinceNanos > TIMEOUT_NANOS) {
       link.leave(failure.message());
     } else if (!paused) {
       paused = true;
       long pause = Math.max(LEAST_PAUSE_MILLIS, failure.retryAfterMillis());
-      var _ = lane.thread().schedule(this::resume, pause, TimeUnit.MILLISECONDS);
+      var _ = linkOwner.thread().schedule(this::resume, pause, TimeUnit.MILLISECONDS);
     }
   }
 

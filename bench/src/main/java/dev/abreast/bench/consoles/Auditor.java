@@ -2,8 +2,8 @@ package dev.abreast.bench.consoles;
 
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.measure.Sample;
-import dev.abreast.bench.net.Lane;
 import dev.abreast.bench.net.Link;
+import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compares what consoles hold with reads at the same revision. Its crew's thread owns it. */
+/**
+ * Compares what consoles hold with reads at the same revision. Its {@link ConsoleThread} owns it.
+ */
 final class Auditor implements Link.Owner {
   /** A check beyond this many is skipped, and counted. */
   private static final int MOST_WAITING = 512;
@@ -35,9 +37,9 @@ final class Auditor implements Link.Owner {
   private long busySinceNanos;
   private long restUntilNanos;
 
-  Auditor(Lane lane, int place, Consumer<Sample> samples) {
+  Auditor(LinkOwner linkOwner, int place, Consumer<Sample> samples) {
     this.samples = samples;
-    link = new Link(lane, place, false, this);
+    link = new Link(linkOwner, place, false, this);
   }
 
   Link link() {

@@ -2,8 +2,8 @@ package dev.abreast.bench.consoles;
 
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.measure.Sample;
-import dev.abreast.bench.net.Lane;
 import dev.abreast.bench.net.Link;
+import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.model.Failure;
@@ -16,7 +16,10 @@ import dev.abreast.protocol.Response;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** One connection that watches one group, and resumes it elsewhere. Its crew's thread owns it. */
+/**
+ * One connection that watches one group, and resumes it elsewhere. Its {@link ConsoleThread} owns
+ * it.
+ */
 final class Console implements Link.Owner {
   private static final long GROUP_ID = 1;
 
@@ -41,7 +44,7 @@ final class Console implements Link.Owner {
       int place,
       Group group,
       Naming.Login login,
-      Lane lane,
+      LinkOwner linkOwner,
       Auditor auditor,
       Consumer<Sample> samples) {
     this.number = number;
@@ -50,7 +53,7 @@ final class Console implements Link.Owner {
     this.auditor = auditor;
     this.samples = samples;
     state = new GroupState(group.members().keySet());
-    link = new Link(lane, place, group.tag() == Tag.SLOW, this);
+    link = new Link(linkOwner, place, group.tag() == Tag.SLOW, this);
   }
 
   /**

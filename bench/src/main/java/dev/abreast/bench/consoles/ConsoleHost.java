@@ -18,8 +18,8 @@ import java.util.function.ToLongFunction;
 
 /** Takes one share of the consoles through a run. */
 public final class ConsoleHost {
-  private static final Duration JOIN_PATIENCE = Duration.ofSeconds(60);
-  private static final Duration FINISH_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(30);
   private static final int SOCKET_THREADS_PER_CREW = 2;
   private static final long MILLIS_BETWEEN_LATE = 100;
 
@@ -28,7 +28,7 @@ public final class ConsoleHost {
   private final HostOptions options;
   private final List<Group> groups = new ArrayList<>();
   private final List<Naming.Login> logins = new ArrayList<>();
-  private final List<Crew> crews = new ArrayList<>();
+  private final List<ConsoleThread> consoleThreads = new ArrayList<>();
   private final int consolesInFile;
 
   public ConsoleHost(Target target, WorkloadFolder folder, Share share, HostOptions options)
@@ -70,51 +70,53 @@ public final class ConsoleHost {
         uplink.send(List.of(new Sample.Ready()));
         vitals = watchTraffic(uplink);
       } finally {
-        crews.forEach(Crew::hangUp);
+        consoleThreads.forEach(ConsoleThread::hangUp);
       }
       uplink.finish(new Sample.Finished(vitals));
     } finally {
-      crews.forEach(Crew::stop);
+      consoleThreads.forEach(ConsoleThread::stop);
     }
   }
 
   private void formCrews(Dialer dialer, Uplink uplink) {
     int count = Math.ceilDiv(options.threads(), SOCKET_THREADS_PER_CREW);
     for (int i = 0; i < count; i++) {
-      crews.add(new Crew(dialer, share.number() * count + i, uplink::send));
+      consoleThreads.add(new ConsoleThread(dialer, share.number() * count + i, uplink::send));
     }
     for (int i = 0; i < groups.size(); i++) {
 
       boolean late = i >= groups.size() - options.late();
-      crews
+      consoleThreads
           .get(i % count)
           .add(numberOf(i), i + share.number() - 1, groups.get(i), logins.get(i), late);
     }
   }
 
   private void join(long graphRevision) throws InterruptedException {
-    int atOnce = Math.ceilDiv(options.connecting(), crews.size());
-    crews.forEach(crew -> crew.connect(graphRevision, atOnce));
-    await(Crew::notJoined, JOIN_PATIENCE);
-    crews.forEach(Crew::giveUpJoining);
+    int atOnce = Math.ceilDiv(options.connecting(), consoleThreads.size());
+    consoleThreads.forEach(consoleThread -> consoleThread.connect(graphRevision, atOnce));
+    await(ConsoleThread::notJoined, JOIN_TIMEOUT);
+    consoleThreads.forEach(ConsoleThread::giveUpJoining);
   }
 
   private Vitals.Reading watchTraffic(Uplink uplink) throws IOException, InterruptedException {
-    crews.forEach(crew -> crew.startChecks(options.checksPerSecond() / crews.size()));
+    consoleThreads.forEach(consoleThread ->
+        consoleThread.startChecks(options.checksPerSecond() / consoleThreads.size()));
     uplink.awaitRevision();
     Vitals vitals = Vitals.start();
-    crews.forEach(crew -> crew.startLateConsoles(MILLIS_BETWEEN_LATE * crews.size()));
+    consoleThreads.forEach(consoleThread ->
+        consoleThread.startLateConsoles(MILLIS_BETWEEN_LATE * consoleThreads.size()));
     long finalRevision = uplink.awaitRevision();
     Vitals.Reading reading = vitals.stop();
-    crews.forEach(crew -> crew.finishAt(finalRevision));
-    await(Crew::behind, FINISH_PATIENCE);
-    crews.forEach(Crew::audit);
-    await(Crew::unaudited, FINISH_PATIENCE);
+    consoleThreads.forEach(consoleThread -> consoleThread.finishAt(finalRevision));
+    await(ConsoleThread::behind, FINISH_TIMEOUT);
+    consoleThreads.forEach(ConsoleThread::audit);
+    await(ConsoleThread::unaudited, FINISH_TIMEOUT);
     return reading;
   }
 
-  private void await(ToLongFunction<Crew> remaining, Duration patience)
+  private void await(ToLongFunction<ConsoleThread> remaining, Duration timeout)
       throws InterruptedException {
-    Clock.awaitZero(() -> crews.stream().mapToLong(remaining).sum(), patience);
+    Clock.awaitZero(() -> consoleThreads.stream().mapToLong(remaining).sum(), timeout);
   }
 }

@@ -1,6 +1,7 @@
 /**
- * Holds a share of the consoles. Socket threads only read and stamp; each {@code Crew} thread then
- * parses, applies and checks the pushes of its consoles, so that this work delays no stamp.
+ * Holds a share of the consoles. Socket threads only read and stamp; each {@code ConsoleThread}
+ * thread then parses, applies and checks the pushes of its consoles, so that this work delays no
+ * stamp.
  */
 @NullMarked
 package dev.abreast.bench.consoles;

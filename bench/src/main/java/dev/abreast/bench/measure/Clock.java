@@ -22,8 +22,8 @@ public final class Clock {
     return Math.round(nanos / 1000.0) / 1000.0;
   }
 
-  /** Waits for a count to reach zero. Returns false if it makes no new low for {@code patience}. */
-  public static boolean awaitZero(LongSupplier remaining, Duration patience)
+  /** Waits for a count to reach zero. Returns false if it makes no new low for {@code timeout}. */
+  public static boolean awaitZero(LongSupplier remaining, Duration timeout)
       throws InterruptedException {
     long lowest = Long.MAX_VALUE;
     long progressNanos = nanos();
@@ -31,7 +31,7 @@ public final class Clock {
       if (left < lowest) {
         lowest = left;
         progressNanos = nanos();
-      } else if (nanos() - progressNanos > patience.toNanos()) {
+      } else if (nanos() - progressNanos > timeout.toNanos()) {
         return false;
       }
     }

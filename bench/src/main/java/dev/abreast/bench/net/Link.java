@@ -16,12 +16,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to whichever node works. It belongs to its lane's thread. */
+/** A connection to whichever node works. It belongs to its owner's thread. */
 public final class Link {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final int MOST_DOUBLINGS = 5;
 
-  /** Called on the lane's thread. */
+  /** Called on its owner's thread. */
   public interface Owner {
     /** A node has said hello. */
     void onUp();
@@ -35,7 +35,7 @@ public final class Link {
     void onViolation(String problem);
   }
 
-  private final Lane lane;
+  private final LinkOwner linkOwner;
   private final RandomGenerator random = new SplittableRandom();
   private final NodeDirectory nodes;
   private final boolean narrow;
@@ -55,19 +55,19 @@ public final class Link {
    * @param number spreads links over the nodes
    * @param narrow whether it may {@link #readSlowly}
    */
-  public Link(Lane lane, int number, boolean narrow, Owner owner) {
-    this.lane = lane;
+  public Link(LinkOwner linkOwner, int number, boolean narrow, Owner owner) {
+    this.linkOwner = linkOwner;
     this.narrow = narrow;
     this.owner = owner;
-    nodes = lane.dialer().newDirectory(random);
-    node = lane.dialer().node(number);
+    nodes = linkOwner.dialer().newDirectory(random);
+    node = linkOwner.dialer().node(number);
   }
 
   public void open() {
     if (!closed) {
       Attempt next = new Attempt();
       attempt = next;
-      next.socket = lane.dialer().dial(lane.loops().get(), node, narrow, next);
+      next.socket = linkOwner.dialer().dial(linkOwner.loops().get(), node, narrow, next);
     }
   }
 
@@ -119,7 +119,7 @@ public final class Link {
    * A node that fails without closing is noticed late, so this goes back to its last sign of life.
    */
   private long stoppedAt(long noticedNanos) {
-    long progress = lane.dialer().progressNanos(node).get();
+    long progress = linkOwner.dialer().progressNanos(node).get();
     return progress == 0 ? noticedNanos : progress;
   }
 
@@ -135,8 +135,8 @@ public final class Link {
     node = to == null ? nodes.next() : to;
     long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
     long delay = ThreadLocalRandom.current().nextLong(ceiling);
-    if (!lane.thread().isShuttingDown()) {
-      var _ = lane.thread().schedule(this::open, delay, TimeUnit.MILLISECONDS);
+    if (!linkOwner.thread().isShuttingDown()) {
+      var _ = linkOwner.thread().schedule(this::open, delay, TimeUnit.MILLISECONDS);
     }
     if (wasUp) {
       owner.onDown(stoppedNanos);
@@ -217,24 +217,24 @@ public final class Link {
     @Override
     public void reviewIn(long millis) {
       cancelReview();
-      if (!lane.thread().isShuttingDown()) {
-        review = lane.thread().schedule(lookout::review, millis, TimeUnit.MILLISECONDS);
+      if (!linkOwner.thread().isShuttingDown()) {
+        review = linkOwner.thread().schedule(lookout::review, millis, TimeUnit.MILLISECONDS);
       }
     }
 
     @Override
     public Lookout.@Nullable Scout scout() {
       URI other = nodes.besides(node).orElse(null);
-      return other == null || !Scout.hasRoom(lane.dialer())
+      return other == null || !Scout.hasRoom(linkOwner.dialer())
           ? null
           : new Scout(
-              lane, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));
+              linkOwner, other, lookout, reason -> move(reason, stoppedAt(Clock.nanos()), other));
     }
   }
 
   /** One socket's life. Its events are ignored once the link has moved on. */
   private final class Attempt implements Socket.Listener {
-    private final AtomicLong progressNanos = lane.dialer().progressNanos(node);
+    private final AtomicLong progressNanos = linkOwner.dialer().progressNanos(node);
     private @Nullable Socket socket;
 
     /** Only the socket's thread uses this. */
@@ -242,7 +242,7 @@ public final class Link {
 
     @Override
     public void onMessage(byte[] json, long readNanos) {
-      Executor inbox = hasHeard ? lane.inbox() : lane.urgentInbox();
+      Executor inbox = hasHeard ? linkOwner.inbox() : linkOwner.urgentInbox();
       hasHeard = true;
       inbox.execute(() -> {
         if (equals(attempt)) {
@@ -253,7 +253,8 @@ public final class Link {
 
     @Override
     public void onClose(String reason, boolean silent, long nanos) {
-      lane.urgentInbox()
+      linkOwner
+          .urgentInbox()
           .execute(() -> {
             if (equals(attempt)) {
               move(reason, silent ? stoppedAt(nanos) : nanos);

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.util.function.Consumer;
 
-/** A connection that only tells a lookout how its node is. It belongs to its lane's thread. */
+/** A connection that only tells a lookout how its node is. It belongs to its owner's thread. */
 final class Scout implements Lookout.Scout, Socket.Listener {
   /** Kept for the process's own files, and for sockets that are closing. */
   private static final int SPARE_FILES = 300;
@@ -18,7 +18,7 @@ final class Scout implements Lookout.Scout, Socket.Listener {
               .getMaxFileDescriptorCount()
           - SPARE_FILES;
 
-  private final Lane lane;
+  private final LinkOwner linkOwner;
   private final Lookout lookout;
   private final Consumer<String> move;
   private final Socket socket;
@@ -29,11 +29,11 @@ final class Scout implements Lookout.Scout, Socket.Listener {
     return dialer.sockets() < MOST_SOCKETS;
   }
 
-  Scout(Lane lane, URI node, Lookout lookout, Consumer<String> move) {
-    this.lane = lane;
+  Scout(LinkOwner linkOwner, URI node, Lookout lookout, Consumer<String> move) {
+    this.linkOwner = linkOwner;
     this.lookout = lookout;
     this.move = move;
-    socket = lane.dialer().dial(lane.loops().get(), node, false, this);
+    socket = linkOwner.dialer().dial(linkOwner.loops().get(), node, false, this);
   }
 
   @Override
@@ -67,7 +67,8 @@ final class Scout implements Lookout.Scout, Socket.Listener {
   }
 
   private void ifOpen(Runnable event) {
-    lane.urgentInbox()
+    linkOwner
+        .urgentInbox()
         .execute(() -> {
           if (!closed) {
             event.run();

@@ -23,7 +23,7 @@ class CliffsTest {
   private static final int CONSOLES = 100;
   private static final int COMMITS = 2000;
 
-  /** With patience that never runs out, so that no count depends on the machine. */
+  /** With a timeout that never runs out, so that no count depends on the machine. */
   private static final Replay.Settings SETTINGS =
       new Replay.Settings(COMMITS, 1000, 1, Duration.ofDays(1), CONSOLES);
 

@@ -28,10 +28,10 @@ import java.util.function.BooleanSupplier;
 final class Replay implements AutoCloseable {
   /**
    * @param batch how many commits are applied before the engine runs
-   * @param patience how long a run's first evaluations may take, and its commits too
+   * @param timeout how long a run's first evaluations may take, and its commits too
    * @param checked how many consoles are compared with a fresh read at the end
    */
-  record Settings(int commits, int commitsPerSecond, int batch, Duration patience, int checked) {}
+  record Settings(int commits, int commitsPerSecond, int batch, Duration timeout, int checked) {}
 
   /** This many consoles subscribe at a time. */
   private static final int CONNECTING = 64;
@@ -186,7 +186,7 @@ final class Replay implements AutoCloseable {
     }
 
     private BooleanSupplier deadline() {
-      long end = System.nanoTime() + settings.patience().toNanos();
+      long end = System.nanoTime() + settings.timeout().toNanos();
       return () -> System.nanoTime() - end > 0;
     }
   }

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** A request with one answer, sent again until that comes or the time is up. */
 final class Call<T extends Response> extends Operation {
   /** Longer than an election, during which no other node could do better. */
-  private static final long PATIENCE_MILLIS = 1500;
+  private static final long MOVE_AFTER_MILLIS = 1500;
 
   /** For each further node, once the trouble has outlasted an election. */
-  private static final long LATER_PATIENCE_MILLIS = 300;
+  private static final long LATER_MOVE_AFTER_MILLIS = 300;
 
   final CompletableFuture<T> answer = new CompletableFuture<>();
 
@@ -30,7 +30,7 @@ final class Call<T extends Response> extends Operation {
   private Environment.Timer timeout = Environment.Timer.NONE;
   private @Nullable Long firstSentHereMillis;
   private @Nullable Failure lastRefusal;
-  private long patienceMillis = PATIENCE_MILLIS;
+  private long moveAfterMillis = MOVE_AFTER_MILLIS;
   private boolean inFlight;
 
   /** Whether an attempt that is over may have been applied. */
@@ -133,10 +133,10 @@ final class Call<T extends Response> extends Operation {
   }
 
   /** Whether to try another node. Moving sends every call again, which would feed an overload. */
-  boolean hasLostPatience(Failure failure) {
+  boolean shouldMove(Failure failure) {
     return failure.code() != ErrorCode.OVERLOADED
         && firstSentHereMillis != null
-        && session.environment.monotonicMillis() - firstSentHereMillis >= patienceMillis;
+        && session.environment.monotonicMillis() - firstSentHereMillis >= moveAfterMillis;
   }
 
   @Override
@@ -145,7 +145,7 @@ final class Call<T extends Response> extends Operation {
     endAttempt(false);
     firstSentHereMillis = null;
     if (lastRefusal != null) {
-      patienceMillis = LATER_PATIENCE_MILLIS;
+      moveAfterMillis = LATER_MOVE_AFTER_MILLIS;
     }
   }
 

@@ -26,7 +26,7 @@ final class Link {
   /** A token that came too early may be good a moment later. */
   private static final long TOKEN_WAIT_MILLIS = 1000;
 
-  private static final int MOST_HELLO_PATIENCE = 5;
+  private static final int MOST_HELLO_TIMEOUTS = 5;
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
 
   /** A connection that the client did not choose to end, to the node that has this name. */
@@ -218,10 +218,10 @@ final class Link {
   }
 
   private void dial(URI node) {
-    // In a storm of connections a healthy node may be slow to greet, so patience grows with
+    // In a storm of connections a healthy node may be slow to greet, so its time grows with
     // silences.
-    int patience = Math.min(1 + silences / nodes.size(), MOST_HELLO_PATIENCE);
-    current = new Connection(environment, this, node, SILENCE_MILLIS * patience);
+    int factor = Math.min(1 + silences / nodes.size(), MOST_HELLO_TIMEOUTS);
+    current = new Connection(environment, this, node, SILENCE_MILLIS * factor);
   }
 
   private void present() {

@@ -286,7 +286,7 @@ final class Session implements Link.Listener {
       start(operation);
       return;
     }
-    boolean wantsToMove = !(operation instanceof Call<?> call) || call.hasLostPatience(failure);
+    boolean wantsToMove = !(operation instanceof Call<?> call) || call.shouldMove(failure);
     if (wantsToMove && subscriptions.stream().noneMatch(Subscription::isServed)) {
       link.move(failure);
       return;

@@ -6,7 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Entities;
@@ -98,7 +98,7 @@ public final class Mentions {
     }
   }
 
-  private void node(Node node) {
+  private void node(PatternVertex node) {
     if (node.label() == null) {
       entities.putIfAbsent(node.variable(), Entity.VERTEX);
     } else {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.QueryError;
@@ -47,7 +47,7 @@ final class Matcher {
 
   static void addMatches(Run run, Clause.Match match, Row row, List<Row> found) {
     run.budget.tick(1L + match.nodes().size());
-    for (Node node : match.nodes()) {
+    for (PatternVertex node : match.nodes()) {
       if (node.bound()
           && !(row.get(node.variable()) instanceof Vertex vertex
               && fits(node, vertex, run.reader)
@@ -58,7 +58,7 @@ final class Matcher {
     new Matcher(run, match, row, found).from(0);
   }
 
-  private static boolean fits(Node node, Vertex vertex, Reader reader) {
+  private static boolean fits(PatternVertex node, Vertex vertex, Reader reader) {
     return node.label() == null || reader.hasLabel(vertex, node.label());
   }
 
@@ -103,7 +103,7 @@ final class Matcher {
     }
   }
 
-  private void bindEach(Node node, Collection<Vertex> vertices, int index) {
+  private void bindEach(PatternVertex node, Collection<Vertex> vertices, int index) {
     for (Vertex vertex : vertices) {
       row.set(node.variable(), vertex);
       from(index + 1);

@@ -2,7 +2,7 @@ package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Entities;
 
 /** One step in matching a pattern. {@link MoveOrder} puts them in order. */
@@ -11,14 +11,14 @@ sealed interface Move {
   record Test(Expr condition) implements Move {}
 
   /** Binds a node to each vertex that has its label. */
-  record Scan(Node node) implements Move {}
+  record Scan(PatternVertex node) implements Move {}
 
   /**
    * Binds a node to each vertex whose id or property equals a key.
    *
    * @param isList whether the key is a list, of which any element will do
    */
-  record Seek(Node node, Data.Index index, Expr key, boolean isList) implements Move {
+  record Seek(PatternVertex node, Data.Index index, Expr key, boolean isList) implements Move {
     boolean isById() {
       return index.property().equals(Entities.ID);
     }
@@ -29,5 +29,5 @@ sealed interface Move {
    *
    * @param closes whether {@code far} is bound too
    */
-  record Expand(Hop hop, boolean startsLeft, Node far, boolean closes) implements Move {}
+  record Expand(Hop hop, boolean startsLeft, PatternVertex far, boolean closes) implements Move {}
 }

@@ -6,7 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.Refusals;
 import dev.abreast.cypher.value.BinaryOperator;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * edges in the order written, and only then looks up a property or scans a label.
  */
 final class MoveOrder {
-  private final Map<Variable, Node> nodes = new LinkedHashMap<>();
+  private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final Set<Variable> unbound = new HashSet<>();
   private final List<Hop> hops;
   private final List<Expr> conditions;
@@ -80,7 +80,7 @@ final class MoveOrder {
       unbound.remove(seek.node().variable());
       return seek;
     }
-    Node start =
+    PatternVertex start =
         nodes.values().stream()
             .filter(node -> unbound.contains(node.variable()))
             .min(Comparator.comparing(node -> node.label() == null))
@@ -116,7 +116,7 @@ final class MoveOrder {
   private void addSeek(Expr sought, Expr key, boolean isList, List<Move.Seek> seeks) {
     if (sought instanceof Expr.Property(Variable subject, String name)
         && unbound.contains(subject)) {
-      Node node = nodes.get(subject);
+      PatternVertex node = nodes.get(subject);
       if (node != null && node.label() != null && isKnown(key)) {
         seeks.add(new Move.Seek(node, new Data.Index(node.label(), name), key, isList));
       }

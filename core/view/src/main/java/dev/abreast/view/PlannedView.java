@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
+import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Plan;
-import dev.abreast.view.operator.Touches;
 import dev.abreast.view.watch.Watches;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
 final class PlannedView implements View {
-  private static final Touches NO_TOUCHES = new Touches();
+  private static final PendingChanges NO_TOUCHES = new PendingChanges();
 
   private final ShapeKey key;
   private final Planner planner;
@@ -31,7 +31,7 @@ final class PlannedView implements View {
   /** Whether advances that were not whole may have changed the rows. */
   private boolean mayHaveChanged;
 
-  private @Nullable Touches touches;
+  private @Nullable PendingChanges touches;
   private @Nullable SortedResult result;
 
   PlannedView(Planner planner, ShapeKey key, Snapshot statistics, @Nullable Watches watches) {
@@ -77,14 +77,14 @@ final class PlannedView implements View {
 
   @Override
   public void touch(long touchedKey, long mask, long detail) {
-    touches = touches == null ? new Touches() : touches;
+    touches = touches == null ? new PendingChanges() : touches;
     touches.add(touchedKey, mask, detail);
   }
 
   @Override
   public void touchParts(Map<ViewKey, Result> before) {
     if (!before.isEmpty()) {
-      touches = touches == null ? new Touches() : touches;
+      touches = touches == null ? new PendingChanges() : touches;
       touches.setParts(outputs(before));
     }
   }

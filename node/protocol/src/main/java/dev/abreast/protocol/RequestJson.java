@@ -60,7 +60,7 @@ public final class RequestJson {
     try {
       return read(null, json, offset, length, cluster, charge, changes);
     } catch (AbreastException e) {
-      return Salvage.refuse(json, offset, length, e.failure());
+      return RefusedIds.refuse(json, offset, length, e.failure());
     }
   }
 
@@ -166,7 +166,7 @@ public final class RequestJson {
       } else if (query.freshness() instanceof Freshness.Exactly exact) {
         JsonOutput.field(out, "at", exact.revision());
       }
-      patience(out, query.waitMillis());
+      writeWait(out, query.waitMillis());
       members(out, "members", query.members());
     } else if (request instanceof Request.Subscribe subscribe) {
       JsonOutput.optional(out, "min", subscribe.min());
@@ -174,7 +174,7 @@ public final class RequestJson {
       if (subscribe.fingerprint() != null) {
         out.writeStringProperty("fingerprint", subscribe.fingerprint());
       }
-      patience(out, subscribe.waitMillis());
+      writeWait(out, subscribe.waitMillis());
       if (subscribe.everyMillis() != 0) {
         JsonOutput.field(out, "every_ms", subscribe.everyMillis());
       }
@@ -193,7 +193,7 @@ public final class RequestJson {
     }
   }
 
-  private static void patience(JsonGenerator out, long waitMillis) {
+  private static void writeWait(JsonGenerator out, long waitMillis) {
     if (waitMillis != Freshness.DEFAULT_WAIT_MILLIS) {
       JsonOutput.field(out, "wait_ms", waitMillis);
     }

@@ -56,7 +56,7 @@ final class Inbox {
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
-  /** Each is shared by the reads of one patience that have come since the feed's thread asked. */
+  /** Each is shared by the reads of one timeout that have come since the feed's thread asked. */
   private final Map<Long, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
 
   /** Names this process to the log, which keeps its commits in the order of their numbers. */

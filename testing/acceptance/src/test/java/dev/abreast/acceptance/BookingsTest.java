@@ -102,7 +102,7 @@ final class BookingsTest extends InShell {
           try (Client back =
               Client.builder(List.of(at(victim)))
                   .followHints(false)
-                  .timeout(Duration.ofSeconds(Shell.PATIENCE_SECONDS))
+                  .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
                   .connect()) {
             back.query(Map.of("m", new Member("RETURN 1"))).join();
           }
@@ -290,7 +290,7 @@ final class BookingsTest extends InShell {
 
   private Client client(int number) {
     return Client.builder(List.of(at(number % 3), at((number + 1) % 3), at((number + 2) % 3)))
-        .timeout(Duration.ofSeconds(Shell.PATIENCE_SECONDS))
+        .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
         .connect();
   }
 

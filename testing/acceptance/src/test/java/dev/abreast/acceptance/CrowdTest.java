@@ -210,7 +210,7 @@ class CrowdTest extends InShell {
   private Socket connect() throws IOException {
     Socket socket = new Socket();
     sockets.add(socket);
-    socket.setSoTimeout(Shell.PATIENCE_SECONDS * 1000);
+    socket.setSoTimeout(Shell.TIMEOUT_SECONDS * 1000);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     return socket;
   }

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class Shell implements AutoCloseable {
   static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   static final Path LAUNCHER = ROOT.resolve("tools/cli/target/dist/bin/abreast");
-  static final int PATIENCE_SECONDS = 180;
+  static final int TIMEOUT_SECONDS = 180;
   private static final Set<Integer> CLAIMED_PORTS = ConcurrentHashMap.newKeySet();
 
   /** A program that has been started. Its standard output and error go to one file each. */
@@ -35,7 +35,7 @@ final class Shell implements AutoCloseable {
     }
 
     int exitCode() throws IOException, InterruptedException {
-      assertThat(process.waitFor(PATIENCE_SECONDS, TimeUnit.SECONDS)).as(out() + err()).isTrue();
+      assertThat(process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS)).as(out() + err()).isTrue();
       return process.exitValue();
     }
 
@@ -101,7 +101,7 @@ final class Shell implements AutoCloseable {
   }
 
   static void await(Callable<Boolean> condition) throws Exception {
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
     while (!condition.call()) {
       assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
       Thread.sleep(25);

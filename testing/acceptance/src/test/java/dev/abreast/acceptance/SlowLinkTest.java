@@ -80,7 +80,7 @@ class SlowLinkTest extends InShell {
 
     Frames(int port, String query) throws IOException {
       socket = new Socket(InetAddress.getLoopbackAddress(), port);
-      socket.setSoTimeout(Shell.PATIENCE_SECONDS * 1000);
+      socket.setSoTimeout(Shell.TIMEOUT_SECONDS * 1000);
       in = new DataInputStream(socket.getInputStream());
       String handshake = CrowdTest.HANDSHAKE.replace("/v1/ws", "/v1/ws" + query);
       socket.getOutputStream().write(handshake.getBytes(UTF_8));

@@ -79,7 +79,7 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
 
   /** Skips to the first message that fits. The socket's end is the message {@code closed}. */
   JsonNode next(Predicate<JsonNode> fits) throws InterruptedException {
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(Shell.PATIENCE_SECONDS);
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(Shell.TIMEOUT_SECONDS);
     while (true) {
       JsonNode message = received.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
       assertThat(message).as("a message in time").isNotNull();

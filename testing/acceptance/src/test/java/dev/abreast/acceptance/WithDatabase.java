@@ -22,7 +22,7 @@ abstract class WithDatabase extends InShell {
     database = new Database(shell, port + 19);
     client =
         Client.builder(List.of("http://127.0.0.1:" + port))
-            .timeout(Duration.ofSeconds(Shell.PATIENCE_SECONDS))
+            .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
             .connect();
   }
 

@@ -1,7 +1,7 @@
 package dev.abreast.faults;
 
 import dev.abreast.faults.cluster.Cluster;
-import dev.abreast.faults.load.Patience;
+import dev.abreast.faults.load.Await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,9 +37,9 @@ final class BenchTrial implements AutoCloseable {
             .inheritIO()
             .start();
     bench = started;
-    Patience.await(LOADING, () -> cluster.figure("groups") > 0 || !started.isAlive());
+    Await.until(LOADING, () -> cluster.figure("groups") > 0 || !started.isAlive());
     long loaded = cluster.figure("revision");
-    Patience.await(LOADING, () -> cluster.figure("revision") > loaded + rate || !started.isAlive());
+    Await.until(LOADING, () -> cluster.figure("revision") > loaded + rate || !started.isAlive());
     if (!started.isAlive()) {
       throw new IOException("the bench ended before any fault");
     }

@@ -3,8 +3,8 @@ package dev.abreast.faults;
 import dev.abreast.faults.cluster.Cluster;
 import dev.abreast.faults.cluster.ClusterOptions;
 import dev.abreast.faults.cluster.Fault;
+import dev.abreast.faults.cluster.FaultInjector;
 import dev.abreast.faults.cluster.MemoryGauge;
-import dev.abreast.faults.cluster.Saboteur;
 import dev.abreast.faults.load.Load;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,7 +123,8 @@ final class RunCommand implements Callable<Integer> {
       Cluster cluster, @Nullable Load running, Consumer<String> onFault, Consumer<String> log)
       throws IOException, InterruptedException {
     var random = new SplittableRandom(load.seed);
-    var saboteur = new Saboteur(cluster, running, Duration.ofSeconds(overloadSeconds), random, log);
+    var injector =
+        new FaultInjector(cluster, running, Duration.ofSeconds(overloadSeconds), random, log);
     long endNanos = System.nanoTime() + (long) (minutes * 60e9);
     var round = new ArrayList<>(faults);
     Thread.sleep(3000);
@@ -134,7 +135,7 @@ final class RunCommand implements Callable<Integer> {
       for (Fault fault : round) {
         log.accept("== " + fault);
         onFault.accept(fault.toString());
-        saboteur.strike(fault);
+        injector.strike(fault);
         if (!cluster.recover()) {
           return;
         }

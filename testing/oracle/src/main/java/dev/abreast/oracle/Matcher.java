@@ -3,7 +3,7 @@ package dev.abreast.oracle;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.EdgeHandle;
 import dev.abreast.cypher.value.VertexHandle;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class Matcher {
   }
 
   List<Row> matches(Row row) {
-    for (Node node : match.nodes()) {
+    for (PatternVertex node : match.nodes()) {
       if (node.bound() && !(row.get(node.variable()) instanceof VertexHandle)) {
         return List.of();
       }
@@ -92,7 +92,7 @@ final class Matcher {
       found.add(row);
       return;
     }
-    Node node = match.nodes().get(index);
+    PatternVertex node = match.nodes().get(index);
     for (VertexHandle vertex : candidates(node.variable(), row)) {
       if (node.label() == null
           || node.label().equals(vertex.id().label())

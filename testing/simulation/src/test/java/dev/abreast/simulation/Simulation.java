@@ -61,17 +61,17 @@ final class Simulation {
 
   private void play(Workload workload) {
     Random random = cluster.network.random;
-    var saboteur = new Saboteur(cluster);
+    var injector = new FaultInjector(cluster);
     for (int i = 0; i < FAULTS; i++) {
       cluster.run(random.nextInt(random.nextBoolean() ? 300 : 3_000));
       if (isDecided()) {
         return;
       }
-      saboteur.strike();
+      injector.strike();
     }
-    cluster.run(random.nextInt(Saboteur.LONGEST_MILLIS));
+    cluster.run(random.nextInt(FaultInjector.LONGEST_MILLIS));
     workload.stop();
-    cluster.run(Saboteur.LONGEST_MILLIS);
+    cluster.run(FaultInjector.LONGEST_MILLIS);
     cluster.trace("healed");
     awaitNodes();
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** A simulated cluster that a test directs. Every promise is checked throughout. */
 final class Stage implements AutoCloseable {
-  private static final long PATIENCE_MILLIS = 20_000;
+  private static final long TIMEOUT_MILLIS = 20_000;
 
   final Cluster cluster;
   private final User writer;
@@ -80,7 +80,7 @@ final class Stage implements AutoCloseable {
   }
 
   void await(BooleanSupplier condition) {
-    assertThat(cluster.runUntil(condition, PATIENCE_MILLIS)).as("the awaited came").isTrue();
+    assertThat(cluster.runUntil(condition, TIMEOUT_MILLIS)).as("the awaited came").isTrue();
   }
 
   private void awaitReady() {

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * doesn't have. It is only advice, so where the node or the token gives none, nothing is said.
  */
 final class Notices {
-  private static final int PATIENCE_SECONDS = 5;
+  private static final int TIMEOUT_SECONDS = 5;
 
   private final CompletableFuture<List<Notice>> notices;
 
@@ -36,7 +36,7 @@ final class Notices {
             ? CompletableFuture.completedFuture(List.of())
             : CompletableFuture.supplyAsync(
                     () -> ask(connection, members, freshness), Thread::startVirtualThread)
-                .completeOnTimeout(List.of(), PATIENCE_SECONDS, SECONDS);
+                .completeOnTimeout(List.of(), TIMEOUT_SECONDS, SECONDS);
   }
 
   Notices(Connection connection, Map<String, Member> members) {

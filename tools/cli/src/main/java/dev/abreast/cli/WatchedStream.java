@@ -10,12 +10,12 @@ import java.util.concurrent.TimeUnit;
 
 /** A download that fails when its node falls silent. The JDK's timeout ends with the headers. */
 final class WatchedStream extends FilterInputStream {
-  private final Duration patience;
+  private final Duration timeout;
   private volatile boolean timedOut;
 
-  WatchedStream(InputStream body, Duration patience) {
+  WatchedStream(InputStream body, Duration timeout) {
     super(body);
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   @Override
@@ -31,14 +31,14 @@ final class WatchedStream extends FilterInputStream {
                   in.close();
                   return null;
                 },
-                patience.toMillis(),
+                timeout.toMillis(),
                 TimeUnit.MILLISECONDS);
     try {
       return in.read(buffer, offset, length);
     } catch (IOException e) {
       throw new IOException(
           timedOut
-              ? "the node sent nothing for " + patience.toSeconds() + " s"
+              ? "the node sent nothing for " + timeout.toSeconds() + " s"
               : "the connection was lost before the end of the answer",
           e);
     } finally {

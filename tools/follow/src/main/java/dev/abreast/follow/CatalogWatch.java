@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogWatch {
   /** A server that takes longer to answer a question about its catalog counts as lost. */
-  private static final int PATIENCE_MILLIS = 60_000;
+  private static final int TIMEOUT_MILLIS = 60_000;
 
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -84,7 +84,7 @@ final class CatalogWatch {
     this.publication = publication;
     mapping = bookmark.mapping();
     relied = bookmark.facts();
-    connection.setNetworkTimeout(Runnable::run, PATIENCE_MILLIS);
+    connection.setNetworkTimeout(Runnable::run, TIMEOUT_MILLIS);
     check();
   }
 

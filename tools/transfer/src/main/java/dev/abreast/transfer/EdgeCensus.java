@@ -20,19 +20,19 @@ final class EdgeCensus {
   /** The rows of one type: those that are one edge if they are alike, and those that never are. */
   private record Rows(HashBag merging, HashBag separate) {}
 
-  private final Census vertices;
+  private final VertexCatalog vertices;
   private final Import.Rules rules;
   private final Map<String, Rows> byType = new LinkedHashMap<>();
   private final LongSet missingEnds = new LongOpenHashSet();
   private long rowsWithOutsideEnds;
   private long rowsWithUnknownEnds;
 
-  EdgeCensus(Census vertices, Import.Rules rules) {
+  EdgeCensus(VertexCatalog vertices, Import.Rules rules) {
     this.vertices = vertices;
     this.rules = rules;
   }
 
-  Census vertices() {
+  VertexCatalog vertices() {
     return vertices;
   }
 
@@ -104,10 +104,10 @@ final class EdgeCensus {
           "%s: %,d edges"
                   .formatted(
                       TextFile.plain(type), rows.merging().size() - merged + rows.separate().size())
-              + Census.aside(
+              + VertexCatalog.aside(
                   merged,
                   "duplicate rows are merged into an earlier one with the same ends and key")
-              + Census.aside(
+              + VertexCatalog.aside(
                   parallel,
                   "are parallel to an earlier one, and get #2, #3 and so on in their keys; --merge-parallel-edges would merge them"));
     });

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads rows of edges, or the edges that a foreign key makes of rows of vertices. */
 final class EdgeLayout implements CsvSource.Layout {
   private final Header header;
-  private final Census census;
+  private final VertexCatalog catalog;
   private final EdgeCensus edges;
   private final Ends.Found ends;
   private final boolean rowsAreVertices;
@@ -37,9 +37,9 @@ final class EdgeLayout implements CsvSource.Layout {
     this.ends = ends;
     this.rowsAreVertices = rowsAreVertices;
     this.edges = edges;
-    census = edges.vertices();
+    catalog = edges.vertices();
     for (Ends.End end : List.of(ends.from(), ends.to())) {
-      end.labels().forEach(label -> census.declareIdType(label, end.ids()));
+      end.labels().forEach(label -> catalog.declareIdType(label, end.ids()));
     }
     type = givenType;
     if (ends.isForeignKey()) {
@@ -112,7 +112,7 @@ final class EdgeLayout implements CsvSource.Layout {
 
   private @Nullable VertexId vertex(Ends.End end, Row row) {
     String id = end.ids().text(row);
-    VertexId vertex = id.isEmpty() ? null : census.vertex(end.labels(), id);
+    VertexId vertex = id.isEmpty() ? null : catalog.vertex(end.labels(), id);
     if (vertex == null && !edges.skipsDangling()) {
       throw new IllegalArgumentException(
           id.isEmpty()

@@ -21,11 +21,11 @@ final class Ends {
   record Found(End from, End to, boolean isForeignKey) {}
 
   private final Header header;
-  private final Census census;
+  private final VertexCatalog catalog;
 
-  Ends(Header header, Census census) {
+  Ends(Header header, VertexCatalog catalog) {
     this.header = header;
-    this.census = census;
+    this.catalog = catalog;
   }
 
   /**
@@ -69,7 +69,7 @@ final class Ends {
                         header.lacks("column " + shown(name) + ", which --foreign-key names")))
             .toList();
     return new Found(
-        own(owner), new End(new IdColumns(parts), census.labelsOf(key.target())), true);
+        own(owner), new End(new IdColumns(parts), catalog.labelsOf(key.target())), true);
   }
 
   private End own(String labels) {
@@ -81,20 +81,20 @@ final class Ends {
     Optional<End> end =
         header
             .takeIds(declaredType)
-            .map(ids -> new End(ids, census.labelsOf(ids.first().group())))
+            .map(ids -> new End(ids, catalog.labelsOf(ids.first().group())))
             .or(() ->
                 header
                     .take(column -> words.stream().anyMatch(column::refersTo))
-                    .map(column -> new End(IdColumns.of(column), census.labelsOf(""))));
+                    .map(column -> new End(IdColumns.of(column), catalog.labelsOf(""))));
     if (end.isPresent() && end.get().labels().isEmpty()) {
       throw lacksEnds();
     }
     return end.or(() ->
-        census.labels().stream()
+        catalog.labels().stream()
             .flatMap(label ->
                 header
                     .take(column -> words.stream().anyMatch(word -> column.refersTo(word + label)))
-                    .map(column -> new End(IdColumns.of(column), census.labelsOf(label)))
+                    .map(column -> new End(IdColumns.of(column), catalog.labelsOf(label)))
                     .stream())
             .findFirst());
   }
@@ -117,9 +117,9 @@ final class Ends {
   }
 
   private List<String> labelsCalled(Heading column) {
-    return census.labels().stream()
+    return catalog.labels().stream()
         .filter(column::refersTo)
-        .flatMap(label -> census.labelsOf(label).stream())
+        .flatMap(label -> catalog.labelsOf(label).stream())
         .distinct()
         .toList();
   }
@@ -128,7 +128,7 @@ final class Ends {
     return header.lacks(
         "columns that tell the ends of an edge and their labels; call them as in"
             + " :START_ID(Load),:END_ID(Truck)"
-            + (census.labels().isEmpty()
+            + (catalog.labels().isEmpty()
                 ? ", or give the vertex files with --nodes in the same command"
                 : ""));
   }

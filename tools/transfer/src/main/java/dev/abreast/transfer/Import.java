@@ -60,7 +60,7 @@ public final class Import {
   }
 
   private final Input input;
-  private final Census census;
+  private final VertexCatalog catalog;
   private final EdgeCensus edges;
   private final List<Source> sources = new ArrayList<>();
   private final List<CsvSource> edgeSources = new ArrayList<>();
@@ -74,14 +74,14 @@ public final class Import {
     this.input = input;
     Rules rules = input.rules();
     Dialect dialect = input.dialect();
-    census = new Census(rules);
-    edges = new EdgeCensus(census, rules);
+    catalog = new VertexCatalog(rules);
+    edges = new EdgeCensus(catalog, rules);
     fingerprint.append(List.of(rules.idType(), rules.idTypes(), dialect.decimalComma()));
     for (Csv csv : input.vertices()) {
       sources.add(
           new CsvSource(
               open("vertices " + csv.name(), csv),
-              header -> new VertexLayout(header, csv.name(), census, dialect)));
+              header -> new VertexLayout(header, csv.name(), catalog, dialect)));
     }
     for (Csv csv : input.edges()) {
       addEdges(csv);
@@ -131,7 +131,7 @@ public final class Import {
         new CsvSource(
             table,
             header -> {
-              Ends.Found ends = find.apply(new Ends(header, census));
+              Ends.Found ends = find.apply(new Ends(header, catalog));
               return new EdgeLayout(header, ends, rowsAreVertices, type, edges, input.dialect());
             }));
   }
@@ -140,7 +140,7 @@ public final class Import {
   public List<String> describe() {
     List<String> lines = new ArrayList<>();
     sources.forEach(source -> lines.addAll(source.describe()));
-    lines.addAll(census.describe());
+    lines.addAll(catalog.describe());
     lines.addAll(edges.describe());
     return lines;
   }
@@ -171,7 +171,7 @@ public final class Import {
     } else {
       reruns.refuseRepeats(existing, start);
       if (start == null) {
-        census.labels().forEach(label -> refuseTwins(graph, label));
+        catalog.labels().forEach(label -> refuseTwins(graph, label));
       } else {
         report.accept("Going on from " + start + ", where an earlier run was refused");
       }
@@ -236,7 +236,7 @@ public final class Import {
     if (rules.idTypes().getOrDefault(label, rules.idType()) != IdType.AUTO) {
       return;
     }
-    List<Object> twins = graph.existing(label, census.twins(label));
+    List<Object> twins = graph.existing(label, catalog.twins(label));
     if (!twins.isEmpty()) {
       Object twin = twins.getFirst();
       String has = twin instanceof String ? "string" : "integer";

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads rows of vertices. */
 final class VertexLayout implements CsvSource.Layout {
   private final Header header;
-  private final Census census;
+  private final VertexCatalog catalog;
   private final IdColumns ids;
   private final Labels labels;
   private final Set<List<String>> declared = new HashSet<>();
@@ -22,9 +22,9 @@ final class VertexLayout implements CsvSource.Layout {
   private final List<Heading> idProperties;
 
   /** {@code givenLabels} is what the command line says, or empty. */
-  VertexLayout(Header header, String givenLabels, Census census, Dialect dialect) {
+  VertexLayout(Header header, String givenLabels, VertexCatalog catalog, Dialect dialect) {
     this.header = header;
-    this.census = census;
+    this.catalog = catalog;
     ids = takeIds(header, givenLabels);
     labels = new Labels(header, givenLabels, ids.first(), dialect);
     idProperties =
@@ -58,14 +58,14 @@ final class VertexLayout implements CsvSource.Layout {
   }
 
   VertexId vertex(Row row) {
-    return census.vertex(labels.of(row).getFirst(), ids.text(row));
+    return catalog.vertex(labels.of(row).getFirst(), ids.text(row));
   }
 
   @Override
   public void count(Row row) {
     declare(labels.of(row));
     VertexId vertex = vertex(row);
-    census.count(vertex, ids.first().group());
+    catalog.count(vertex, ids.first().group());
     totalRow.observe(row, vertex.id());
   }
 
@@ -77,7 +77,7 @@ final class VertexLayout implements CsvSource.Layout {
   @Override
   public Optional<Change> change(Row row) {
     VertexId vertex = vertex(row);
-    if (census.isSkippedDuplicate(vertex)) {
+    if (catalog.isSkippedDuplicate(vertex)) {
       return Optional.empty();
     }
     Map<String, @Nullable Object> values = header.values(row);
@@ -91,7 +91,7 @@ final class VertexLayout implements CsvSource.Layout {
   private void declare(List<String> names) {
     if (declared.add(names)) {
 
-      census.declare(names, ids);
+      catalog.declare(names, ids);
     }
   }
 }

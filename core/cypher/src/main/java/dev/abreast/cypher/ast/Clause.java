@@ -19,10 +19,10 @@ public sealed interface Clause {
    *
    * @param nodes each vertex variable of the pattern, once
    * @param conditions the conjuncts of WHERE, inline properties (as {@code v.name = value}), and
-   *     label tests beyond {@link Node#label}. Each goes through {@link
+   *     label tests beyond {@link PatternVertex#label}. Each goes through {@link
    *     dev.abreast.cypher.value.Logic#accepts}
    */
-  record Match(int stage, List<Node> nodes, List<Hop> hops, List<Expr> conditions)
+  record Match(int stage, List<PatternVertex> nodes, List<Hop> hops, List<Expr> conditions)
       implements Clause {}
 
   /** Keeps the rows that the conditions accept, as in {@link Match}. */

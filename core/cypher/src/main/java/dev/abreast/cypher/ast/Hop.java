@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An edge of a pattern, or a chain of edges, between two of its nodes.
  *
  * @param edge holds the edge; with a {@code length}, the list of edges from left to right
- * @param bound as in {@link Node}; never set together with {@code length}
+ * @param bound as in {@link PatternVertex}; never set together with {@code length}
  * @param types the distinct types allowed, or empty for any
  * @param search null if every chain matches; never set without {@code length}
  */

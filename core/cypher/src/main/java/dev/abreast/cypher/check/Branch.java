@@ -6,7 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.grammar.CypherParser.ActionContext;
 import dev.abreast.cypher.grammar.CypherParser.BranchContext;
 import dev.abreast.cypher.grammar.CypherParser.CallContext;
@@ -148,7 +148,7 @@ final class Branch {
 
   /** Whether it is one vertex, which it names by its label and its id. */
   private static boolean findsOneAtMost(Clause.Match match) {
-    Node node = match.nodes().getFirst();
+    PatternVertex node = match.nodes().getFirst();
     Expr id = new Expr.Property(node.variable(), Entities.ID);
     return match.hops().isEmpty()
         && match.nodes().size() == 1

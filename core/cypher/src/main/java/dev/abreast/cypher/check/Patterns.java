@@ -5,7 +5,7 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.grammar.CypherParser.DetailContext;
 import dev.abreast.cypher.grammar.CypherParser.EntryContext;
 import dev.abreast.cypher.grammar.CypherParser.FillerContext;
@@ -195,7 +195,7 @@ final class Patterns {
   /** One pattern. Its conditions are checked last, since they may name any of its variables. */
   private final class Builder {
     private final int firstSlot = checker.nextSlot();
-    private final Map<Variable, Node> nodes = new LinkedHashMap<>();
+    private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
     private final List<Hop> hops = new ArrayList<>();
     private final Map<Variable, Expr> paths = new LinkedHashMap<>();
     private final List<Supplier<List<Expr>>> deferred = new ArrayList<>();
@@ -254,7 +254,7 @@ final class Patterns {
 
     private Variable addNode(FillerContext syntax) {
       Variable vertex = element(syntax.variable(), Types.VERTEX, syntax);
-      Node known = nodes.get(vertex);
+      PatternVertex known = nodes.get(vertex);
       String label = known == null ? null : known.label();
       if (syntax.labels() != null) {
         for (Expr test : Expressions.conjuncts(Labels.test(vertex, syntax.labels()))) {
@@ -265,7 +265,7 @@ final class Patterns {
           }
         }
       }
-      nodes.put(vertex, new Node(vertex, vertex.slot() < firstSlot, label));
+      nodes.put(vertex, new PatternVertex(vertex, vertex.slot() < firstSlot, label));
       refuseParameter(syntax.PARAMETER());
       deferred.add(() -> inline(vertex, syntax.map(), syntax.where(), scope));
       return vertex;

@@ -5,7 +5,7 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.grammar.CypherParser.ActionContext;
 import dev.abreast.cypher.grammar.CypherParser.AssignmentContext;
@@ -53,7 +53,7 @@ final class Writes {
 
   private final Checker checker;
   private final List<Write.Element> elements = new ArrayList<>();
-  private final Map<Variable, Node> nodes = new LinkedHashMap<>();
+  private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final List<Hop> hops = new ArrayList<>();
   private boolean isMerge;
 
@@ -165,7 +165,7 @@ final class Writes {
                     + " is already defined; change it with SET");
       }
       checker.typing.expect(known, Types.VERTEX, "the end of an edge", syntax);
-      nodes.putIfAbsent(known, new Node(known, true, null));
+      nodes.putIfAbsent(known, new PatternVertex(known, true, null));
       return known;
     }
     if (syntax.labels() == null) {
@@ -175,7 +175,7 @@ final class Writes {
     String label = labels.getFirst();
     Expr properties = properties(syntax.map(), syntax.PARAMETER(), syntax.where());
     Variable vertex = declare(syntax.variable(), Types.VERTEX, syntax);
-    nodes.put(vertex, new Node(vertex, false, label));
+    nodes.put(vertex, new PatternVertex(vertex, false, label));
     elements.add(new Write.NewVertex(vertex, label, labels.subList(1, labels.size()), properties));
     return vertex;
   }

@@ -50,7 +50,7 @@ public final class Dictionaries {
     if (isLevelTwo) {
       store.size.add(size - store.size.bytes());
     } else {
-      Census.take(store);
+      Recount.take(store);
       store.propertyNames.endLoading();
     }
     store.size.endStep(true);

@@ -72,7 +72,7 @@ public final class HopStep extends LookupStep {
 
   @Override
   boolean mayBeWoken(Run run) {
-    Touches touches = run.touches;
+    PendingChanges touches = run.touches;
     for (int i = 0; i < touches.size(); i++) {
       if (Keys.concernsEdges(touches.key(i))
           ? edges.hasTypeOf(touches.detail(i), run.graph())

@@ -118,7 +118,7 @@ abstract class Lookup extends Operator {
 
   @Override
   final void begin(Run run) {
-    Touches touches = run.touches;
+    PendingChanges touches = run.touches;
     for (int i = 0; i < touches.size(); i++) {
       if (mayConcern(touches.key(i), touches.mask(i), touches.detail(i))) {
         ((LookupTask) run.task(step)).suspect(touches);

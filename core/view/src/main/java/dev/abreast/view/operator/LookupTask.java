@@ -57,7 +57,7 @@ final class LookupTask extends Task {
     this.step = step;
   }
 
-  void suspect(Touches touches) {
+  void suspect(PendingChanges touches) {
     suspects = new Suspects(touches);
     busy = true;
   }
@@ -126,7 +126,7 @@ final class LookupTask extends Task {
 
   private void followTouches(Run run, Suspects work) {
     if (work.candidate() == null) {
-      Touches touches = run.touches;
+      PendingChanges touches = run.touches;
       int touch = work.takeTouch();
       if (lookup.mayConcern(touches.key(touch), touches.mask(touch), touches.detail(touch))) {
         lookup.follow(run, touches.key(touch), touches.detail(touch), work);

@@ -71,7 +71,7 @@ public final class Pipeline {
       @Nullable Snapshot from,
       Snapshot to,
       long clockMillis,
-      Touches touches,
+      PendingChanges touches,
       Map<ViewKey, ? extends Output> parts) {
     boolean exact = from != null && watches != null && run == null && operators.length > 0;
     work = work();

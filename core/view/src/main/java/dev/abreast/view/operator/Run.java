@@ -18,7 +18,7 @@ final class Run extends Frame {
   /** The revision that the operators' state is true of when the advance begins. */
   final Snapshot before;
 
-  final Touches touches;
+  final PendingChanges touches;
 
   /** Shared parts at the new revision: all that the last advance asked for. */
   final Map<ViewKey, ? extends Output> parts;
@@ -40,7 +40,7 @@ final class Run extends Frame {
       Snapshot before,
       Snapshot after,
       long clockMillis,
-      Touches touches,
+      PendingChanges touches,
       Map<ViewKey, ? extends Output> parts) {
     super(pipeline.plan.width, pipeline.arguments, after, clockMillis, pipeline.setting.limits());
     this.pipeline = pipeline;

@@ -203,7 +203,7 @@ public final class SeekStep extends LookupStep {
 
   @Override
   boolean mayBeWoken(Run run) {
-    Touches touches = run.touches;
+    PendingChanges touches = run.touches;
     boolean readsProperty = mode == Mode.PROPERTY || readsVertexProperty();
     for (int i = 0; i < touches.size(); i++) {
       if (!Keys.concernsEdges(touches.key(i))

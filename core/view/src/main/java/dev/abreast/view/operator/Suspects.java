@@ -26,7 +26,7 @@ final class Suspects {
   /** Whether any edge of a source came, went or changed. */
   boolean anyEdge;
 
-  private final Touches touches;
+  private final PendingChanges touches;
   private final List<Candidate> candidates = new ArrayList<>(1);
   private int visited;
   private @Nullable Set<Candidate> seen;
@@ -35,7 +35,7 @@ final class Suspects {
   /** Goes over the touches twice: for those of edges, and then for the others. */
   private int position = -1;
 
-  Suspects(Touches touches) {
+  Suspects(PendingChanges touches) {
     this.touches = touches;
     advance();
   }

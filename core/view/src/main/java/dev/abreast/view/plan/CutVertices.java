@@ -7,7 +7,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.view.operator.Edges;
@@ -109,7 +109,7 @@ final class CutVertices {
     switch (clauses.get(index)) {
       case Clause.Match match -> {
         spread(match);
-        for (Node node : match.nodes()) {
+        for (PatternVertex node : match.nodes()) {
           for (Hop hop : match.hops()) {
             if (isWorthSharing(node.variable(), hop, match) && !searches(match)) {
               cutWithin(index, match, node, hop);
@@ -138,7 +138,7 @@ final class CutVertices {
 
   /** Goes out from the vertices that are found by id. */
   private void spread(Clause.Match match) {
-    for (Node node : match.nodes()) {
+    for (PatternVertex node : match.nodes()) {
       if (node.label() != null) {
         labels.put(node.variable(), node.label());
       }
@@ -191,7 +191,7 @@ final class CutVertices {
   }
 
   /** Cuts a pattern so that all that lies beyond one hop from a node is in the tail. */
-  private void cutWithin(int index, Clause.Match match, Node node, Hop first) {
+  private void cutWithin(int index, Clause.Match match, PatternVertex node, Hop first) {
     Variable vertex = node.variable();
     Set<Variable> beyond = new HashSet<>(Set.of(farEnd(first, vertex), first.edge()));
     beyond.remove(vertex);
@@ -218,7 +218,7 @@ final class CutVertices {
             .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));
     boolean hasAnchor = nodes.tail.stream().anyMatch(each -> each.bound() || isAnchor(each));
     if (!mayReuseEdge && !hasAnchor) {
-      nodes.tail.add(new Node(vertex, true, null));
+      nodes.tail.add(new PatternVertex(vertex, true, null));
       List<Clause> head = new ArrayList<>(clauses.subList(0, index));
       head.add(new Clause.Match(match.stage(), nodes.head, hops.head, conditions.head));
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
@@ -227,7 +227,7 @@ final class CutVertices {
     }
   }
 
-  private boolean isAnchor(Node node) {
+  private boolean isAnchor(PatternVertex node) {
     Reach reach = reached.get(node.variable());
     return reach != null && reach.isAnchor;
   }

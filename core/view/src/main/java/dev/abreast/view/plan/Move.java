@@ -2,31 +2,33 @@ package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.graph.Direction;
 import java.util.List;
 
 /** One way to bind more of a pattern. */
 sealed interface Move {
   /** Every vertex with the node's label. */
-  record Scan(Node node) implements Move {}
+  record Scan(PatternVertex node) implements Move {}
 
   /** The vertices that satisfy {@code node.property = value}, or {@code IN value}. */
-  record Seek(Node node, Expr condition, String property, Expr value, boolean anyOf)
+  record Seek(PatternVertex node, Expr condition, String property, Expr value, boolean anyOf)
       implements Move {}
 
   /** The vertices whose property is within some bounds. */
-  record Range(Node node, String property, boolean hasLower, boolean hasUpper) implements Move {
+  record Range(PatternVertex node, String property, boolean hasLower, boolean hasUpper)
+      implements Move {
     Range and(Range other) {
       return new Range(node, property, hasLower || other.hasLower, hasUpper || other.hasUpper);
     }
   }
 
   /** The ends of an edge that an earlier clause has bound. */
-  record EndOf(Node node, Hop hop) implements Move {}
+  record EndOf(PatternVertex node, Hop hop) implements Move {}
 
   /** A hop from a bound node, to one that is bound too or becomes so. */
-  record Follow(Node near, Hop hop, boolean fromLeft, Node far, boolean closes) implements Move {
+  record Follow(PatternVertex near, Hop hop, boolean fromLeft, PatternVertex far, boolean closes)
+      implements Move {
     /** As the near end sees them. */
     List<Direction> directions() {
       return Move.directions(hop, fromLeft);

@@ -6,7 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -59,7 +59,7 @@ final class MoveOrder {
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
-  private final Map<Variable, Node> nodes = new HashMap<>();
+  private final Map<Variable, PatternVertex> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
 
@@ -74,7 +74,11 @@ final class MoveOrder {
 
   /** A condition that limits a property from below, from above or both. */
   private record Bound(
-      Expr.Property side, Node node, boolean isLower, boolean isUpper, Set<Variable> needs) {}
+      Expr.Property side,
+      PatternVertex node,
+      boolean isLower,
+      boolean isUpper,
+      Set<Variable> needs) {}
 
   /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
   private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
@@ -131,7 +135,7 @@ final class MoveOrder {
       }
     }
     hasOwnAnchor =
-        match.nodes().stream().anyMatch(Node::bound)
+        match.nodes().stream().anyMatch(PatternVertex::bound)
             || anchors.stream().anyMatch(anchor -> anchor.seek.property().equals(Entities.ID));
   }
 
@@ -225,7 +229,7 @@ final class MoveOrder {
         * (isOpen ? OPEN_RANGE_SHARE : CLOSED_RANGE_SHARE);
   }
 
-  private Node node(Variable variable) {
+  private PatternVertex node(Variable variable) {
     return requireNonNull(nodes.get(variable));
   }
 
@@ -273,7 +277,7 @@ final class MoveOrder {
       for (Move.Range range : ranges()) {
         options.add(start(range, range.node(), visits(range)));
       }
-      for (Node node : match.nodes()) {
+      for (PatternVertex node : match.nodes()) {
         if (unbound.contains(node.variable())) {
           options.add(start(new Move.Scan(node), node, statistics.vertices(node.label())));
         }
@@ -291,7 +295,7 @@ final class MoveOrder {
       return options;
     }
 
-    private Option start(Move move, Node node, double found) {
+    private Option start(Move move, PatternVertex node, double found) {
       double weight = hasOwnAnchor && found > FEW_VERTICES ? COMMON_WEIGHT : 1;
       double share = move instanceof Move.Scan ? shareKept(List.of(node.variable())) : 1;
       return new Option(move, weight * found, weight * found * share);
@@ -312,8 +316,8 @@ final class MoveOrder {
     }
 
     private void addFollow(Hop hop, boolean fromLeft, List<Option> options) {
-      Node near = node(fromLeft ? hop.left() : hop.right());
-      Node far = node(fromLeft ? hop.right() : hop.left());
+      PatternVertex near = node(fromLeft ? hop.left() : hop.right());
+      PatternVertex far = node(fromLeft ? hop.right() : hop.left());
       if (unbound.contains(near.variable())
           || !Collections.disjoint(SearchRules.needs(hop, draft), unbound)) {
         return;
@@ -341,7 +345,7 @@ final class MoveOrder {
       cost += rows * (option.visits + option.kept);
       rows *= option.kept;
       switch (option.move) {
-        case Move.Scan(Node node) -> unbound.remove(node.variable());
+        case Move.Scan(PatternVertex node) -> unbound.remove(node.variable());
         case Move.Seek seek -> unbound.remove(seek.node().variable());
         case Move.Range range -> unbound.remove(range.node().variable());
         case Move.EndOf end -> unbound.remove(end.node().variable());

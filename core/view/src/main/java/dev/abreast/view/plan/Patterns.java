@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
@@ -59,13 +59,13 @@ final class Patterns {
     filters.append(null, "", testsOfBoundNodes());
     for (Move move : MoveOrder.of(match, flow.draft)) {
       switch (move) {
-        case Move.Scan(Node node) when isSpread(node) -> scanSpread(node);
+        case Move.Scan(PatternVertex node) when isSpread(node) -> scanSpread(node);
         case Move.Range range when isSpread(range.node()) -> scanSpread(range.node());
-        case Move.Scan(Node node) ->
+        case Move.Scan(PatternVertex node) ->
             find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
         case Move.Seek seek -> seek(seek);
         case Move.Range range -> seek(range);
-        case Move.EndOf(Node node, Hop hop) -> endOf(node, hop);
+        case Move.EndOf(PatternVertex node, Hop hop) -> endOf(node, hop);
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
         case Move.Follow follow when follow.hop().search() != null ->
             search(follow, follow.hop().search());
@@ -77,7 +77,7 @@ final class Patterns {
 
   private List<Code> testsOfBoundNodes() {
     List<Code> tests = new ArrayList<>();
-    for (Node node : match.nodes().stream().filter(Node::bound).toList()) {
+    for (PatternVertex node : match.nodes().stream().filter(PatternVertex::bound).toList()) {
       boolean isInHop =
           match.hops().stream()
               .anyMatch(hop -> List.of(hop.left(), hop.right()).contains(node.variable()));
@@ -95,7 +95,7 @@ final class Patterns {
     return tests;
   }
 
-  private void find(Node node, SeekStep step, String text) {
+  private void find(PatternVertex node, SeekStep step, String text) {
     putOnSpine(step);
     var vertex = new Binding.Found(step, Kind.VERTEX, flow);
     Name searched = step.searchedLabel();
@@ -130,7 +130,7 @@ final class Patterns {
     }
   }
 
-  private void scanSpread(Node node) {
+  private void scanSpread(PatternVertex node) {
     String label = requireNonNull(node.label());
     findSpread(
         node,
@@ -145,7 +145,7 @@ final class Patterns {
   /**
    * One search under each first label that the node may have, and a visit to all that they find.
    */
-  private void findSpread(Node node, Function<String, SeekStep> search, String text) {
+  private void findSpread(PatternVertex node, Function<String, SeekStep> search, String text) {
     List<String> firsts = new ArrayList<>(carriers(node));
     firsts.addFirst(requireNonNull(node.label()));
     int vertex = flow.newSlot();
@@ -164,25 +164,25 @@ final class Patterns {
   }
 
   /** Whether some vertices have the node's label besides their first. It is then a condition. */
-  private boolean isSpread(Node node) {
+  private boolean isSpread(PatternVertex node) {
     return !carriers(node).isEmpty();
   }
 
-  private List<String> carriers(Node node) {
+  private List<String> carriers(PatternVertex node) {
     return node.label() == null || node.isFirstLabel()
         ? List.of()
         : flow.draft.statistics.labels().carriersOf(node.label());
   }
 
   private void seek(Move.Range range) {
-    Node node = range.node();
+    PatternVertex node = range.node();
     find(
         node,
         SeekStep.scan(label(node)),
         "seek " + Text.of(node) + " by a range of " + range.property());
   }
 
-  private void endOf(Node node, Hop hop) {
+  private void endOf(PatternVertex node, Hop hop) {
     Code end = unwind(Handles.endsOf(Code.ofSlot(expressions.slot(hop.edge()))));
     String text = "visit " + Text.of(node) + " at each end of " + Text.of(hop.edge());
     find(node, SeekStep.visit(end, label(node)), text);
@@ -324,7 +324,7 @@ final class Patterns {
     }
   }
 
-  private void leadOn(Node near) {
+  private void leadOn(PatternVertex near) {
     if (flow.binding(near.variable()) instanceof Binding.Found found) {
       found.step().leadOn();
     }
@@ -334,7 +334,7 @@ final class Patterns {
     return Code.ofSlot(flow.store(match.stage(), value));
   }
 
-  private Code handle(Node node) {
+  private Code handle(PatternVertex node) {
     return expressions.handle(node.variable(), Kind.VERTEX);
   }
 
@@ -343,7 +343,7 @@ final class Patterns {
   }
 
   /** The first label that the node's vertex must have, if there is just one. */
-  private @Nullable Name label(Node node) {
+  private @Nullable Name label(PatternVertex node) {
     return node.label() == null || isSpread(node) ? null : Name.of(node.label());
   }
 

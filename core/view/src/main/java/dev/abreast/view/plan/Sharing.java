@@ -6,7 +6,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -73,7 +73,7 @@ public record Sharing(
     Expr hasId = new Expr.Binary(BinaryOperator.EQUAL, new Expr.Property(vertex, Entities.ID), id);
     var seek =
         new Clause.Match(
-            0, List.of(new Node(vertex, false, label, true)), List.of(), List.of(hasId));
+            0, List.of(new PatternVertex(vertex, false, label, true)), List.of(), List.of(hasId));
     List<Clause> clauses = Stream.concat(Stream.of(seek), part.clauses().stream()).toList();
     return new Block(List.of(), clauses, part.columns(), part.order());
   }

@@ -6,7 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.UnaryOperator;
@@ -66,7 +66,7 @@ final class Syntax {
   private void clause(Clause clause) {
     switch (clause) {
       case Clause.Match match -> {
-        match.nodes().stream().map(Node::variable).forEach(found::add);
+        match.nodes().stream().map(PatternVertex::variable).forEach(found::add);
         for (Hop hop : match.hops()) {
           found.add(hop.edge());
           if (hop.search() != null) {

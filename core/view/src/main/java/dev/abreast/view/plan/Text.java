@@ -3,7 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Node;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Order;
@@ -94,7 +94,7 @@ final class Text {
         + (search.cost() == null ? "" : " by " + of(search.cost()));
   }
 
-  static String of(Node node) {
+  static String of(PatternVertex node) {
     return "(" + of(node.variable()) + (node.label() == null ? "" : ":" + node.label()) + ")";
   }
 

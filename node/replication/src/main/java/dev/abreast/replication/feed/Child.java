@@ -1,7 +1,7 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
-import dev.abreast.replication.feed.Jury.Testimony;
+import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Blocks;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;

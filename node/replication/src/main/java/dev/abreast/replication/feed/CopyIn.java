@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /** Receives a checkpoint into the replica's store. */
 final class CopyIn implements Connection.Handler {
   /** Either end may wait this long for the other's disk. */
-  static final long PATIENCE = 10_000 * Timing.MILLISECOND;
+  static final long TIMEOUT = 10_000 * Timing.MILLISECOND;
 
   private static final int WINDOW_BYTES = 8 << 20;
 
@@ -31,7 +31,7 @@ final class CopyIn implements Connection.Handler {
   }
 
   void onTick() {
-    if (connection.silenceNanos() >= PATIENCE) {
+    if (connection.silenceNanos() >= TIMEOUT) {
       connection.close("it stopped sending");
     }
   }

@@ -18,7 +18,7 @@ final class CopyOut implements Connection.Handler {
   }
 
   void onTick() {
-    if (connection.silenceNanos() >= CopyIn.PATIENCE) {
+    if (connection.silenceNanos() >= CopyIn.TIMEOUT) {
       connection.close("it stopped reading");
     }
   }

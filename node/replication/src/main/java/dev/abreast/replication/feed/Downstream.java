@@ -1,6 +1,6 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.replication.feed.Jury.Testimony;
+import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.feed.Message.Copy;

@@ -41,8 +41,8 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   final FeedOptions options;
   final BlockRing ring;
   final Forwarder forwarder;
-  final Freshness freshness;
-  final Census census;
+  final FreshnessCheck freshness;
+  final ClusterNews news;
   final Downstream downstream;
 
   private final FreshReads reads = new FreshReads(this);
@@ -65,8 +65,8 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     this.options = options;
     ring = new BlockRing(options.ringBytes());
     forwarder = new Forwarder(environment);
-    freshness = new Freshness(environment, host, ring);
-    census = new Census(environment, options);
+    freshness = new FreshnessCheck(environment, host, ring);
+    news = new ClusterNews(environment, options);
     downstream = new Downstream(this);
     leaderBusyNanos = environment.nanoTime() - Timing.LOST;
   }
@@ -196,13 +196,13 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
    * The cluster, or without a leader this node's subtree. Any thread may ask once it has started.
    */
   public Summary summary() {
-    Summary cluster = census.cluster();
+    Summary cluster = news.cluster();
     return cluster != null ? cluster : Objects.requireNonNull(subtree);
   }
 
   /** Other nodes that take consoles. Any thread may ask. */
   public List<String> hints(RandomGenerator random) {
-    return census.hints(random);
+    return news.hints(random);
   }
 
   /** As of the last tick. Any thread may ask. */
@@ -333,7 +333,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   /** Only the present parent's is passed on: links that are being replaced can form a loop. */
   final void onOverview(Parent from, Overview overview) {
     if (from.equals(parent)) {
-      census.onOverview(overview);
+      news.onOverview(overview);
       downstream.passDown(overview, false);
     }
   }
@@ -356,7 +356,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     review();
     forwarder.onTick(wasLeaderBusy());
     downstream.onTick();
-    if (ticks++ % (Census.PERIOD / Timing.TICK) == 0) {
+    if (ticks++ % (ClusterNews.PERIOD / Timing.TICK) == 0) {
       report();
     }
     stats =
@@ -377,7 +377,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     subtree = sum;
     if (role() == Role.LEADER) {
       Overview overview = new Overview(sum, voters(), options.self());
-      census.onOverview(overview);
+      news.onOverview(overview);
       downstream.passDown(overview, true);
     } else if (parent != null) {
       parent.connection().send(new Report(sum, downstream.opening()));

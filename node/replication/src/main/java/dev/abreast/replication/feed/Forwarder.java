@@ -128,8 +128,8 @@ final class Forwarder {
   void onTick(boolean leaderBusy) {
     boolean stranded = upstream == null && environment.nanoTime() - routeChangedNanos >= STRANDED;
     // While the route itself is alive, the leader may only be busy, such as with these commits.
-    long patience = leaderBusy ? BUSY_FLIGHT_TIMEOUT : FLIGHT_TIMEOUT;
-    giveUpFlights(stranded ? 0 : patience);
+    long timeout = leaderBusy ? BUSY_FLIGHT_TIMEOUT : FLIGHT_TIMEOUT;
+    giveUpFlights(stranded ? 0 : timeout);
     refuseQueued(stranded ? STRANDED_TIMEOUT : QUEUE_TIMEOUT);
   }
 

@@ -1,6 +1,6 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.replication.feed.Jury.Testimony;
+import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.peer.Address;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One spell as the leader, whose way upstream is its own Raft. It confirms a revision only while
- * its {@link Jury} upholds its history.
+ * its {@link HistoryVote} upholds its history.
  */
 final class Leadership implements Upstream {
   static final String DISPUTED =
@@ -22,7 +22,7 @@ final class Leadership implements Upstream {
 
   private final Feed feed;
   private final Consensus consensus;
-  private final Jury jury;
+  private final HistoryVote historyVote;
 
   /** Those whose revision has not reached the ring yet. */
   private final ArrayDeque<Hearing> hearings = new ArrayDeque<>();
@@ -33,7 +33,7 @@ final class Leadership implements Upstream {
   Leadership(Feed feed, Consensus consensus) {
     this.feed = feed;
     this.consensus = consensus;
-    jury = new Jury(feed.options.self(), feed.ring, !feed.freshness.isCorroborated());
+    historyVote = new HistoryVote(feed.options.self(), feed.ring, !feed.freshness.isCorroborated());
   }
 
   /** Why it takes no commits, if that may last. Any thread may ask. */
@@ -47,7 +47,7 @@ final class Leadership implements Upstream {
 
   @Override
   public boolean takesCommits() {
-    return !jury.isInDoubt();
+    return !historyVote.isInDoubt();
   }
 
   @Override
@@ -75,14 +75,14 @@ final class Leadership implements Upstream {
 
   private void conclude(Hearing hearing) {
     List<Address> voters = consensus.voters();
-    boolean wasInDoubt = jury.isInDoubt();
-    switch (jury.judge(List.copyOf(hearing.heard().values()), voters)) {
+    boolean wasInDoubt = historyVote.isInDoubt();
+    switch (historyVote.judge(List.copyOf(hearing.heard().values()), voters)) {
       case UPHELD -> uphold(hearing, voters);
       case UNPROVEN -> doubt = "Waiting for a majority of the voters to reach this leader's graph";
       case HUNG -> dispute(hearing);
       case OUTVOTED -> feed.onDiverged("a majority of the voters agrees on another graph", voters);
     }
-    if (wasInDoubt != jury.isInDoubt()) {
+    if (wasInDoubt != historyVote.isInDoubt()) {
       feed.review();
     }
   }
@@ -107,7 +107,7 @@ final class Leadership implements Upstream {
     hearing
         .heard()
         .forEach((follower, testimony) -> {
-          if (jury.contradicts(testimony)) {
+          if (historyVote.contradicts(testimony)) {
             follower.connection().send(new Outvoted(voters));
           }
         });

@@ -30,10 +30,10 @@ public final class ReplicaFeed extends Feed {
    * Each level waits this much longer before it gives up on a parent that lags: the top moves
    * first.
    */
-  private static final long PATIENCE_FOR_EACH_LEVEL = 300 * Timing.MILLISECOND;
+  private static final long TIMEOUT_FOR_EACH_LEVEL = 300 * Timing.MILLISECOND;
 
   private static final long FIRST_BACK_OFF = 50 * Timing.MILLISECOND;
-  private static final long FIRST_DIAL_PATIENCE = 400 * Timing.MILLISECOND;
+  private static final long FIRST_DIAL_TIMEOUT = 400 * Timing.MILLISECOND;
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFeed.class);
 
   /** What the node asks others for. */
@@ -63,7 +63,7 @@ public final class ReplicaFeed extends Feed {
   private boolean guest;
   private Want want = Want.PLACE;
   private @Nullable Motive motive;
-  private @Nullable Search search;
+  private @Nullable ParentSearch search;
   private @Nullable CopyIn copy;
   private @Nullable Address lastSource;
   private int failedSearches;
@@ -96,7 +96,7 @@ public final class ReplicaFeed extends Feed {
 
   @Override
   public List<Address> voters() {
-    return census.voters();
+    return news.voters();
   }
 
   @Override
@@ -225,12 +225,12 @@ public final class ReplicaFeed extends Feed {
     if (parent.isSilent()) {
       return Motive.SILENT_PARENT;
     }
-    long patience = Timing.BEHIND + depth * PATIENCE_FOR_EACH_LEVEL;
+    long timeout = Timing.BEHIND + depth * TIMEOUT_FOR_EACH_LEVEL;
     long waited =
         store.unappliedBytes() > 0 || wasLeaderBusy()
             ? freshness.silenceNanos()
             : freshness.lagNanos();
-    if (Math.min(waited, environment.nanoTime() - adoptedNanos) > patience) {
+    if (Math.min(waited, environment.nanoTime() - adoptedNanos) > timeout) {
       return Motive.LAG;
     }
     if (parent.place().leaving() || (guest && freshness.lagNanos() < Timing.BEHIND)) {
@@ -240,14 +240,14 @@ public final class ReplicaFeed extends Feed {
     if (!guest && depth - 1 == depthLimit()) {
       return Motive.TOO_DEEP;
     }
-    Address leader = census.leaderWithFewerChildrenThan(options.voterFanOut());
+    Address leader = news.leaderWithFewerChildrenThan(options.voterFanOut());
     return !guest && depth == 1 && leader != null && !leader.equals(parent.address())
         ? Motive.LEADER_HAS_ROOM
         : null;
   }
 
   private int depthLimit() {
-    Summary cluster = census.cluster();
+    Summary cluster = news.cluster();
     return cluster == null
         ? Downstream.NO_OPENING
         : options.depthLimit(cluster.voters().size(), cluster.replicas());
@@ -275,20 +275,20 @@ public final class ReplicaFeed extends Feed {
                     host.epoch());
 
     search =
-        new Search(
+        new ParentSearch(
             environment,
             request,
-            asked == Want.COPY ? Search.DEEPEST : Search.SHALLOWEST,
+            asked == Want.COPY ? ParentSearch.DEEPEST : ParentSearch.SHALLOWEST,
             (why == Motive.SILENT_PARENT || why == Motive.LAG) && parent != null
                 ? List.of(options.self(), parent.address())
                 : List.of(options.self()),
-            FIRST_DIAL_PATIENCE << Math.min(failedSearches, 3),
+            FIRST_DIAL_TIMEOUT << Math.min(failedSearches, 3),
             new Ending(why, asked));
     search.pursue(firstLeads(why, asked));
   }
 
   private List<Lead> firstLeads(Motive why, Want asked) {
-    Address leader = census.leaderWithFewerChildrenThan(options.voterFanOut());
+    Address leader = news.leaderWithFewerChildrenThan(options.voterFanOut());
     if (why == Motive.LEADER_HAS_ROOM && leader != null) {
       return List.of(new Lead(leader, 0, 0));
     }
@@ -296,7 +296,7 @@ public final class ReplicaFeed extends Feed {
     if (asked == Want.BLOCKS && lastSource != null) {
       leads.add(new Lead(lastSource, 0, -1));
     }
-    census.voters().forEach(voter -> leads.add(new Lead(voter, 0, 0)));
+    news.voters().forEach(voter -> leads.add(new Lead(voter, 0, 0)));
     // Voters that have left the cluster are asked only if the present ones do not help.
     options.voters().forEach(voter -> leads.add(new Lead(voter, -1, Downstream.NO_OPENING)));
     return leads;
@@ -357,7 +357,7 @@ public final class ReplicaFeed extends Feed {
   }
 
   /** Acts on the end of a search. */
-  private final class Ending implements Search.Listener {
+  private final class Ending implements ParentSearch.Listener {
     private final Motive why;
     private final Want asked;
 

@@ -1,6 +1,6 @@
 package dev.abreast.replication.feed;
 
-/** The feed's periods and patience, in nanoseconds. None of them delays a block or a commit. */
+/** The feed's periods and timeouts, in nanoseconds. None of them delays a block or a commit. */
 final class Timing {
   static final long MICROSECOND = 1_000;
   static final long MILLISECOND = 1_000_000;

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A way to the leader: a link to a parent, or on the leader Raft itself. Answers come back through
- * {@link Forwarder#onOutcomes} and {@link Freshness#onConfirmed}, or never.
+ * {@link Forwarder#onOutcomes} and {@link FreshnessCheck#onConfirmed}, or never.
  */
 interface Upstream {
   /** False while it can confirm revisions, or try to, but commits must wait. */

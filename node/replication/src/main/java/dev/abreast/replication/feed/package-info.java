@@ -9,11 +9,13 @@
  *   <li>Down: {@code BlockRing} keeps recent blocks, and each {@code Child} is a cursor into it
  *       that moves as far as the child's credit allows. A node that no ring reaches copies a
  *       checkpoint first ({@code CopyIn}, {@code CopyOut}).
- *   <li>Up: {@code Forwarder} carries commits, in order and never twice. {@code Freshness} carries
- *       fresh reads, and measures lag with the same requests. {@code Census} carries status.
+ *   <li>Up: {@code Forwarder} carries commits, in order and never twice. {@code FreshnessCheck}
+ *       carries fresh reads, and measures lag with the same requests. {@code ClusterNews} carries
+ *       status.
  *   <li>Agreement: each answer to those requests carries the leader's digest, which a node's own
- *       history must pass through. Where voters differ, the leader's {@code Jury} counts heads.
- *   <li>Shape: a {@code Search} walks down from the voters to the shallowest opening. The one
+ *       history must pass through. Where voters differ, the leader's {@code HistoryVote} counts
+ *       heads.
+ *   <li>Shape: a {@code ParentSearch} walks down from the voters to the shallowest opening. The one
  *       procedure joins, repairs and rebalances; {@code ReplicaFeed} decides when, and {@code
  *       Downstream} answers.
  * </ul>

@@ -52,7 +52,7 @@ final class Exchange implements RpcPlugin.Outbox {
   private volatile long silentTerm = -1;
   private volatile long abstainUntilNanos = System.nanoTime();
 
-  Exchange(Consensus.Parts parts, NodeImpl node, Steering steering, Supplier<Position> applied) {
+  Exchange(RunningRaft.Parts parts, NodeImpl node, Steering steering, Supplier<Position> applied) {
     self = parts.config().self();
     disk = parts.disk();
     admission = parts.admission();

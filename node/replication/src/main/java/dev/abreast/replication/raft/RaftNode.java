@@ -42,7 +42,7 @@ public final class RaftNode implements AutoCloseable {
   private final long nonce = new SecureRandom().nextLong();
   private final ClusterClock clock;
   private final Transport transport;
-  private final Absence absence;
+  private final RemovalCheck removalCheck;
   private final ExecutorService workers = Threads.onDemand("worker");
   private final Thread keeper = Threads.named("keeper").newThread(this::run);
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -50,7 +50,7 @@ public final class RaftNode implements AutoCloseable {
   private final CompletableFuture<@Nullable StopToken> token = new CompletableFuture<>();
   private volatile @Nullable RaftDisk disk;
   private volatile @Nullable Admission admission;
-  private volatile @Nullable Consensus consensus;
+  private volatile @Nullable RunningRaft consensus;
   private @Nullable String reportedWait;
   private long waitingSinceNanos;
   private @Nullable String loggedWait;
@@ -62,7 +62,7 @@ public final class RaftNode implements AutoCloseable {
     this.machine = machine;
     clock = new ClusterClock(config.clockMillis());
     transport = new Transport(config, clock);
-    absence = new Absence(config, transport);
+    removalCheck = new RemovalCheck(config, transport);
   }
 
   static <T> CompletableFuture<T> notLeader() {
@@ -82,7 +82,7 @@ public final class RaftNode implements AutoCloseable {
    * @return false if it doesn't lead, and then {@code proposal} hears nothing
    */
   public boolean propose(ByteBuffer entry, Proposal proposal) {
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     return running != null && running.propose(entry, proposal);
   }
 
@@ -91,7 +91,7 @@ public final class RaftNode implements AutoCloseable {
    * committed before the call. It rests on no clock.
    */
   public CompletableFuture<Void> readIndex() {
-    return onLeader(Consensus::readIndex);
+    return onLeader(RunningRaft::readIndex);
   }
 
   public CompletableFuture<Void> addVoter(Address voter) {
@@ -103,12 +103,12 @@ public final class RaftNode implements AutoCloseable {
   }
 
   public CompletableFuture<Void> handOver() {
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     return running == null ? CompletableFuture.completedFuture(null) : running.handOver();
   }
 
   public @Nullable Address leader() {
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     return running == null ? null : running.leader();
   }
 
@@ -131,19 +131,19 @@ public final class RaftNode implements AutoCloseable {
 
   /** Whether this voter leads a majority, and has committed entries left to apply. */
   public boolean isApplyingAsLeader() {
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     return running != null && running.isApplyingAsLeader();
   }
 
   public List<Address> voters() {
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     return running == null ? config.voters() : running.voters();
   }
 
   /** Why this voter may not vote yet, or null once it may. */
   public @Nullable String waitingFor() {
     Admission asking = admission;
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     if (ended.get()) {
       return "this voter has stopped";
     } else if (asking == null) {
@@ -151,7 +151,7 @@ public final class RaftNode implements AutoCloseable {
     } else if (running == null) {
       return asking.reason();
     }
-    List<Address> voters = absence.orElse(running.voters());
+    List<Address> voters = removalCheck.orElse(running.voters());
     if (!voters.contains(config.self())) {
       return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
           .formatted(Peers.list(voters));
@@ -170,7 +170,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   public RaftStats stats() {
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     return running == null ? new RaftStats(0, 0, 0, 0, 0) : running.stats();
   }
 
@@ -192,8 +192,8 @@ public final class RaftNode implements AutoCloseable {
     workers.shutdown();
   }
 
-  private CompletableFuture<Void> onLeader(Function<Consensus, CompletableFuture<Void>> call) {
-    Consensus running = consensus;
+  private CompletableFuture<Void> onLeader(Function<RunningRaft, CompletableFuture<Void>> call) {
+    RunningRaft running = consensus;
     return running == null ? notLeader() : call.apply(running);
   }
 
@@ -232,9 +232,9 @@ public final class RaftNode implements AutoCloseable {
     if (!terms.clusterId().isEmpty()) {
       config.folder().adopt(terms.clusterId());
     }
-    Consensus running =
-        new Consensus(
-            new Consensus.Parts(config, disk, asking, machine, transport, workers, this::fail),
+    RunningRaft running =
+        new RunningRaft(
+            new RunningRaft.Parts(config, disk, asking, machine, transport, workers, this::fail),
             terms.voters());
     running.start();
     consensus = running;
@@ -242,7 +242,7 @@ public final class RaftNode implements AutoCloseable {
     try {
       do {
         running.tick();
-        absence.tick(running.leader(), running.voters(), disk.position());
+        removalCheck.tick(running.leader(), running.voters(), disk.position());
         report();
       } while (!stopped.await(TICK_MILLIS, MILLISECONDS));
     } finally {
@@ -305,7 +305,7 @@ public final class RaftNode implements AutoCloseable {
   private boolean end() {
     transport.mute();
     boolean first = !ended.getAndSet(true);
-    Consensus running = consensus;
+    RunningRaft running = consensus;
     if (running != null) {
       running.stop();
     }
@@ -317,7 +317,7 @@ public final class RaftNode implements AutoCloseable {
     @Override
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
       RaftDisk opened = disk;
-      Consensus running = consensus;
+      RunningRaft running = consensus;
       if (running != null) {
         running.tokens().onRequest(from, request);
       }
@@ -332,14 +332,14 @@ public final class RaftNode implements AutoCloseable {
 
     @Override
     public void onHangUp(Address from) {
-      Consensus running = consensus;
+      RunningRaft running = consensus;
       if (running != null) {
         running.onHangUp(from);
       }
     }
 
     /** A leader sends entries before it flushes them, and may still count an old answer to one. */
-    private Object flushedStatus(RaftDisk opened, @Nullable Consensus running) {
+    private Object flushedStatus(RaftDisk opened, @Nullable RunningRaft running) {
       try {
         return running == null || running.flush(FLUSH_MILLIS)
             ? status(opened)

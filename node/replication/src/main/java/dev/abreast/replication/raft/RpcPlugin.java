@@ -66,7 +66,7 @@ public final class RpcPlugin implements RaftRpcFactory {
 
   @Override
   public RpcServer createRpcServer(Endpoint endpoint, @Nullable ConfigHelper<RpcServer> helper) {
-    throw new UnsupportedOperationException("requests reach JRaft through Consensus");
+    throw new UnsupportedOperationException("requests reach JRaft through RunningRaft");
   }
 
   /** Always claims to be connected: JRaft would otherwise dial while it holds the node's lock. */

@@ -36,7 +36,7 @@ final class SlowLink {
   private final Address self;
   private final Transport transport;
   private final Steering steering;
-  private final Consensus consensus;
+  private final RunningRaft consensus;
   private final YieldPolicy policy = new YieldPolicy();
   private final Map<Address, Ping> pings = new HashMap<>();
   private long term;
@@ -49,7 +49,7 @@ final class SlowLink {
     long tookNanos;
   }
 
-  SlowLink(Address self, Transport transport, Steering steering, Consensus consensus) {
+  SlowLink(Address self, Transport transport, Steering steering, RunningRaft consensus) {
     this.self = self;
     this.transport = transport;
     this.steering = steering;

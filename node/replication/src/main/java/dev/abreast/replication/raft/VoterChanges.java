@@ -44,7 +44,7 @@ final class VoterChanges {
   private final AtomicInteger adding = new AtomicInteger();
   private volatile int margin;
 
-  VoterChanges(Consensus.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
+  VoterChanges(RunningRaft.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
     self = parts.config().self();
     disk = parts.disk();
     transport = parts.transport();
@@ -93,7 +93,7 @@ final class VoterChanges {
           if (status.getRaftError() == RaftError.ECATCHUP) {
             explainAbsence(voter, status, changed);
           } else {
-            Consensus.settle(changed, status, "the voters may not have changed");
+            RunningRaft.settle(changed, status, "the voters may not have changed");
           }
         };
     if (votes) {
@@ -128,7 +128,7 @@ final class VoterChanges {
         Wire.Ask.STATUS,
         EXPLANATION_MILLIS,
         answer ->
-            Consensus.settle(
+            RunningRaft.settle(
                 changed,
                 answer instanceof ErrorResponse refusal
                     ? new Status(RaftError.ECATCHUP, "%s", refusal.getErrorMsg())

@@ -4,7 +4,7 @@
  *
  * <p>No voter can tell that its disk is old, so every start is suspect. A voter reads its folder
  * ({@code RaftDisk}), learns from the others a term and a floor that cover whatever it may have
- * promised before ({@code Admission}), and only then starts JRaft ({@code Consensus}). Until its
+ * promised before ({@code Admission}), and only then starts JRaft ({@code RunningRaft}). Until its
  * log reaches the floor it backs no candidate below it. A damaged file is handled as an old disk:
  * what can't be read is dropped, and comes back from the leader. {@code testing/spec/} models these
  * rules. After a clean stop, a {@code StopToken} spares the voter from asking all the others.

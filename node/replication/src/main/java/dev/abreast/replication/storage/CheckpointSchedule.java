@@ -36,7 +36,7 @@ public final class CheckpointSchedule {
   /**
    * While a voter fetches the checkpoint, the log that it will need next may grow this much more.
    */
-  private static final int PATIENCE = 4;
+  private static final int OVERDUE_FACTOR = 4;
 
   private final Checkpoints checkpoints;
   private final long leastLogBytes;
@@ -85,7 +85,7 @@ public final class CheckpointSchedule {
     boolean wanted =
         urgent
             || (hasShrunk() && !beingFetched)
-            || due(replayNanos) >= stagger * (beingFetched ? PATIENCE : 1);
+            || due(replayNanos) >= stagger * (beingFetched ? OVERDUE_FACTOR : 1);
     if (writing || !wanted || System.nanoTime() - notBeforeNanos < 0) {
       return false;
     }
@@ -116,7 +116,7 @@ public final class CheckpointSchedule {
     if (succeeded) {
       written++;
     } else {
-      applyNanos = PATIENCE * REPLAY_NANOS;
+      applyNanos = OVERDUE_FACTOR * REPLAY_NANOS;
       notBeforeNanos = System.nanoTime() + RETRY_NANOS;
     }
   }

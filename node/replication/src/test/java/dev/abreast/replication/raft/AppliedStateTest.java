@@ -32,7 +32,7 @@ class AppliedStateTest extends PlayedVotersTestBase {
             other.transport,
             other.appending(3, Position.NONE, 0, Collections.nCopies(entries, Entry.of(term, 1))));
 
-    assertThat(machine.failures.poll(PATIENCE_SECONDS, SECONDS))
+    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
         .isInstanceOf(DivergedException.class)
         .hasMessageContaining("entry 5 of term 2");
     assertThat(answer).isNotDone();

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One real voter with an empty disk, among voters that the test plays over real links. */
 abstract class PlayedVotersTestBase {
-  static final long PATIENCE_SECONDS = 30;
+  static final long TIMEOUT_SECONDS = 30;
 
   @TempDir Path root;
   final Address self = Ports.free();
@@ -143,13 +143,13 @@ abstract class PlayedVotersTestBase {
 
     void awaitRounds(int count) throws InterruptedException {
       asked.drainPermits();
-      assertThat(asked.tryAcquire(count, PATIENCE_SECONDS, SECONDS)).isTrue();
+      assertThat(asked.tryAcquire(count, TIMEOUT_SECONDS, SECONDS)).isTrue();
     }
 
     /** Drops requests until a wanted one comes. */
     Asked await(Predicate<Object> wanted) throws InterruptedException {
       while (true) {
-        Asked next = requests.poll(PATIENCE_SECONDS, SECONDS);
+        Asked next = requests.poll(TIMEOUT_SECONDS, SECONDS);
         assertThat(next).isNotNull();
         if (wanted.test(next.request())) {
           return next;
@@ -215,7 +215,7 @@ abstract class PlayedVotersTestBase {
           self,
           Transport.Channel.CONTROL,
           request,
-          SECONDS.toMillis(PATIENCE_SECONDS),
+          SECONDS.toMillis(TIMEOUT_SECONDS),
           answer::complete);
       return answer;
     }
@@ -297,7 +297,7 @@ abstract class PlayedVotersTestBase {
   }
 
   static void await(BooleanSupplier condition) {
-    long end = System.nanoTime() + SECONDS.toNanos(PATIENCE_SECONDS);
+    long end = System.nanoTime() + SECONDS.toNanos(TIMEOUT_SECONDS);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime()).as("the time waited").isLessThan(end);
       LockSupport.parkNanos(1_000_000);

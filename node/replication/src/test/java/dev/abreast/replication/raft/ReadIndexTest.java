@@ -30,7 +30,8 @@ class ReadIndexTest extends PlayedVotersTestBase {
 
     try (ExecutorService workers = Threads.onDemand("test")) {
       RaftConfig config = configOf(first.address);
-      var parts = new Consensus.Parts(config, null, null, machine, first.transport, workers, null);
+      var parts =
+          new RunningRaft.Parts(config, null, null, machine, first.transport, workers, null);
       Exchange exchange = new Exchange(parts, null, new Steering(self, null), null);
       for (Played follower : others) {
         follower.obeys = _ -> true;

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 
 /** Real voters on real ports and files, in this process, and what a test may do to them. */
 final class Voters implements AutoCloseable {
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   private final Path root;
   private final List<Node> nodes = new ArrayList<>();
@@ -243,7 +243,7 @@ final class Voters implements AutoCloseable {
   static CompletableFuture<Outcome> submit(Voter voter, Commit commit) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     voter.submit(List.of(CommitCodec.encode(commit)), all -> outcome.complete(all.getFirst()));
-    return outcome.orTimeout(PATIENCE_NANOS, NANOSECONDS);
+    return outcome.orTimeout(TIMEOUT_NANOS, NANOSECONDS);
   }
 
   /** Sends a commit to whoever leads, until it has a lasting outcome. */
@@ -277,7 +277,7 @@ final class Voters implements AutoCloseable {
   }
 
   void await(String what, BooleanSupplier condition) {
-    long end = System.nanoTime() + PATIENCE_NANOS;
+    long end = System.nanoTime() + TIMEOUT_NANOS;
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() > end) {
         throw new AssertionError("Waited in vain for " + what + ": " + describe());

@@ -31,7 +31,7 @@ public record Backend(
   /** A request of this size or more is decoded in the background. */
   static final int LARGE_REQUEST_BYTES = 64 << 10;
 
-  /** An answer or push of this size or more needs a share of the node's {@link Allowance}. */
+  /** An answer or push of this size or more needs a share of the node's {@link MessageMemory}. */
   static final int LARGE_ANSWER_BYTES = 64 << 10;
 
   /** Itself, the log's entry and the block. */

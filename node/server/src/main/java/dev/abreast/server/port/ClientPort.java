@@ -43,7 +43,7 @@ public final class ClientPort implements AutoCloseable {
   private static final Duration DRAIN_STEP = Duration.ofMillis(20);
   private static final int DRAIN_STEPS = 250;
   private static final int LEAST_DRAINED_IN_STEP = 40;
-  private static final int PATIENCE_STEPS = 100;
+  private static final int TIMEOUT_STEPS = 100;
 
   private final Backend backend;
   private final EventLoopGroup group;
@@ -99,7 +99,7 @@ public final class ClientPort implements AutoCloseable {
 
   private void accept(
       SocketChannel channel, @Nullable Supplier<SslContext> tls, List<Route> routes) {
-    backend.traffic().seats.add(channel, SPARE_CONNECTIONS);
+    backend.traffic().counts.add(channel, SPARE_CONNECTIONS);
     if (!channel.isOpen()) {
       return;
     }
@@ -127,7 +127,7 @@ public final class ClientPort implements AutoCloseable {
     Traffic traffic = backend.traffic();
     int inStep = Math.max(LEAST_DRAINED_IN_STEP, Math.ceilDiv(traffic.consoles(), DRAIN_STEPS));
     int onThread = Math.ceilDiv(inStep, threads.size());
-    int steps = traffic.consoles() / inStep + PATIENCE_STEPS;
+    int steps = traffic.consoles() / inStep + TIMEOUT_STEPS;
     for (int step = 0; step < steps && traffic.consoles() > 0; step++) {
       for (SocketThread thread : threads.values()) {
         thread.execute(() -> {

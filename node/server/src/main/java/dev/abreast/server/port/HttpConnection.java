@@ -135,7 +135,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return refuse(400, "this is not a well-formed HTTP request");
     }
     Optional<Grant> grant = backend.gate().admit(request.headers());
-    grant.ifPresent(granted -> backend.traffic().seats.admit(channel, granted));
+    grant.ifPresent(granted -> backend.traffic().counts.admit(channel, granted));
     if (isPreflight(request)) {
       return CompletableFuture.completedFuture(
           new Reply(204, "text/plain", new byte[0])
@@ -195,7 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Reply.Body longBody = reply.longBody();
     int bytes = reply.response().content().readableBytes();
     if (bytes >= Backend.LARGE_ANSWER_BYTES) {
-      Allowance.Share share = backend.traffic().answers.tryTake(context.channel(), bytes);
+      MessageMemory.Share share = backend.traffic().answers.tryTake(context.channel(), bytes);
       if (share == null) {
         send(context, Reply.of(Backend.TOO_MUCH_UNSENT), origin, keepAlive);
       } else {

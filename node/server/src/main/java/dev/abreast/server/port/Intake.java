@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Decides when a connection is read. It stands ahead of the decoders, which would otherwise go on
  * reading a paused connection for as long as they hold part of a message.
  *
- * <p>A request is read past its first bytes only with a share of the node's {@link Allowance} that
- * would cover the largest, so a request that has a share can always finish. Its socket thread owns
- * it.
+ * <p>A request is read past its first bytes only with a share of the node's {@link MessageMemory}
+ * that would cover the largest, so a request that has a share can always finish. Its socket thread
+ * owns it.
  */
 final class Intake extends ChannelDuplexHandler {
   /** What a client may send of one request before it has shown a token. */
@@ -27,19 +27,19 @@ final class Intake extends ChannelDuplexHandler {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
 
   private final Channel channel;
-  private final Allowance allowance;
+  private final MessageMemory memory;
   private final SocketThread thread;
-  private final List<Allowance.Share> ofWholeRequests = new ArrayList<>(0);
-  private Allowance.@Nullable Share ofPartialRequest;
+  private final List<MessageMemory.Share> ofWholeRequests = new ArrayList<>(0);
+  private MessageMemory.@Nullable Share ofPartialRequest;
   private @Nullable Runnable refuseStranger;
   private long partialBytes;
   private boolean paused;
   private boolean awaitsShare;
   private boolean discarding;
 
-  Intake(Channel channel, Allowance allowance, SocketThread thread) {
+  Intake(Channel channel, MessageMemory memory, SocketThread thread) {
     this.channel = channel;
-    this.allowance = allowance;
+    this.memory = memory;
     this.thread = thread;
   }
 
@@ -94,7 +94,7 @@ final class Intake extends ChannelDuplexHandler {
   /** The whole requests have been dealt with. */
   void release() {
     if (!ofWholeRequests.isEmpty()) {
-      ofWholeRequests.forEach(Allowance.Share::release);
+      ofWholeRequests.forEach(MessageMemory.Share::release);
       ofWholeRequests.clear();
     }
   }
@@ -124,7 +124,7 @@ final class Intake extends ChannelDuplexHandler {
   private void askForShare() {
     boolean needsShare = partialBytes > FREE_BYTES && ofPartialRequest == null;
     if (needsShare) {
-      ofPartialRequest = allowance.tryTake(channel, Limits.REQUEST_BYTES);
+      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES);
     }
     awaitsShare = needsShare && ofPartialRequest == null;
     channel.config().setAutoRead(mayRead());

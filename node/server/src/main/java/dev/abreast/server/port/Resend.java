@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * the log's time, or for the leader's views. Its client then needs to know nothing of that.
  */
 final class Resend {
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
   private final Backend backend;
@@ -52,7 +52,7 @@ final class Resend {
     long waitedNanos = System.nanoTime() - sinceNanos;
     if (outcome instanceof Failure failure
         && failure.code() == ErrorCode.OVERLOADED
-        && waitedNanos < PATIENCE_NANOS
+        && waitedNanos < TIMEOUT_NANOS
         && isInOrder.getAsBoolean()) {
       long pauseMillis =
           Math.max(failure.retryAfterMillis(), TimeUnit.NANOSECONDS.toMillis(waitedNanos) / 4);

@@ -142,7 +142,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     this.backend = backend;
     this.thread = thread;
     this.intake = intake;
-    timerSlot = thread.silences().add(this::onTimer);
+    timerSlot = thread.timers().add(this::onTimer);
     outlet =
         new SocketOutlet(
             encoder, thread, timerSlot, backend.traffic().answers, inParts, this::onNoRoom);
@@ -195,7 +195,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     session.end();
     resume();
     thread.sockets().remove(this);
-    thread.silences().remove(timerSlot);
+    thread.timers().remove(timerSlot);
     backend.traffic().addConsoles(-1);
   }
 
@@ -242,9 +242,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public @Nullable Account trust(Grant grant) {
-    Account shared = backend.traffic().seats.admit(channel, grant);
+    Account shared = backend.traffic().counts.admit(channel, grant);
     intake.onLongRequest(null);
-    thread.silences().visitSoon(timerSlot);
+    thread.timers().visitSoon(timerSlot);
     return shared;
   }
 

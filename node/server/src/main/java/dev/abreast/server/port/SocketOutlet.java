@@ -32,7 +32,7 @@ final class SocketOutlet implements Outlet {
   private final ChannelHandlerContext encoder;
   private final SocketThread thread;
   private final int timerSlot;
-  private final Allowance allowance;
+  private final MessageMemory memory;
   private final Runnable onNoRoom;
   private final boolean inParts;
   private final Receipts receipts = new Receipts(System.nanoTime());
@@ -61,7 +61,7 @@ final class SocketOutlet implements Outlet {
       ChannelHandlerContext encoder,
       SocketThread thread,
       int timerSlot,
-      Allowance allowance,
+      MessageMemory memory,
       boolean inParts,
       Runnable onNoRoom) {
     this.channel = encoder.channel();
@@ -70,7 +70,7 @@ final class SocketOutlet implements Outlet {
     boolean isPlain = channel.pipeline().get(SslHandler.class) == null;
     socket = isPlain ? (Socket) ((UnixChannel) channel).fd() : null;
     this.timerSlot = timerSlot;
-    this.allowance = allowance;
+    this.memory = memory;
     this.inParts = inParts;
     this.onNoRoom = onNoRoom;
   }
@@ -121,7 +121,7 @@ final class SocketOutlet implements Outlet {
   }
 
   private void sendLarge(byte[] bytes, int offset, int length) {
-    Allowance.Share share = allowance.tryTake(channel, length);
+    MessageMemory.Share share = memory.tryTake(channel, length);
     if (share == null) {
       onNoRoom.run();
       return;
@@ -194,7 +194,7 @@ final class SocketOutlet implements Outlet {
       unflushed = false;
       if (hasMessage) {
         hasMessage = false;
-        thread.silences().spoke(timerSlot);
+        thread.timers().spoke(timerSlot);
       }
       if (!writeStraight()) {
         handOver();

@@ -29,7 +29,7 @@ final class SocketThread implements SessionThread {
   private final EventLoop loop;
   private final Lane lane;
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
-  private final Silences silences;
+  private final IdleTimers timers;
   private final LagNews lagNews;
   private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
@@ -39,7 +39,7 @@ final class SocketThread implements SessionThread {
     this.loop = loop;
     this.lane = backend.engine().lane(new LaneTasks(this));
     this.lagNews = new LagNews(backend.engine()::lagMillis);
-    this.silences = new Silences(this, backend.replication()::epoch);
+    this.timers = new IdleTimers(this, backend.replication()::epoch);
   }
 
   @Override
@@ -56,8 +56,8 @@ final class SocketThread implements SessionThread {
     return lagNews;
   }
 
-  Silences silences() {
-    return silences;
+  IdleTimers timers() {
+    return timers;
   }
 
   /** The WebSockets that have not been asked to leave, oldest first. */

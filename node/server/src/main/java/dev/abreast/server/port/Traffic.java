@@ -13,13 +13,13 @@ import java.util.function.BooleanSupplier;
 /** Counts what passes through the client port. Safe for any thread. */
 public final class Traffic {
   /** Decoding a request can take many times its size of the heap. */
-  final Allowance requests =
-      new Allowance(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
+  final MessageMemory requests =
+      new MessageMemory(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
 
   /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
-  final Allowance answers = new Allowance(Runtime.getRuntime().maxMemory() / 4);
+  final MessageMemory answers = new MessageMemory(Runtime.getRuntime().maxMemory() / 4);
 
-  final Seats seats;
+  final ConnectionCounts counts;
   final WriterQuota writers;
 
   private final AtomicInteger consoles = new AtomicInteger();
@@ -31,7 +31,7 @@ public final class Traffic {
   private volatile BooleanSupplier warmingUp = () -> false;
 
   public Traffic(int maxConnections, int subjectConnections, PrometheusRegistry registry) {
-    seats = new Seats(maxConnections, subjectConnections);
+    counts = new ConnectionCounts(maxConnections, subjectConnections);
     writers = new WriterQuota(subjectConnections, System.nanoTime());
     commitSeconds =
         Histogram.builder()
@@ -61,7 +61,7 @@ public final class Traffic {
 
   /** Open connections of any kind. */
   public int connections() {
-    return seats.open();
+    return counts.open();
   }
 
   /** Open WebSockets. */
@@ -94,7 +94,7 @@ public final class Traffic {
   }
 
   public boolean isFull() {
-    return seats.isFull();
+    return counts.isFull();
   }
 
   /** Records the outcome of a commit that arrived at this {@link System#nanoTime}. */

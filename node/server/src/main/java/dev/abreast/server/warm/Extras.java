@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients of a warm-up. They count their answers, and read no more of them than that takes. */
 final class Extras implements AutoCloseable {
-  private static final int PATIENCE_SECONDS = 20;
+  private static final int TIMEOUT_SECONDS = 20;
   private static final int HANDSHAKE_BYTES = 4096;
 
   /** Enough of a message to show its {@code op}, and an error's code. */
@@ -91,9 +91,9 @@ final class Extras implements AutoCloseable {
 
   /** Waits for this many snapshots, results and outcomes of commits. */
   void await(int count) throws IOException, InterruptedException {
-    boolean came = answers.tryAcquire(count, PATIENCE_SECONDS, TimeUnit.SECONDS);
+    boolean came = answers.tryAcquire(count, TIMEOUT_SECONDS, TimeUnit.SECONDS);
     if (problem != null || !came) {
-      throw new IOException(came ? problem : "no answer came in " + PATIENCE_SECONDS + " s");
+      throw new IOException(came ? problem : "no answer came in " + TIMEOUT_SECONDS + " s");
     }
   }
 

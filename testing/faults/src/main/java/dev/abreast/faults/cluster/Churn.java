@@ -41,8 +41,8 @@ final class Churn {
     }
   }
 
-  private void change(Node node, boolean joins) throws IOException, InterruptedException {
-    List<Node> staying = Cluster.except(cluster.voters(), List.of(node));
+  private void change(NodeProcess node, boolean joins) throws IOException, InterruptedException {
+    List<NodeProcess> staying = Cluster.except(cluster.voters(), List.of(node));
     log.accept(
         (joins ? "adding %s to %s" : "removing %s, which leaves %s").formatted(node, staying));
     if (joins) {
@@ -51,7 +51,8 @@ final class Churn {
       node.listVoters(cluster.nodes.stream().filter(it -> it.votes || it.equals(node)).toList());
       node.start();
     }
-    List<Node> victims = chance.shuffled(cluster.voters()).subList(0, (staying.size() - 1) / 2);
+    List<NodeProcess> victims =
+        chance.shuffled(cluster.voters()).subList(0, (staying.size() - 1) / 2);
     var change =
         new FutureTask<Void>(() -> {
           cluster.changeVoters(node, joins);
@@ -59,7 +60,7 @@ final class Churn {
         });
     Thread.ofPlatform().daemon().start(change);
     chance.sleepSeconds(0, joins ? 5 : 2);
-    for (Node victim : victims) {
+    for (NodeProcess victim : victims) {
       restartOnAnyDisk(victim);
     }
     try {
@@ -74,7 +75,7 @@ final class Churn {
     }
   }
 
-  private void restartOnAnyDisk(Node node) throws IOException, InterruptedException {
+  private void restartOnAnyDisk(NodeProcess node) throws IOException, InterruptedException {
     Cluster.kill(List.of(node));
     int kind = chance.random().nextInt(4);
     if (kind == 0) {

@@ -1,6 +1,6 @@
 package dev.abreast.faults.cluster;
 
-import dev.abreast.faults.load.Patience;
+import dev.abreast.faults.load.Await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 public final class Cluster implements AutoCloseable {
   private static final Duration RECOVERY = Duration.ofMinutes(2);
 
-  final List<Node> nodes = new ArrayList<>();
+  final List<NodeProcess> nodes = new ArrayList<>();
   final Network network = new Network();
   final Consumer<String> onFailure;
 
@@ -32,7 +32,7 @@ public final class Cluster implements AutoCloseable {
     launcher = options.launcher();
     int size = options.voters() + options.replicas();
     for (int number = 0; number < size; number++) {
-      nodes.add(new Node(number, folder, options, onFailure));
+      nodes.add(new NodeProcess(number, folder, options, onFailure));
       for (int from = 0; from < size; from++) {
         network.route(from, number, options.port(number) + 1);
         network.route(from, number, options.port(number) + 2);
@@ -48,7 +48,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Each node's resident memory. Any thread may ask. */
   public List<Long> residentMib() {
-    return nodes.stream().map(Node::residentMib).toList();
+    return nodes.stream().map(NodeProcess::residentMib).toList();
   }
 
   /** A number from the first node's status, or 0 if it gives none. */
@@ -59,18 +59,18 @@ public final class Cluster implements AutoCloseable {
   /** Heals the network, starts each node that is down, and says whether all became ready. */
   public boolean recover() throws IOException, InterruptedException {
     network.heal();
-    for (Node node : nodes) {
+    for (NodeProcess node : nodes) {
       node.start();
     }
     return awaitReady(nodes);
   }
 
   /** Says whether these nodes became ready in time. One that did not is a failure. */
-  boolean awaitReady(List<Node> expected) throws InterruptedException {
-    if (Patience.await(RECOVERY, () -> expected.stream().allMatch(Node::isReady))) {
+  boolean awaitReady(List<NodeProcess> expected) throws InterruptedException {
+    if (Await.until(RECOVERY, () -> expected.stream().allMatch(NodeProcess::isReady))) {
       return true;
     }
-    for (Node node : expected) {
+    for (NodeProcess node : expected) {
       if (!node.isReady()) {
         onFailure.accept(node + " is not ready after two minutes: " + node.status());
       }
@@ -78,21 +78,21 @@ public final class Cluster implements AutoCloseable {
     return false;
   }
 
-  static List<Node> except(List<Node> nodes, List<Node> others) {
+  static List<NodeProcess> except(List<NodeProcess> nodes, List<NodeProcess> others) {
     return nodes.stream().filter(node -> !others.contains(node)).toList();
   }
 
-  List<Node> replicas() {
+  List<NodeProcess> replicas() {
     return except(nodes, voters());
   }
 
-  List<Node> voters() {
+  List<NodeProcess> voters() {
     return nodes.stream().filter(node -> node.votes).toList();
   }
 
-  Node leader() throws IOException, InterruptedException {
+  NodeProcess leader() throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 300; attempt++) {
-      Optional<Node> leader =
+      Optional<NodeProcess> leader =
           voters().stream().filter(node -> "leader".equals(node.status().get("role"))).findFirst();
       if (leader.isPresent()) {
         return leader.get();
@@ -103,18 +103,18 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Runs {@code abreast voters add} or {@code remove} through the other nodes. */
-  void runVoters(Node voter, boolean joins) throws IOException, InterruptedException {
-    Patience.await(Duration.ofMinutes(1), () -> !voter.status().isEmpty());
+  void runVoters(NodeProcess voter, boolean joins) throws IOException, InterruptedException {
+    Await.until(Duration.ofMinutes(1), () -> !voter.status().isEmpty());
     var others = new ArrayList<>(urls());
     others.remove(voter.url);
     String url = "--url=" + String.join(",", others);
     String action = joins ? "add" : "remove";
-    Shell.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
+    SystemCommand.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
   }
 
   /** As an operator would among faults: after a failure, it looks at the voters and tries again. */
-  void changeVoters(Node voter, boolean joins) throws IOException, InterruptedException {
-    List<Node> staying = except(voters(), List.of(voter));
+  void changeVoters(NodeProcess voter, boolean joins) throws IOException, InterruptedException {
+    List<NodeProcess> staying = except(voters(), List.of(voter));
     for (int attempt = 1; ; attempt++) {
       try {
         runVoters(voter, joins);
@@ -135,8 +135,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Kills these nodes at the same moment, and waits until they are gone. */
-  static void kill(List<Node> victims) {
-    List<Process> dying = victims.stream().map(Node::beginKill).filter(Objects::nonNull).toList();
+  static void kill(List<NodeProcess> victims) {
+    List<Process> dying =
+        victims.stream().map(NodeProcess::beginKill).filter(Objects::nonNull).toList();
     dying.forEach(process -> process.onExit().join());
   }
 

@@ -11,13 +11,13 @@ import java.util.stream.Stream;
 /** A node's data folder, and the place for an earlier copy of it. */
 record Disk(Path data, Path oldCopy) {
   void wipe() throws IOException, InterruptedException {
-    Shell.run("rm", "-rf", data.toString());
+    SystemCommand.run("rm", "-rf", data.toString());
   }
 
   /** While the node stands still, this is what a snapshot of its volume would hold. */
   void copy() throws IOException, InterruptedException {
-    Shell.run("rm", "-rf", oldCopy.toString());
-    Shell.run("cp", "-a", data.toString(), oldCopy.toString());
+    SystemCommand.run("rm", "-rf", oldCopy.toString());
+    SystemCommand.run("cp", "-a", data.toString(), oldCopy.toString());
   }
 
   boolean hasCopy() {
@@ -26,7 +26,7 @@ record Disk(Path data, Path oldCopy) {
 
   void restore() throws IOException, InterruptedException {
     wipe();
-    Shell.run("cp", "-a", oldCopy.toString(), data.toString());
+    SystemCommand.run("cp", "-a", oldCopy.toString(), data.toString());
   }
 
   /** Flips a bit of one file, cuts it short or deletes it, and says which. */

@@ -2,7 +2,7 @@ package dev.abreast.faults.cluster;
 
 import java.util.Locale;
 
-/** What can go wrong in a run. {@link Saboteur} says how each is made. */
+/** What can go wrong in a run. {@link FaultInjector} says how each is made. */
 public enum Fault {
   KILL_LEADER,
   KILL_ANY,

@@ -29,7 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Writers, readers and consoles on the {@link Bank}. One thread starts, steers and ends it. */
 public final class Load implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int CONSOLES_PER_THREAD = 1000;
   private static final int MOST_UNANSWERED = 20_000;
   private static final int MOST_UNANSWERED_BALLAST = 64;
@@ -82,7 +82,7 @@ public final class Load implements AutoCloseable {
   public void start() throws Exception {
     Writer first = writers.getFirst();
     for (Commit commit : bank.opening()) {
-      first.send(first.name(commit)).get(PATIENCE.toSeconds(), SECONDS);
+      first.send(first.name(commit)).get(TIMEOUT.toSeconds(), SECONDS);
     }
     JdkEnvironment thread = stallingThread;
     for (int i = -options.stallingConsoles(); consoles.size() < options.consoles(); i++) {
@@ -94,7 +94,7 @@ public final class Load implements AutoCloseable {
       Map<String, Member> members = bank.console(i < 0 ? STALLING_WIDTH : 1, random);
       consoles.add(connect(thread, urls).watch(members, _ -> states.increment()));
     }
-    Patience.await(PATIENCE, () -> consoles.stream().allMatch(it -> it.state().isPresent()));
+    Await.until(TIMEOUT, () -> consoles.stream().allMatch(it -> it.state().isPresent()));
     for (int i = 0; i < writers.size(); i++) {
       int writer = i;
       SplittableRandom own = random.split();
@@ -248,10 +248,10 @@ public final class Load implements AutoCloseable {
       pacer.join();
     }
     chores.shutdownNow();
-    Patience.await(PATIENCE, () -> writers.stream().allMatch(writer -> writer.unanswered() == 0));
+    Await.until(TIMEOUT, () -> writers.stream().allMatch(writer -> writer.unanswered() == 0));
     long last = lastRevision();
-    Patience.await(
-        PATIENCE,
+    Await.until(
+        TIMEOUT,
         () ->
             consoles.stream()
                 .allMatch(it -> it.state().filter(state -> state.revision() >= last).isPresent()));

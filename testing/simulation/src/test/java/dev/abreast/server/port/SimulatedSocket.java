@@ -50,7 +50,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
     thread.execute(() -> {
       Backend backend = thread.backend;
       session = new Session(this, this, backend.replication().clusterId(), backend, thread);
-      timerSlot = thread.silences.add(silent -> session.onTimer(silent && !full));
+      timerSlot = thread.timers.add(silent -> session.onTimer(silent && !full));
       backend.traffic().addConsoles(1);
       session.accept(Grant.UNRESTRICTED);
     });
@@ -90,7 +90,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
     boolean isNoticed = hooks.onClose(this);
     thread.execute(() -> {
       closed = true;
-      thread.silences.remove(timerSlot);
+      thread.timers.remove(timerSlot);
       thread.backend.traffic().addConsoles(-1);
       if (isNoticed) {
         session.end();
@@ -132,7 +132,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
             .array());
     full |= unsent.size() >= capacity;
     if (!closed) {
-      thread.silences.spoke(timerSlot);
+      thread.timers.spoke(timerSlot);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  */
 public final class SimulatedSocketThread implements SessionThread {
   final Backend backend;
-  final Silences silences;
+  final IdleTimers timers;
 
   private final SimNetwork.Program process;
   private final Executor thread;
@@ -27,7 +27,7 @@ public final class SimulatedSocketThread implements SessionThread {
     this.unixMillis = unixMillis;
     lane = backend.engine().lane(thread);
     lagNews = new LagNews(backend.engine()::lagMillis);
-    silences = new Silences(this, backend.replication()::epoch);
+    timers = new IdleTimers(this, backend.replication()::epoch);
   }
 
   @Override

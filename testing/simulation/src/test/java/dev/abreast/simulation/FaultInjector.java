@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Makes faults, as the seed decides. Each undoes itself within {@link #LONGEST_MILLIS}. */
-final class Saboteur {
+final class FaultInjector {
   static final int LONGEST_MILLIS = 8_000;
 
   private enum Fault {
@@ -40,7 +40,7 @@ final class Saboteur {
   /** Each run has its own mix, so that no kind of fault always hides another. */
   private final List<Fault> mix;
 
-  Saboteur(Cluster cluster) {
+  FaultInjector(Cluster cluster) {
     this.cluster = cluster;
     random = cluster.network.random;
     mix = Stream.generate(() -> any(List.of(Fault.values()))).limit(random.nextInt(2, 16)).toList();

@@ -2,8 +2,8 @@ package dev.abreast.faults.cluster;
 
 import static dev.abreast.faults.cluster.Cluster.except;
 
+import dev.abreast.faults.load.Await;
 import dev.abreast.faults.load.Load;
-import dev.abreast.faults.load.Patience;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes faults. It leaves nodes down and links cut, for {@link Cluster#recover} to mend. */
-public final class Saboteur {
+public final class FaultInjector {
   private static final Duration CLOSE_WATCH = Duration.ofMillis(1);
   private static final List<Long> JUMP_SECONDS = List.of(-90_000L, -60L, -5L, 5L, 60L, 90_000L);
 
@@ -38,7 +38,7 @@ public final class Saboteur {
    * @param load null if something else loads the cluster
    * @param overloadTime the length of a stall or a surge
    */
-  public Saboteur(
+  public FaultInjector(
       Cluster cluster,
       @Nullable Load load,
       Duration overloadTime,
@@ -82,13 +82,13 @@ public final class Saboteur {
       }
       case EMPTY_DISK -> wipe(leaderOrAny());
       case OLD_DISK -> {
-        Node node = leaderOrAny();
+        NodeProcess node = leaderOrAny();
         ageDisk(node);
         kill(List.of(node));
         node.disk.restore();
       }
       case DAMAGED_DISK -> {
-        Node node = leaderOrAny();
+        NodeProcess node = leaderOrAny();
         kill(List.of(node));
         log.accept(node.disk.damage(random));
       }
@@ -115,23 +115,23 @@ public final class Saboteur {
     }
   }
 
-  private void kill(List<Node> victims) {
+  private void kill(List<NodeProcess> victims) {
     Cluster.kill(victims);
     log.accept("killed " + victims);
   }
 
-  private void killForAWhile(List<Node> victims) throws InterruptedException {
+  private void killForAWhile(List<NodeProcess> victims) throws InterruptedException {
     kill(victims);
     chance.sleepSeconds(2, 5);
   }
 
-  private void wipe(Node node) throws IOException, InterruptedException {
+  private void wipe(NodeProcess node) throws IOException, InterruptedException {
     kill(List.of(node));
     node.disk.wipe();
   }
 
   private void killInHotCommit() throws IOException, InterruptedException {
-    Node victim = leaderOrAny();
+    NodeProcess victim = leaderOrAny();
     load().commitHot();
     Thread.sleep(random.nextInt(2, 30));
     killForAWhile(List.of(victim));
@@ -139,10 +139,10 @@ public final class Saboteur {
 
   /** Fills the log until the victim begins a checkpoint. */
   private void killInCheckpoint() throws IOException, InterruptedException {
-    Node victim = leaderOrAny();
+    NodeProcess victim = leaderOrAny();
     var ballast = new ArrayList<CompletableFuture<Void>>();
     boolean begun =
-        Patience.await(
+        Await.until(
             Duration.ofMinutes(2),
             CLOSE_WATCH,
             () -> {
@@ -161,27 +161,28 @@ public final class Saboteur {
 
   /** Kills an emptied node while it copies a checkpoint, or else soon after it has started. */
   private void killInCatchUp() throws IOException, InterruptedException {
-    Node node = chance.any(cluster.nodes);
+    NodeProcess node = chance.any(cluster.nodes);
     wipe(node);
     node.start();
-    Patience.await(Duration.ofMinutes(1), () -> !node.status().isEmpty());
+    Await.until(Duration.ofMinutes(1), () -> !node.status().isEmpty());
     Duration limit = Duration.ofMillis(random.nextInt(3000));
-    Patience.await(limit, CLOSE_WATCH, node.disk::hasCheckpointDraft);
+    Await.until(limit, CLOSE_WATCH, node.disk::hasCheckpointDraft);
     kill(List.of(node));
     log.accept("checkpoint half copied: " + node.disk.hasCheckpointDraft());
   }
 
-  private void pause(Node node) throws IOException, InterruptedException {
+  private void pause(NodeProcess node) throws IOException, InterruptedException {
     log.accept("pausing " + node);
     node.pause();
     chance.sleepSeconds(1, 12);
     node.resume();
   }
 
-  private void cutOff(List<Node> side, boolean mute, boolean deaf) throws InterruptedException {
+  private void cutOff(List<NodeProcess> side, boolean mute, boolean deaf)
+      throws InterruptedException {
     log.accept("cutting off " + side + (mute ? ", mute" : "") + (deaf ? ", deaf" : ""));
-    for (Node inside : side) {
-      for (Node outside : except(cluster.nodes, side)) {
+    for (NodeProcess inside : side) {
+      for (NodeProcess outside : except(cluster.nodes, side)) {
         if (mute) {
           cluster.network.cut(inside.number, outside.number);
         }
@@ -195,8 +196,8 @@ public final class Saboteur {
 
   /** The leader and one follower lose each other, while both still reach all the rest. */
   private void cutOneLink() throws IOException, InterruptedException {
-    Node leader = cluster.leader();
-    Node follower = chance.any(except(cluster.voters(), List.of(leader)));
+    NodeProcess leader = cluster.leader();
+    NodeProcess follower = chance.any(except(cluster.voters(), List.of(leader)));
     log.accept("cutting " + leader + " from " + follower);
     cluster.network.cut(leader.number, follower.number);
     cluster.network.cut(follower.number, leader.number);
@@ -204,12 +205,12 @@ public final class Saboteur {
   }
 
   /** Gives a node one bad link to all its peers, and another from them. */
-  private void degrade(Node node, Supplier<BadLink> kind, String what)
+  private void degrade(NodeProcess node, Supplier<BadLink> kind, String what)
       throws IOException, InterruptedException {
     log.accept("giving " + node + " a link with " + what + "; " + cluster.leader() + " leads");
     BadLink out = kind.get();
     BadLink in = kind.get();
-    for (Node peer : except(cluster.nodes, List.of(node))) {
+    for (NodeProcess peer : except(cluster.nodes, List.of(node))) {
       cluster.network.degrade(node.number, peer.number, out);
       cluster.network.degrade(peer.number, node.number, in);
     }
@@ -224,7 +225,7 @@ public final class Saboteur {
   }
 
   /** Makes sure of a saved disk that lacks some commits. Often it is from long ago. */
-  private void ageDisk(Node node) throws IOException, InterruptedException {
+  private void ageDisk(NodeProcess node) throws IOException, InterruptedException {
     if (!node.disk.hasCopy() || random.nextBoolean()) {
       node.copyDisk();
       chance.sleepSeconds(1, 3);
@@ -236,23 +237,23 @@ public final class Saboteur {
    * minority then start: a majority in which nobody has the last commits.
    */
   private void startOldMajority() throws IOException, InterruptedException {
-    List<Node> absent = minority();
-    List<Node> present = except(cluster.voters(), absent);
-    Node forgetful = chance.any(present);
+    List<NodeProcess> absent = minority();
+    List<NodeProcess> present = except(cluster.voters(), absent);
+    NodeProcess forgetful = chance.any(present);
     ageDisk(forgetful);
     killForAWhile(absent);
     kill(present);
     forgetful.disk.restore();
     log.accept("starting " + absent + ", and " + forgetful + " on an old disk");
     forgetful.start();
-    for (Node node : absent) {
+    for (NodeProcess node : absent) {
       node.start();
     }
-    Patience.await(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
+    Await.until(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
     chance.sleepSeconds(5, 7);
   }
 
-  private void jumpClock(Node node) throws IOException, InterruptedException {
+  private void jumpClock(NodeProcess node) throws IOException, InterruptedException {
     long seconds = chance.any(JUMP_SECONDS);
     log.accept("moving the clock of " + node + " by " + seconds + " s");
     node.setClock(seconds);
@@ -262,7 +263,7 @@ public final class Saboteur {
 
   private void restartInTurn() throws IOException, InterruptedException {
     load().requireCommitsToSucceed(true);
-    for (Node node : chance.shuffled(cluster.nodes)) {
+    for (NodeProcess node : chance.shuffled(cluster.nodes)) {
       node.terminate();
       if (!cluster.recover()) {
         break;
@@ -276,10 +277,10 @@ public final class Saboteur {
    * back to the disk on which it stopped, whose token is spent, and must not.
    */
   private void restartBesideDead() throws IOException, InterruptedException {
-    List<Node> dead = minority();
-    List<Node> living = chance.shuffled(except(cluster.voters(), dead));
+    List<NodeProcess> dead = minority();
+    List<NodeProcess> living = chance.shuffled(except(cluster.voters(), dead));
     killForAWhile(dead);
-    for (Node node : living) {
+    for (NodeProcess node : living) {
       log.accept("restarting " + node + " cleanly");
       node.terminate();
       node.disk.copy();
@@ -289,18 +290,18 @@ public final class Saboteur {
       }
       chance.sleepSeconds(1, 2);
     }
-    Node forgetful = living.getLast();
+    NodeProcess forgetful = living.getLast();
     kill(List.of(forgetful));
     forgetful.disk.restore();
     forgetful.start();
-    Patience.await(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
-    if (Patience.await(Duration.ofSeconds(4), forgetful::isReady)) {
+    Await.until(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
+    if (Await.until(Duration.ofSeconds(4), forgetful::isReady)) {
       cluster.onFailure.accept(forgetful + " rejoined on an old disk, with a spent token");
     }
   }
 
   private void changeVoters() throws IOException, InterruptedException {
-    Node voter = random.nextBoolean() ? cluster.leader() : chance.any(cluster.voters());
+    NodeProcess voter = random.nextBoolean() ? cluster.leader() : chance.any(cluster.voters());
     log.accept("taking the vote from " + voter + ", and giving it back");
     cluster.runVoters(voter, false);
     chance.sleepSeconds(1, 3);
@@ -314,15 +315,15 @@ public final class Saboteur {
 
   /** Faults that overlap, each striking before the cluster is over the last. */
   private void makeChaos() throws IOException, InterruptedException {
-    Node forgetful = chance.any(cluster.nodes);
+    NodeProcess forgetful = chance.any(cluster.nodes);
     for (int blow = 0; blow < 30; blow++) {
-      Node node = chance.any(cluster.nodes);
+      NodeProcess node = chance.any(cluster.nodes);
       switch (random.nextInt(10)) {
         case 0 -> kill(List.of(node));
         case 1 -> wipe(forgetful);
         case 2 -> node.pause();
         case 3, 4 -> {
-          Node other = chance.any(except(cluster.nodes, List.of(node)));
+          NodeProcess other = chance.any(except(cluster.nodes, List.of(node)));
           log.accept("cutting " + node + " to " + other);
           cluster.network.cut(node.number, other.number);
         }
@@ -336,28 +337,28 @@ public final class Saboteur {
   }
 
   private void wakeAll() throws IOException, InterruptedException {
-    for (Node node : cluster.nodes) {
+    for (NodeProcess node : cluster.nodes) {
       node.resume();
       node.start();
     }
   }
 
-  private Node leaderOrAny() throws IOException, InterruptedException {
+  private NodeProcess leaderOrAny() throws IOException, InterruptedException {
     return random.nextBoolean() ? cluster.leader() : chance.any(cluster.nodes);
   }
 
-  private Node replicaIfAny() {
-    List<Node> replicas = cluster.replicas();
+  private NodeProcess replicaIfAny() {
+    List<NodeProcess> replicas = cluster.replicas();
     return chance.any(replicas.isEmpty() ? cluster.nodes : replicas);
   }
 
-  private List<Node> withSomeReplicas(Node voter) {
+  private List<NodeProcess> withSomeReplicas(NodeProcess voter) {
     return cluster.nodes.stream()
         .filter(node -> node.equals(voter) || (!node.votes && random.nextBoolean()))
         .toList();
   }
 
-  private List<Node> minority() {
+  private List<NodeProcess> minority() {
     return chance.shuffled(cluster.voters()).subList(0, cluster.voters().size() / 2);
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Finds out whether a voter that hears from no leader was removed while it was away. No leader
  * sends it the entry that says so, so its own log names it for ever.
  */
-final class Absence {
+final class RemovalCheck {
   private static final long ASK_GAP_MILLIS = 1_000;
 
   private final RaftConfig config;
@@ -19,7 +19,7 @@ final class Absence {
   private long askedNanos = System.nanoTime();
   private volatile @Nullable List<Address> laterVoters;
 
-  Absence(RaftConfig config, Transport transport) {
+  RemovalCheck(RaftConfig config, Transport transport) {
     this.config = config;
     this.transport = transport;
   }

@@ -2,7 +2,7 @@ package dev.abreast.bench.consoles;
 
 import dev.abreast.bench.measure.Sample;
 import dev.abreast.bench.net.Dialer;
-import dev.abreast.bench.net.Lane;
+import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.bench.workload.Workload.Group;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  * socket thread never pays to wake it. Methods are called from outside, and return once they have
  * run.
  */
-final class Crew {
+final class ConsoleThread {
   private static final long TICK_MILLIS = 2;
 
   /** A full inbox stops the socket threads, which then shows as latency. */
@@ -40,12 +40,12 @@ final class Crew {
   private static final int FINAL_AUDITS_AT_ONCE = 16;
 
   private final EventExecutor thread =
-      new DefaultEventExecutor(new DefaultThreadFactory("crew", true));
+      new DefaultEventExecutor(new DefaultThreadFactory("consoles", true));
   private final BlockingQueue<Runnable> inbox = new ArrayBlockingQueue<>(INBOX_MESSAGES);
   private final List<Runnable> drained = new ArrayList<>();
   private final List<Sample> samples = new ArrayList<>();
   private final Consumer<List<Sample>> sink;
-  private final Lane lane;
+  private final LinkOwner linkOwner;
   private final Auditor auditor;
   private final List<Console> consoles = new ArrayList<>();
   private final Queue<Console> unstarted = new ArrayDeque<>();
@@ -60,10 +60,10 @@ final class Crew {
   private int ticksPutOff;
   private volatile boolean hasUrgent;
 
-  Crew(Dialer dialer, int place, Consumer<List<Sample>> sink) {
+  ConsoleThread(Dialer dialer, int place, Consumer<List<Sample>> sink) {
     this.sink = sink;
-    lane = new Lane(dialer, thread, this::post, this::postUrgent, dialer::nextLoop);
-    auditor = new Auditor(lane, place, samples::add);
+    linkOwner = new LinkOwner(dialer, thread, this::post, this::postUrgent, dialer::nextLoop);
+    auditor = new Auditor(linkOwner, place, samples::add);
   }
 
   /**
@@ -72,7 +72,7 @@ final class Crew {
    * @param place picks the console's first node
    */
   void add(int number, int place, Group group, Naming.Login login, boolean isLate) {
-    Console console = new Console(number, place, group, login, lane, auditor, samples::add);
+    Console console = new Console(number, place, group, login, linkOwner, auditor, samples::add);
     consoles.add(console);
     (isLate ? late : unstarted).add(console);
   }

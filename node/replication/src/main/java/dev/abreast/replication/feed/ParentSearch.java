@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One walk down the tree, until a node grants a request. Each refusal names the refuser's children,
  * and the most promising node is asked next. One that is slow to answer does not hold up the rest.
  */
-final class Search {
+final class ParentSearch {
   /** Toward the shallowest opening. */
   static final Comparator<Lead> SHALLOWEST =
       Comparator.comparingInt(Lead::opening).thenComparingInt(lead -> -lead.depth());
@@ -51,7 +51,7 @@ final class Search {
 
   private final Environment environment;
   private final Supplier<Message> request;
-  private final long patienceNanos;
+  private final long timeoutNanos;
   private final Listener listener;
   private final PriorityQueue<Candidate> candidates;
   private final Set<Address> seen;
@@ -65,18 +65,18 @@ final class Search {
    * Prepares a search.
    *
    * @param avoid nodes not to ask
-   * @param patienceNanos how long a node has to answer
+   * @param timeoutNanos how long a node has to answer
    */
-  Search(
+  ParentSearch(
       Environment environment,
       Supplier<Message> request,
       Comparator<Lead> order,
       List<Address> avoid,
-      long patienceNanos,
+      long timeoutNanos,
       Listener listener) {
     this.environment = environment;
     this.request = request;
-    this.patienceNanos = patienceNanos;
+    this.timeoutNanos = timeoutNanos;
     this.listener = listener;
     seen = new HashSet<>(avoid);
     candidates =
@@ -132,7 +132,7 @@ final class Search {
         });
     connection.send(request.get());
     ifUnanswered(connection, HEDGE, () -> pursue(List.of()));
-    ifUnanswered(connection, patienceNanos, () -> connection.close("it did not answer"));
+    ifUnanswered(connection, timeoutNanos, () -> connection.close("it did not answer"));
   }
 
   private void onAnswer(Address node, Connection connection, Message answer) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * it is short, a connection that has kept its share for long is closed, so stalled clients can't
  * keep it from the others. Safe for any thread.
  */
-final class Allowance {
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+final class MessageMemory {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** What one message holds. */
   final class Share {
@@ -27,7 +27,7 @@ final class Allowance {
     }
 
     void release() {
-      synchronized (Allowance.this) {
+      synchronized (MessageMemory.this) {
         if (shares.remove(this)) {
           usedBytes -= bytes;
         }
@@ -39,7 +39,7 @@ final class Allowance {
   private final SequencedSet<Share> shares = new LinkedHashSet<>();
   private long usedBytes;
 
-  Allowance(long capacityBytes) {
+  MessageMemory(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
@@ -62,7 +62,7 @@ final class Allowance {
   private void evictOverdue() {
     long now = System.nanoTime();
     for (Share share : shares) {
-      if (now - share.sinceNanos < PATIENCE_NANOS) {
+      if (now - share.sinceNanos < TIMEOUT_NANOS) {
         return;
       } else if (!share.evicted) {
         share.evicted = true;

@@ -11,7 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads commits on a thread of its own, so that the disk never delays one that is due. */
-final class ReadAhead implements AutoCloseable {
+final class BackgroundReader implements AutoCloseable {
   private static final int CHUNK_BYTES = 1 << 17;
   private static final int CHUNKS = 128;
 
@@ -24,7 +24,7 @@ final class ReadAhead implements AutoCloseable {
   private volatile @Nullable RuntimeException failure;
   private Iterator<CommitLine> chunk = Collections.emptyIterator();
 
-  ReadAhead(Lines lines, long skip) {
+  BackgroundReader(Lines lines, long skip) {
     this.lines = lines;
     reader = Thread.ofPlatform().name("read-ahead").daemon().start(() -> read(skip));
   }

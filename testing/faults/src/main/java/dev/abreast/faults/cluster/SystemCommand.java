@@ -3,8 +3,8 @@ package dev.abreast.faults.cluster;
 import java.io.IOException;
 
 /** Runs the system's commands, for what Java has no call. */
-final class Shell {
-  private Shell() {}
+final class SystemCommand {
+  private SystemCommand() {}
 
   /** Returns what the command printed. */
   static String run(String... command) throws IOException, InterruptedException {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What this node has heard of the whole cluster: the leader's summary, and where to send clients.
  */
-final class Census {
+final class ClusterNews {
   /** How often each node reports, and the leader sums up. */
   static final long PERIOD = 500 * Timing.MILLISECOND;
 
@@ -31,7 +31,7 @@ final class Census {
   private volatile long clusterNanos;
   private volatile List<Address> voters;
 
-  Census(Environment environment, FeedOptions options) {
+  ClusterNews(Environment environment, FeedOptions options) {
     this.environment = environment;
     ownUrl = options.url();
     voters = options.voters();

@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** JRaft, running: what a voter is once it has been admitted. Any thread may call it. */
-final class Consensus {
-  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+final class RunningRaft {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningRaft.class);
 
   /** A leader keeps what it hasn't flushed in memory, and refuses commits once that is full. */
   private static final long STALLED_DISK_NANOS = SECONDS.toNanos(5);
@@ -74,7 +74,7 @@ final class Consensus {
       Consumer<Throwable> onFatal) {}
 
   /** {@code firstVoters} count until the disk names some. */
-  Consensus(Parts parts, List<Address> firstVoters) {
+  RunningRaft(Parts parts, List<Address> firstVoters) {
     self = parts.config().self();
     disk = parts.disk();
     admission = parts.admission();
@@ -380,7 +380,7 @@ final class Consensus {
 
     @Override
     public void onFollowing(@Nullable Address leader) {
-      synchronized (Consensus.this) {
+      synchronized (RunningRaft.this) {
         leadingTerm = 0;
         followed = leader;
       }

@@ -12,29 +12,29 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
-class SeatsTest {
-  private final Seats seats = new Seats(100, 2);
+class ConnectionCountsTest {
+  private final ConnectionCounts counts = new ConnectionCounts(100, 2);
 
   @Test
   void aConsolesConnectionsShareOneAccountAndOneLimit() {
     Channel first = connect();
-    Account ann = seats.admit(first, grant(Role.CONSOLE, "ann"));
-    assertThat(seats.admit(first, grant(Role.CONSOLE, "ann")))
+    Account ann = counts.admit(first, grant(Role.CONSOLE, "ann"));
+    assertThat(counts.admit(first, grant(Role.CONSOLE, "ann")))
         .as("after a renewal")
         .isNotNull()
         .isSameAs(ann);
-    assertThat(seats.admit(connect(), grant(Role.CONSOLE, "ann"))).isSameAs(ann);
-    assertThatThrownBy(() -> seats.admit(connect(), grant(Role.CONSOLE, "ann")))
+    assertThat(counts.admit(connect(), grant(Role.CONSOLE, "ann"))).isSameAs(ann);
+    assertThatThrownBy(() -> counts.admit(connect(), grant(Role.CONSOLE, "ann")))
         .hasMessageContaining("limit of 2");
-    assertThat(seats.admit(connect(), grant(Role.READ, "ann"))).isNull();
+    assertThat(counts.admit(connect(), grant(Role.READ, "ann"))).isNull();
 
-    assertThat(seats.admit(first, grant(Role.CONSOLE, "bob"))).isNotNull().isNotSameAs(ann);
-    assertThat(seats.admit(connect(), grant(Role.CONSOLE, "ann"))).isSameAs(ann);
+    assertThat(counts.admit(first, grant(Role.CONSOLE, "bob"))).isNotNull().isNotSameAs(ann);
+    assertThat(counts.admit(connect(), grant(Role.CONSOLE, "ann"))).isSameAs(ann);
   }
 
   private Channel connect() {
     Channel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
-    seats.add(channel, 0);
+    counts.add(channel, 0);
     return channel;
   }
 

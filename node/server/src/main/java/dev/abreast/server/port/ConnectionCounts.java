@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * more. So idle strangers can't keep out a client that has a token. Nor can one console's subject.
  * Safe for any thread.
  */
-final class Seats {
+final class ConnectionCounts {
   private static final long RETRY_MILLIS = 1000;
 
   private static final class Share {
@@ -37,7 +37,7 @@ final class Seats {
   private final Map<String, Share> shares = new HashMap<>();
   private int open;
 
-  Seats(int capacity, int subjectCapacity) {
+  ConnectionCounts(int capacity, int subjectCapacity) {
     this.subjectCapacity = subjectCapacity;
     this.capacity = capacity;
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * connection. They may stand after the fault, which no parser gets past. So this looks only at
  * quotes and brackets to tell the outermost fields apart, and parses each short one alone.
  */
-final class Salvage {
+final class RefusedIds {
   private static final int MOST_FIELD_BYTES = 256;
 
   /** More short fields than any request has. */
@@ -20,10 +20,10 @@ final class Salvage {
   private @Nullable String op;
   private int fields;
 
-  private Salvage() {}
+  private RefusedIds() {}
 
   static Request.Invalid refuse(byte[] json, int offset, int length, Failure failure) {
-    var found = new Salvage();
+    var found = new RefusedIds();
     found.scan(json, offset, offset + length);
     return new Request.Invalid(found.id, found.op, failure);
   }

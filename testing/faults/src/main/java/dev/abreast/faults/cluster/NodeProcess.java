@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One node's process. The thread that makes the faults steers it. */
-final class Node {
+final class NodeProcess {
   private static final int STATUS_TIMEOUT_MILLIS = 2000;
 
   final int number;
@@ -36,7 +36,7 @@ final class Node {
   /** Null while the node is meant to be down. */
   private volatile @Nullable Process process;
 
-  Node(int number, Path folder, ClusterOptions options, Consumer<String> onFailure)
+  NodeProcess(int number, Path folder, ClusterOptions options, Consumer<String> onFailure)
       throws IOException {
     this.number = number;
     this.onFailure = onFailure;
@@ -81,7 +81,7 @@ final class Node {
   }
 
   /** Sets {@code --voters} for the node's next start. */
-  void listVoters(List<Node> voters) {
+  void listVoters(List<NodeProcess> voters) {
     command.command().removeIf(argument -> argument.startsWith("--voters="));
     command
         .command()
@@ -144,7 +144,7 @@ final class Node {
   private void signal(String signal) throws IOException, InterruptedException {
     Process running = process;
     if (running != null) {
-      Shell.run("sh", "-c", "kill -" + signal + " " + running.pid());
+      SystemCommand.run("sh", "-c", "kill -" + signal + " " + running.pid());
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * it loaded its graph begins in doubt. In doubt it takes no commits, so all followers come to rest
  * at the end of one log, where their heads can be compared with each other too.
  */
-final class Jury {
+final class HistoryVote {
   private static final long AT_FIRST_HEARING = -1;
 
   enum Verdict {
@@ -46,7 +46,7 @@ final class Jury {
   /** While in doubt, the revision that a follower must have reached for its agreement to count. */
   private long disputedRevision = AT_FIRST_HEARING;
 
-  Jury(Address self, BlockRing ring, boolean inDoubt) {
+  HistoryVote(Address self, BlockRing ring, boolean inDoubt) {
     this.self = self;
     this.ring = ring;
     this.inDoubt = inDoubt;
@@ -61,7 +61,8 @@ final class Jury {
     long own = ring.head().revision();
     List<Testimony> jurors =
         heard.stream().filter(t -> t.voter() == null || voters.contains(t.voter())).toList();
-    List<Head> dissent = jurors.stream().filter(this::contradicts).map(Jury::headOf).toList();
+    List<Head> dissent =
+        jurors.stream().filter(this::contradicts).map(HistoryVote::headOf).toList();
     if (!inDoubt && dissent.isEmpty()) {
       return Verdict.UPHELD;
     }

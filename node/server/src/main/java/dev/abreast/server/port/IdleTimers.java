@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The timers of one socket thread's connections, as one array that is swept. A scheduled task for
  * each connection would outlive every young collection, and cost several cache misses to reorder.
  */
-final class Silences {
+final class IdleTimers {
   /**
    * Called when a connection has been silent, and otherwise once a second. A visit costs a dozen
    * cache misses, so one that has said it needs none is left alone, unless the lane's sweep is late
@@ -41,7 +41,7 @@ final class Silences {
   private int phase;
   private boolean sweeping;
 
-  Silences(SessionThread thread, LongSupplier epoch) {
+  IdleTimers(SessionThread thread, LongSupplier epoch) {
     this.epoch = epoch;
     this.thread = thread;
   }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param label the label that it must have, or null for any
  * @param isFirstLabel whether that must be the label which identifies the vertex
  */
-public record Node(Variable variable, boolean bound, @Nullable String label, boolean isFirstLabel) {
-  public Node(Variable variable, boolean bound, @Nullable String label) {
+public record PatternVertex(
+    Variable variable, boolean bound, @Nullable String label, boolean isFirstLabel) {
+  public PatternVertex(Variable variable, boolean bound, @Nullable String label) {
     this(variable, bound, label, false);
   }
 }

@@ -17,7 +17,7 @@ import dev.abreast.graph.version.Cells;
  * Works out what a checkpoint of the first feature level lacks, by visiting all of the loaded
  * graph: its {@link LogicalSize}, and how often each property name is used.
  */
-final class Census {
+final class Recount {
   private final Store store;
   private final StoreSnapshot snapshot;
   private final Entity record = new Entity();
@@ -26,15 +26,15 @@ final class Census {
   private final TreeWalk walk = new TreeWalk();
   private final Properties properties = new Properties();
 
-  private Census(Store store) {
+  private Recount(Store store) {
     this.store = store;
     snapshot = StoreSnapshot.ofWriter(store);
   }
 
   static void take(Store store) {
-    Census census = new Census(store);
+    Recount recount = new Recount(store);
     for (int cell = 1; cell < store.entities.cells.limit(); cell++) {
-      census.visit(cell);
+      recount.visit(cell);
     }
     store.size.add(store.types.totalCount() * LogicalSize.EDGE_BYTES);
   }

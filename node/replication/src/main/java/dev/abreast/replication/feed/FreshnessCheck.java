@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the age of the newest request whose answer has been checked and applied, which takes no clock but
  * our own. So a node with another history is never ready, live or fresh, whatever its revision.
  */
-final class Freshness {
+final class FreshnessCheck {
   private static final long NEVER = 365 * 86_400_000L * Timing.MILLISECOND;
   private static final long URGENT_GAP = 500 * Timing.MICROSECOND;
 
@@ -58,7 +58,7 @@ final class Freshness {
   private volatile long appliedNanos;
   private volatile boolean keptUp;
 
-  Freshness(Environment environment, Host host, BlockRing ring) {
+  FreshnessCheck(Environment environment, Host host, BlockRing ring) {
     this.environment = environment;
     this.host = host;
     this.ring = ring;

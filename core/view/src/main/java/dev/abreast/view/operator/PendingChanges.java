@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 
 /** The changes that a view has been told of: each a key, a mask and a detail. */
-public final class Touches {
+public final class PendingChanges {
   private long[] triples = new long[Reads.STRIDE];
   private int size;
 

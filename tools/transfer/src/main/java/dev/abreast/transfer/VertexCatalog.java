@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The vertices in the CSV files of one import: their labels, and the ids of each. */
-final class Census {
+final class VertexCatalog {
   private static final int SAMPLED_IDS = 100;
 
   /** The vertices of one label. */
@@ -41,7 +41,7 @@ final class Census {
   private final Set<String> names = new LinkedHashSet<>();
   private final boolean skipsDuplicates;
 
-  Census(Import.Rules rules) {
+  VertexCatalog(Import.Rules rules) {
     defaultIdType = rules.idType();
     idTypes = new HashMap<>(rules.idTypes());
     skipsDuplicates = rules.skipDuplicateVertices();

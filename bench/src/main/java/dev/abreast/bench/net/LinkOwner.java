@@ -13,15 +13,15 @@ import java.util.function.Supplier;
  * @param urgentInbox the same, in the same order, for the events of connecting, which must not wait
  * @param loops gives the thread that reads each new socket
  */
-public record Lane(
+public record LinkOwner(
     Dialer dialer,
     EventExecutor thread,
     Executor inbox,
     Executor urgentInbox,
     Supplier<EventLoop> loops) {
-  /** A lane whose links are owned by the thread that reads their sockets. */
-  public static Lane onSocketThread(Dialer dialer) {
+  /** An owner whose links are owned by the thread that reads their sockets. */
+  public static LinkOwner onSocketThread(Dialer dialer) {
     EventLoop loop = dialer.nextLoop();
-    return new Lane(dialer, loop, Runnable::run, Runnable::run, () -> loop);
+    return new LinkOwner(dialer, loop, Runnable::run, Runnable::run, () -> loop);
   }
 }

@@ -4,16 +4,16 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** Waits for things that other processes do. */
-public final class Patience {
-  private Patience() {}
+public final class Await {
+  private Await() {}
 
   /** Waits until the condition holds or the time is up, and says whether it holds. */
-  public static boolean await(Duration limit, BooleanSupplier condition)
+  public static boolean until(Duration limit, BooleanSupplier condition)
       throws InterruptedException {
-    return await(limit, Duration.ofMillis(50), condition);
+    return until(limit, Duration.ofMillis(50), condition);
   }
 
-  public static boolean await(Duration limit, Duration poll, BooleanSupplier condition)
+  public static boolean until(Duration limit, Duration poll, BooleanSupplier condition)
       throws InterruptedException {
     long endNanos = System.nanoTime() + limit.toNanos();
     while (!condition.getAsBoolean()) {
