@@ -9,8 +9,10 @@ import java.util.function.LongSupplier;
  * a broken invariant, and should halt the node.
  *
  * @param coordinator one thread of its own, on which every push waits
- * @param workers a first-in, first-out pool for large batches
+ * @param workers a first-in, first-out pool for what is too much for the coordinator
  * @param workerThreads the size of that pool
+ * @param bulk the same for the thousands of views that one hot commit changes. Its threads should
+ *     give way to all others
  * @param slowLane a first-in, first-out pool for reads, first evaluations and expensive views,
  *     which run in short slices. About half of the cores leaves room for the rest
  * @param slowLaneThreads the size of that pool
@@ -21,7 +23,28 @@ public record Host(
     Executor coordinator,
     Executor workers,
     int workerThreads,
+    Executor bulk,
     Executor slowLane,
     int slowLaneThreads,
     LongSupplier monotonicMillis,
-    LongSupplier wallMillis) {}
+    LongSupplier wallMillis) {
+  /** A host whose workers do the bulk too. */
+  public Host(
+      Executor coordinator,
+      Executor workers,
+      int workerThreads,
+      Executor slowLane,
+      int slowLaneThreads,
+      LongSupplier monotonicMillis,
+      LongSupplier wallMillis) {
+    this(
+        coordinator,
+        workers,
+        workerThreads,
+        workers,
+        slowLane,
+        slowLaneThreads,
+        monotonicMillis,
+        wallMillis);
+  }
+}

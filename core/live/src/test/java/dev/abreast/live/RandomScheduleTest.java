@@ -41,6 +41,16 @@ final class RandomScheduleTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyPushEqualsTheOracleAndEveryGroupEndsUpToDate(long seed) {
+    run(seed, false);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soTheyDoWhereWorkersEndWithinTheTurnThatCalledThem(long seed) {
+    run(seed, true);
+  }
+
+  private static void run(long seed, boolean quickWorkers) {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     var history = new GraphOptions(random.nextInt(4) == 0 ? 500 : 60_000, 1 << 30);
     try (var node = new TestNode(random, tinyBudgets(random), history)) {
@@ -53,6 +63,7 @@ final class RandomScheduleTest {
       int pace = 1 << random.nextInt(1, 7);
 
       for (int step = 0; step < STEPS; step++) {
+        node.workers.isQuick = quickWorkers && random.nextBoolean();
         disturb(node, commits, clients, random);
         node.threads.run(random.nextInt(pace));
       }
@@ -79,6 +90,7 @@ final class RandomScheduleTest {
   private static void disturb(
       TestNode node, RandomCommits commits, RandomClients clients, Random random) {
     int roll = random.nextInt(200);
+
     if (roll < 90) {
       node.wallMillis += random.nextInt(20);
       node.apply(commits.next(node.history.newest()));

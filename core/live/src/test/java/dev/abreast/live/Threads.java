@@ -15,13 +15,20 @@ final class Threads {
     private final int threads;
     boolean paused;
 
+    /** Whether a task ends before its caller goes on, as it may on another core. */
+    boolean isQuick;
+
     private Pool(int threads) {
       this.threads = threads;
     }
 
     @Override
     public void execute(Runnable task) {
-      tasks.add(task);
+      if (isQuick && !paused) {
+        task.run();
+      } else {
+        tasks.add(task);
+      }
     }
   }
 

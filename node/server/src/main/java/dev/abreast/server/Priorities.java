@@ -10,6 +10,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Has the threads on which no ordinary push waits give way to the rest. Linux shares a core evenly,
@@ -38,11 +39,28 @@ final class Priorities {
 
   private Priorities() {}
 
+  /** Makes threads that give way from their start, on any number of cores. */
+  static ThreadFactory lowered(ThreadFactory factory) {
+    return task ->
+        factory.newThread(() -> {
+          lowerThisThread();
+          task.run();
+        });
+  }
+
+  private static void lowerThisThread() {
+    try {
+      lower(Path.of("/proc/thread-self").toRealPath());
+    } catch (IOException notLinux) {
+      // It keeps its priority.
+    }
+  }
+
   static void lowerBackground() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (isBackground(thread)) {
-          lower(Integer.parseInt(thread.getFileName().toString()));
+          lower(thread);
         }
       }
     } catch (IOException noFreeFile) {
@@ -58,9 +76,10 @@ final class Priorities {
     }
   }
 
-  private static void lower(int thread) {
+  private static void lower(Path thread) {
+    int id = Integer.parseInt(thread.getFileName().toString());
     try {
-      SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, NICE);
+      SET_PRIORITY.invokeExact(PRIO_PROCESS, id, NICE);
     } catch (Throwable impossible) {
       throw new AssertionError("setpriority threw", impossible);
     }

@@ -40,6 +40,7 @@ final class Threads {
         pool("coordinator", 1),
         pool("worker", cores),
         cores,
+        pool(Priorities.lowered(named("bulk")), cores),
         pool("slow-lane", half()),
         half(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
@@ -78,6 +79,10 @@ final class Threads {
   }
 
   Executor pool(String name, int size) {
+    return pool(named(name), size);
+  }
+
+  private Executor pool(ThreadFactory factory, int size) {
     var pool =
         new ThreadPoolExecutor(
             size,
@@ -85,7 +90,7 @@ final class Threads {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            named(name),
+            factory,
             new ThreadPoolExecutor.DiscardPolicy());
     if (isOneCore()) {
       // A thread inherits the priority of the one that starts it.

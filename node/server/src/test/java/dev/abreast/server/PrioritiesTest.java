@@ -17,6 +17,17 @@ class PrioritiesTest {
     assertThat(niceAfterASweep("coordinator-1")).isEqualTo(usual);
   }
 
+  @Test
+  void aLoweredThreadGivesWayFromItsStart() throws Exception {
+    int usual = nice();
+    try (ExecutorService thread =
+        Executors.newSingleThreadExecutor(Priorities.lowered(Thread.ofPlatform().factory()))) {
+      assertThat(thread.submit(PrioritiesTest::nice).get())
+          .isEqualTo(Math.max(usual, Priorities.NICE));
+    }
+    assertThat(nice()).isEqualTo(usual);
+  }
+
   private static int niceAfterASweep(String name) throws Exception {
     try (ExecutorService thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {

@@ -5,6 +5,7 @@ import dev.abreast.live.Lane;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.upkeep.SharedView;
 import dev.abreast.view.watch.ReadAhead;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the cuts of groups, and posts them to their lanes. Coordinator only. */
 public final class Cutter {
-  private static final int RUN = 16;
 
   private final Context context;
   private final Frontier frontier;
   private final Consumer<SharedView> await;
   private final Consumer<SharedView> release;
-  private final List<Group> toReview = new ArrayList<>();
+  private final ArrayDeque<Group> toReview = new ArrayDeque<>();
+  private final List<Group> run = new ArrayList<>();
+
   private final List<Lane> lanesWithPost = new ArrayList<>();
 
   /** Groups that want a revision that the node has not reached. */
@@ -94,8 +96,10 @@ public final class Cutter {
         }
       } else if (!group.fill(view)) {
         view.awaited = true;
-      } else if (group.isComplete()) {
-        enqueue(group);
+      } else if (group.isComplete() && !group.queued) {
+        // It has waited already, so it goes before the groups whose cuts are yet to be opened.
+        group.queued = true;
+        toReview.addFirst(group);
       }
     }
   }
@@ -181,27 +185,28 @@ public final class Cutter {
     group.openCut(frontier, await);
   }
 
-  /** Looks at every group that was enqueued, and says whether there was any. */
-  public boolean review() {
-    boolean any = !toReview.isEmpty();
-    for (int start = 0; start < toReview.size(); ) {
-      List<Group> run =
-          List.copyOf(toReview.subList(start, Math.min(start + RUN, toReview.size())));
-      start += run.size();
-      readAhead(run);
-      for (Group group : run) {
-        group.queued = false;
-        if (!group.closed) {
-          review(group);
-        }
+  public boolean hasGroupsToReview() {
+    return !toReview.isEmpty();
+  }
+
+  /** Looks at the next few groups that were enqueued, and says whether more wait. */
+  public boolean reviewSome() {
+    run.clear();
+    while (run.size() < context.options.pacing().chunkViews() && !toReview.isEmpty()) {
+      run.add(toReview.remove());
+    }
+    readAhead();
+    for (Group group : run) {
+      group.queued = false;
+      if (!group.closed) {
+        review(group);
       }
     }
-    toReview.clear();
-    return any;
+    return hasGroupsToReview();
   }
 
   /** Brings groups, and then their views, into the processor's cache. */
-  private void readAhead(List<Group> run) {
+  private void readAhead() {
     long read = 0;
     for (Group group : run) {
       read += group.readAhead();

@@ -3,6 +3,7 @@ package dev.abreast.live.upkeep;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inboxes;
+import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,12 @@ final class Backlog {
   final Inboxes inboxes;
 
   /** Parts go first, so that a dependent view never finds its part merely waiting for its turn. */
-  final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
+  private final ArrayDeque<SharedView> queuedParts = new ArrayDeque<>();
 
-  final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
+  private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
 
   /** Those of heavy clients come last, and get only what is left of the turn. */
-  final ArrayDeque<SharedView> queuedHeavy = new ArrayDeque<>();
+  private final ArrayDeque<SharedView> queuedHeavy = new ArrayDeque<>();
 
   private final Frontier frontier;
 
@@ -57,8 +58,42 @@ final class Backlog {
     dependent.partsMoved = true;
   }
 
-  @Nullable SharedView nextQueued() {
-    return queuedParts.isEmpty() ? queuedViews.poll() : queuedParts.poll();
+  /** How many views wait, apart from parts and those of heavy clients. */
+  int size() {
+    return queuedViews.size();
+  }
+
+  int heavy() {
+    return queuedHeavy.size();
+  }
+
+  @Nullable SharedView next() {
+    return take(queuedParts.isEmpty() ? queuedViews : queuedParts);
+  }
+
+  /** The next view of a heavy client, unless a part has come to wait. */
+  @Nullable SharedView nextHeavy() {
+    return queuedParts.isEmpty() ? take(queuedHeavy) : null;
+  }
+
+  /** Brings what a dispatch uses into the processor's cache. */
+  void readAhead() {
+    long read = 0;
+    for (SharedView view : queuedViews) {
+      read += view.groups.size() + (view.runner.newWatches == null ? 0L : 1L);
+    }
+    for (SharedView view : queuedViews) {
+      read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
+    }
+    ReadAhead.keep(read);
+  }
+
+  private static @Nullable SharedView take(ArrayDeque<SharedView> queue) {
+    SharedView view = queue.poll();
+    if (view != null) {
+      view.queued = false;
+    }
+    return view;
   }
 
   private boolean isHeavy(SharedView view) {

@@ -46,10 +46,9 @@ public final class Coordinator {
   private final Runnable turn = this::turn;
   private long groupsOpened;
 
-  /** Each group and view has at most a few entries in these. */
+  /** Each group and view has at most a few entries here. */
   private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
 
-  private final Queue<List<Advance>> handedBack = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnAsked = new AtomicBoolean();
   private volatile long askedMillis;
   private volatile boolean tickDue;
@@ -61,7 +60,9 @@ public final class Coordinator {
     this.waits = waits;
     frontier = new Frontier(context.graph);
     views = new Views(context);
-    scheduler = new Scheduler(context, frontier, views, this::handBack, this::fail, this::release);
+    scheduler =
+        new Scheduler(
+            context, frontier, views, new Returns(this::askForTurn), this::fail, this::release);
     housekeeper = new Housekeeper(context, indexes, () -> submit(scheduler::replan));
     finishedMillis = context.nowMillis();
   }
@@ -112,17 +113,10 @@ public final class Coordinator {
     askForTurn();
   }
 
-  private void handBack(List<Advance> advances) {
-    handedBack.add(advances);
-    askForTurn();
-  }
-
   private void turn() {
     frontier.turnMillis = askedMillis;
     turnAsked.set(false);
-    for (List<Advance> advances; (advances = handedBack.poll()) != null; ) {
-      advances.forEach(scheduler::takeBack);
-    }
+    scheduler.takeBack();
     // Commands come before routing, so that a group starts at no older a revision than its lane
     // saw.
     Runnable command;

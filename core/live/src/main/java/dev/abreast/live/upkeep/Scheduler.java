@@ -15,9 +15,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.ViewKey;
-import dev.abreast.view.watch.ReadAhead;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,11 +37,20 @@ final class Scheduler {
   /** What it costs to tell a group, or a dependent view, that a view has gone away. */
   private static final int WORK_TO_TELL = 4;
 
+  /** What it costs that a group, or a dependent view, waits for a view that has gone away. */
+  private static final int WORK_TO_AWAIT = 12;
+
   /** The slow lane is given enough first evaluations to last until the coordinator's next turn. */
   private static final int CHUNKS_A_THREAD = 4;
 
   /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
   private static final int MOST_UNUSED_CHANGES = 16;
+
+  /** A batch is bulk if it is this many times what the coordinator would do itself. */
+  private static final int BULK_BATCHES = 24;
+
+  /** It does so many times more itself for views that would keep many waiting. */
+  private static final int SHARED_BATCHES = 4;
 
   /** The advances of heavy clients wait as if they were this many times as many. */
   private static final int HEAVY_RANK = 16;
@@ -59,9 +66,12 @@ final class Scheduler {
   private final Publisher publisher;
   private final Reconciler reconciler;
   private final Courier toWorkers;
+  private final Courier toBulk;
   private final Courier toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
 
+  private final Returns returns;
+  private final Consumer<Advance> taker = this::takeBack;
   private final Line line = new Line();
   private long workInTurn;
   private long labelsVersion;
@@ -69,7 +79,6 @@ final class Scheduler {
   /**
    * Makes a scheduler.
    *
-   * @param handBack gets, on any thread, the advances for {@link #takeBack}
    * @param fail must end the groups of a view, and drop it
    * @param release must let a view linger or drop it, if it has no user
    */
@@ -77,19 +86,21 @@ final class Scheduler {
       Context context,
       Frontier frontier,
       Views views,
-      Consumer<List<Advance>> handBack,
+      Returns returns,
       BiConsumer<SharedView, Failure> fail,
       Consumer<SharedView> release) {
     this.context = context;
     this.frontier = frontier;
     this.views = views;
     this.fail = fail;
+    this.returns = returns;
     pacing = context.options.pacing();
     backlog = new Backlog(context.options, frontier);
-    reconciler = new Reconciler(context, frontier, handBack);
+    reconciler = new Reconciler(context, frontier, returns::add);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
-    toWorkers = new Courier(context, context.host.workers(), handBack);
-    toSlowLane = new Courier(context, context.slowLane, handBack);
+    toWorkers = new Courier(context, context.host.workers(), returns::add);
+    toBulk = new Courier(context, context.host.bulk(), returns::add);
+    toSlowLane = new Courier(context, context.slowLane, returns::add);
     cutter = new Cutter(context, frontier, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
@@ -152,50 +163,50 @@ final class Scheduler {
 
   /** Advances views and cuts groups until nothing more can be done in this turn. */
   void work() {
-    boolean large = (long) backlog.queuedViews.size() * WORK_TO_START > pacing.batchWork();
-    workInTurn = large ? pacing.batchWork() : 0;
-    toWorkers.startBatch(backlog.queuedViews.size());
+    long batchWork = (long) backlog.size() * WORK_TO_START;
+    workInTurn = batchWork > pacing.batchWork() ? pacing.batchWork() : 0;
+    Courier courier = batchWork > BULK_BATCHES * pacing.batchWork() ? toBulk : toWorkers;
     do {
-      readAhead(backlog.queuedViews);
-      for (SharedView view; (view = backlog.nextQueued()) != null; ) {
-        view.queued = false;
-        dispatch(view);
+      courier.startBatch(backlog.size());
+      backlog.readAhead();
+      for (SharedView view; (view = backlog.next()) != null; ) {
+        dispatch(view, courier);
       }
-      toWorkers.flush();
-      if (!backlog.queuedHeavy.isEmpty()) {
+      courier.flush();
+      if (backlog.heavy() > 0) {
         workForHeavy();
       }
-    } while (admit() || cutter.review() || !backlog.isEmpty());
+    } while (admit() || review() || !backlog.isEmpty());
     toSlowLane.flush();
     reconciler.flush();
   }
 
+  /**
+   * Cuts the groups that wait. Where they are many, as after a hot commit, it takes views back
+   * meanwhile: the first pushes then leave at once, and most groups are looked at only once.
+   */
+  private boolean review() {
+    boolean any = cutter.hasGroupsToReview();
+    while (cutter.reviewSome()) {
+      takeBack();
+    }
+    return any;
+  }
+
   private void workForHeavy() {
-    toWorkers.startBatch(HEAVY_RANK * backlog.queuedHeavy.size());
-    readAhead(backlog.queuedHeavy);
-    for (SharedView view;
-        backlog.queuedParts.isEmpty() && (view = backlog.queuedHeavy.poll()) != null; ) {
-      view.queued = false;
-      dispatch(view);
+    toBulk.startBatch(HEAVY_RANK * backlog.heavy());
+    for (SharedView view; (view = backlog.nextHeavy()) != null; ) {
+      dispatch(view, toBulk);
     }
-    toWorkers.flush();
-    toWorkers.startBatch(0);
+    toBulk.flush();
   }
 
-  /** Brings what a dispatch uses into the processor's cache. */
-  private void readAhead(Iterable<SharedView> queued) {
-    long read = 0;
-    for (SharedView view : queued) {
-      read += view.groups.size() + (view.runner.newWatches == null ? 0L : 1L);
-    }
-    for (SharedView view : queued) {
-      read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
-    }
-    ReadAhead.keep(read);
+  /** Takes back the views that other threads have advanced. */
+  void takeBack() {
+    returns.take(taker);
   }
 
-  /** Takes back a view that another thread has advanced. */
-  void takeBack(Advance advance) {
+  private void takeBack(Advance advance) {
     if (!advance.shared.dropped && !reconciler.reconcile(advance)) {
       return;
     }
@@ -221,7 +232,7 @@ final class Scheduler {
     backlog.putBehind(view, frontier.revision());
   }
 
-  private void dispatch(SharedView view) {
+  private void dispatch(SharedView view, Courier courier) {
     if (view.dropped || view.away || view.isCurrent() || view.state() == ViewState.IN_LINE) {
       return;
     }
@@ -242,13 +253,15 @@ final class Scheduler {
     }
     long users = (long) view.groups.size() + view.dependents().size();
     long budget = pacing.viewWork() + users * WORK_TO_TELL;
-    boolean busy = workInTurn >= pacing.batchWork() + (users - 1) / 64 * pacing.batchWork();
+    boolean isDearToAwait = users * WORK_TO_AWAIT >= WORK_TO_START + view.lastWork;
+    long batches = (isDearToAwait ? SHARED_BATCHES : 1) + (users - 1) / 64;
+    boolean busy = workInTurn >= batches * pacing.batchWork();
     if (advance.from == null) {
       sendAway(advance, toSlowLane);
     } else if (busy || view.lastWork > budget || advance.touchCount() > budget) {
-      sendAway(advance, toWorkers);
+      sendAway(advance, courier);
     } else {
-      runHere(advance, budget);
+      runHere(advance, budget, courier);
     }
   }
 
@@ -325,14 +338,14 @@ final class Scheduler {
     return results;
   }
 
-  private void runHere(Advance advance, long budget) {
+  private void runHere(Advance advance, long budget, Courier courier) {
     if (advance.to.revision() < frontier.revision()) {
       advance.recordNewWatches();
     }
     boolean done = advance.run(budget);
     workInTurn += advance.work + WORK_TO_START;
     if (!done) {
-      sendAway(advance, toWorkers);
+      sendAway(advance, courier);
     } else if (reconciler.reconcile(advance)) {
       publisher.settle(advance, false);
     } else {

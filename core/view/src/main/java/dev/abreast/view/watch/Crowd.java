@@ -37,6 +37,7 @@ final class Crowd {
   /** Some views that wait for the same thing. */
   static final class Entry {
     final long mask;
+    long neededNames;
     private final int number;
     private @Nullable Sieve sieve;
     private int[] views = ViewBag.empty();
@@ -64,6 +65,7 @@ final class Crowd {
     if (entry == null) {
       entry = sought;
       entry.sieve = sieve;
+      entry.neededNames = sieve == null ? 0 : sieve.region.neededNames();
       entries.put(entry, entry);
       List<List<Region.Span>> boxes = boxes(entry);
       entry.hasOneBox = boxes.size() == 1;
@@ -97,10 +99,11 @@ final class Crowd {
 
   void collect(Probe probe) {
     List<Entry> reached = probe.reached;
+    reached.clear();
     boolean asksForNames = grids.size() > FEW_GRIDS;
     for (int i = 0; i < grids.size(); i++) {
       long names = asksForNames ? gates[2 * i + 1] : 0;
-      if ((gates[2 * i] & probe.mask) != 0 && (names == 0 || probe.event().mayHave(names))) {
+      if ((gates[2 * i] & probe.mask) != 0 && probe.mayHave(names)) {
         grids.get(i).search(probe);
       }
     }
@@ -117,7 +120,6 @@ final class Crowd {
         ViewBag.collect(entry.views, probe.views);
       }
     }
-    reached.clear();
   }
 
   private int gridFor(List<Region.Span> box) {

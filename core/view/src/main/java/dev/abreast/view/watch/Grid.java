@@ -45,11 +45,15 @@ final class Grid {
   /** Where an element is. One that isn't there is in no box. */
   private record Point(long x, long y, boolean isOdd) {}
 
-  /** Boxes side by side: two spans, a mask, and the aspects that matter even well inside. */
+  /**
+   * Boxes side by side: two spans, a mask, the aspects that matter even well inside, and the names
+   * that the whole region needs.
+   */
   private static final class Cell {
-    private static final int STRIDE = 6;
+    private static final int STRIDE = 7;
     private static final int MASK = 4;
     private static final int LOUD = 5;
+    private static final int NAMES = 6;
 
     private long[] boxes = new long[STRIDE];
     private final List<Crowd.Entry> entries = new ArrayList<>(1);
@@ -79,7 +83,9 @@ final class Grid {
     void search(Probe probe, Point point, @Nullable Point other, boolean skips) {
       probe.candidates += entries.size();
       for (int i = 0, at = 0; i < entries.size(); i++, at += STRIDE) {
-        if (holds(at, point) && (boxes[at + MASK] & probe.mask) != 0) {
+        if (holds(at, point)
+            && (boxes[at + MASK] & probe.mask) != 0
+            && probe.mayHave(boxes[at + NAMES])) {
           boolean holdsBoth = other != null && holds(at, other);
           if (!holdsBoth
               || !(skips
@@ -120,19 +126,9 @@ final class Grid {
   }
 
   void add(List<Region.Span> spans, Crowd.Entry entry) {
-    long[] box = pack(spans, entry.mask);
+    long[] box = pack(spans, entry);
     masks |= entry.mask;
-    long needed = 0;
-    for (Region.Span span : spans) {
-      Load load = span.measure().load();
-      if (span.needsValue() && load.kind() == Load.Kind.VERTEX_PROPERTY) {
-        needed |= Event.bits(requireNonNull(load.name()));
-      }
-      if (span.measure().axis().hasOddValues()) {
-        break;
-      }
-    }
-    neededNames &= needed;
+    neededNames &= box[Cell.NAMES] | namesOf(spans);
     size++;
     if (few.entries.size() < FEW || first == null) {
       few.add(box, entry);
@@ -145,7 +141,7 @@ final class Grid {
 
   /** Returns whether that was the last box. */
   boolean remove(List<Region.Span> spans, Crowd.Entry entry) {
-    long[] box = pack(spans, entry.mask);
+    long[] box = pack(spans, entry);
     if (!few.remove(box, entry)) {
       var table = requireNonNull(cells);
       file(
@@ -237,8 +233,20 @@ final class Grid {
     return HashCommon.mix(HashCommon.mix(x) + y) + scale;
   }
 
-  private static long[] pack(List<Region.Span> spans, long mask) {
-    long[] box = {0, 0, 0, 0, mask, mask};
+  private static long namesOf(List<Region.Span> box) {
+    long needed = 0;
+    for (Region.Span span : box) {
+      needed |= span.neededNames();
+      if (span.measure().axis().hasOddValues()) {
+        break;
+      }
+    }
+    return needed;
+  }
+
+  private static long[] pack(List<Region.Span> spans, Crowd.Entry entry) {
+    // Asking for names costs more than it saves where the box already settles them.
+    long[] box = {0, 0, 0, 0, entry.mask, entry.mask, entry.neededNames & ~namesOf(spans)};
     for (int i = 0; i < spans.size(); i++) {
       Region.Span span = spans.get(i);
       box[2 * i] = span.low();

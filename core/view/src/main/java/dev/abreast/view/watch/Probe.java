@@ -46,6 +46,10 @@ public final class Probe {
     return event;
   }
 
+  boolean mayHave(long names) {
+    return names == 0 || event().mayHave(names);
+  }
+
   boolean passes(@Nullable Sieve sieve, int watchers) {
     if (sieve == null || !sieve.test.isWorthAsking(mask, watchers)) {
       return true;

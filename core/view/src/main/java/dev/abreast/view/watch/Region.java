@@ -1,5 +1,7 @@
 package dev.abreast.view.watch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.Order;
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
@@ -99,6 +101,21 @@ public sealed interface Region {
           parts.stream()
               .map(Region::width)
               .reduce(Width.SOME_VALUES, (a, b) -> a.compareTo(b) > 0 ? a : b);
+    };
+  }
+
+  /** The properties without which no vertex is here, as {@link Event#bits}. */
+  default long neededNames() {
+    return switch (this) {
+      case Span span ->
+          span.needsValue() && span.measure.load().kind() == Load.Kind.VERTEX_PROPERTY
+              ? Event.bits(requireNonNull(span.measure.load().name()))
+              : 0;
+      case Area area -> area.x.neededNames();
+      case All(var parts) ->
+          parts.stream().mapToLong(Region::neededNames).reduce(0, (a, b) -> a | b);
+      case Any(var parts) ->
+          parts.stream().mapToLong(Region::neededNames).reduce(-1, (a, b) -> a & b);
     };
   }
 

@@ -22,6 +22,7 @@ final class Shard extends StampedLock {
   private static final int STRIDE = 3;
   private static final int OWNER = 2;
   private static final int MIN_SLOTS = 8;
+  private static final int MOST_SPINS = 2048;
 
   /** A key with more watches than this gets a {@link Crowd}. */
   private static final int FEW = Scale.of(6, 1);
@@ -35,6 +36,28 @@ final class Shard extends StampedLock {
 
   Shard(Sieves sieves) {
     this.sieves = sieves;
+  }
+
+  /**
+   * Takes the lock, and sleeps for it only as a last resort. After a hot commit every worker wants
+   * the shard of one key for a microsecond, and waking a thread takes twenty.
+   */
+  long lockToWrite() {
+    for (int spins = 0; spins < MOST_SPINS; spins++) {
+      long stamp = tryWriteLock();
+      if (stamp != 0) {
+        return stamp;
+      }
+      Thread.onSpinWait();
+    }
+    return writeLock();
+  }
+
+  long lockToRead() {
+    for (int spins = 0; spins < MOST_SPINS && isWriteLocked(); spins++) {
+      Thread.onSpinWait();
+    }
+    return readLock();
   }
 
   static long hash(long key) {

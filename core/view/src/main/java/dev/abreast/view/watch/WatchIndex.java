@@ -45,7 +45,7 @@ public final class WatchIndex {
   public void add(long key, long mask, int sieve, int view) {
     interest.widen(key, mask);
     Shard shard = shardOf(key);
-    long stamp = shard.writeLock();
+    long stamp = shard.lockToWrite();
     try {
       shard.add(key, mask, sieve, view);
     } finally {
@@ -70,7 +70,7 @@ public final class WatchIndex {
 
   public void remove(long key, long mask, int sieve, int view) {
     Shard shard = shardOf(key);
-    long stamp = shard.writeLock();
+    long stamp = shard.lockToWrite();
     try {
       shard.remove(key, mask, sieve, view);
     } finally {
@@ -88,7 +88,7 @@ public final class WatchIndex {
 
   void collect(Probe probe) {
     Shard shard = shardOf(probe.key);
-    long stamp = shard.readLock();
+    long stamp = shard.lockToRead();
     try {
       shard.collect(probe);
     } finally {

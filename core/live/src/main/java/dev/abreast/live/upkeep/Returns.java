@@ -1,0 +1,32 @@
+package dev.abreast.live.upkeep;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** The advances that other threads have ended, on their way back to the coordinator. */
+final class Returns {
+  private final Queue<List<Advance>> chunks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger count = new AtomicInteger();
+  private final Runnable askForTurn;
+
+  Returns(Runnable askForTurn) {
+    this.askForTurn = askForTurn;
+  }
+
+  /** Any thread may call it. */
+  void add(List<Advance> advances) {
+    chunks.add(advances);
+    count.incrementAndGet();
+    askForTurn.run();
+  }
+
+  /** Takes those that have come by now. Busy workers could otherwise keep the caller for ever. */
+  void take(Consumer<Advance> taker) {
+    for (int left = count.get() == 0 ? 0 : count.getAndSet(0); left > 0; left--) {
+      chunks.remove().forEach(taker);
+    }
+  }
+}
