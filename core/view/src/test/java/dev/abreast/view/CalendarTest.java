@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -90,6 +91,23 @@ class CalendarTest {
       case 1 -> quarter - 1;
       default -> now + 1 + random.nextLong(20 * MINUTE);
     };
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RETURN localtime('00:00') + duration('PT0.001S') * timestamp() < localtime('12:00')",
+        "WITH timestamp() / 1000 * duration('PT1S') AS d RETURN time('01:00Z') - d > time('12:00Z')"
+      })
+  void aTimeThatAGrowingDurationTakesPastMidnightIsFollowed(String query) {
+    try (Graph graph = new Graph()) {
+      Watched watched = new Watched(planner, planner.key(new Member(query)), graph);
+      for (long now = 0; now < 3 * 24 * 60 * MINUTE; now += 170 * MINUTE) {
+        graph.apply(now, NOTHING);
+        assertThat(watched.catchUp().toMemberResult())
+            .isEqualTo(NaiveEvaluator.evaluate(new Member(query), new NaiveStore().newest().atTime(now)));
+      }
+    }
   }
 
   /** The clock starts at 22:00 UTC, on the evening before Berlin's clocks go forward. */

@@ -90,6 +90,11 @@ final class Ticks {
     if (ticks(expr)) {
       spans.add(span(compile.apply(expr), _ -> 0L, (value, _) -> Steadiness.of(value)));
     }
+    if (expr instanceof Expr.Binary(var operator, _, _) && operator == BinaryOperator.MULTIPLY) {
+      // A time that a growing duration is added to may wrap around midnight, or go back a day.
+      Scalar product = compile.apply(expr);
+      spans.add(frame -> product.eval(frame) instanceof IsoDuration ? 1L : Long.MAX_VALUE);
+    }
     int index = tickingOperand(expr);
     if (index < 0) {
       return;
