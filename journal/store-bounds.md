@@ -98,10 +98,28 @@ its graph really takes, and the leader logs that as before. Under a cap of 1,400
 of 182 MiB, where the limit had been 416, with 628 MiB in use. Returned rows took 115 MiB of the retry table in 10 s, and may now
 take an eighth of the limit.
 
+## What a search on 20M edges found
+
+Random heavy commits ran against three voters and a replica with a generated graph of 829 MiB. Each node had `ulimit -d` at 2,560 MiB and a 384 MiB
+heap, so the limit was 986 MiB. A bystander timed its own commits. Each finding was then cut down to one voter, where the figures are from.
+
+| Input | Before | After |
+| --- | --- | --- |
+| a retry of `RETURN '\uD800'` | the kept rows could not be decoded, which halted the voter at each restart | a bad query; any result is decoded before it is kept |
+| 100 deletes of a hub of 900,000 edges, each in a commit that then fails | the bystander waited 40 s | 1.5 s: refused work has a share of the log's time |
+| 60,000 changes of an indexed value, then 3,000 look-ups of the old one | 17 s, as each passed over all the stale entries | 0.9 s: the index is asked once for each value |
+| 20 refused commits that search such a hub by key | 37 s, as each undo dropped the hub's tree | the trees are undone too |
+| a stage of 120 MiB with a heap of 256 MiB | the voter died | `too_large` at 21 MiB: the log carries the smallest heap |
+| three ordered indexes on 2M vertices, a few with long strings | 820 MiB, and two voters died: split pages kept the widest key's padding | pages narrow when they split, and an index with no room is refused |
+
+A cap for each log entry, like that on rewritten bytes, was not chosen for refused work. It would refuse the short commits behind a long one, and
+the next entry would run another. Accepted commits aren't charged: a delete has been paid for by writing the edges.
+
 ## Limits
 
 - Edges of the 128th type still take a record. A handle has no bit to spare, and stored edges would have to be found both ways.
 - Long properties that 0.2.0 wrote stay in one cell until their first change, so a guard or a read on them copies them all.
 - A change that is refused half way doesn't count against its entry's 64 MiB, since how far it got differs between nodes.
 - Slots and the hash index never shrink.
+- A guard that searches a hub and holds has no share. Nor has the decoding of a very long list that a guard or a query reads.
 - A block that drops over 16,384 names and makes new ones can leave nothing to read until it ends.

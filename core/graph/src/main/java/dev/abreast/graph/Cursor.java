@@ -144,6 +144,18 @@ public final class Cursor {
     return this;
   }
 
+  /** Walks the list that has this {@linkplain EdgeLists#code code}, if there is one. */
+  public Cursor openList(StoreSnapshot snapshot, int nearEnd, int code) {
+    pointAt(snapshot);
+    this.nearEnd = nearEnd;
+    openNothing();
+    if (lists.rewind(snapshot.read(nearEnd, record)).seek(code)) {
+      isOutgoing = lists.isOutgoing();
+      lists.open(walk, snapshot.store.parts, snapshot.position, 0, TreeWalk.END);
+    }
+    return this;
+  }
+
   /** Walks the vertices of one label, or of all. */
   public Cursor openVertices(StoreSnapshot snapshot, Names.@Nullable Entry label) {
     pointAt(snapshot);

@@ -99,7 +99,9 @@ public final class Graph implements AutoCloseable {
   /** Applies a log entry that leaves the level and the limit as they are. */
   public Applied apply(long leaderTimeMillis, List<byte[]> commits) {
     return apply(
-        new Stamp(level(), leaderTimeMillis, leaderTimeMillis, limitBytes()), commits, () -> {});
+        new Stamp(level(), leaderTimeMillis, leaderTimeMillis, limitBytes(), heapBytes()),
+        commits,
+        () -> {});
   }
 
   /** The size of the largest graph that this node has room for. */
@@ -110,6 +112,11 @@ public final class Graph implements AutoCloseable {
   /** The size past which the graph may not grow, or {@link Stamp#NO_LIMIT}. Only voters know it. */
   public long limitBytes() {
     return writer.limit.bytes();
+  }
+
+  /** The smallest voter's heap, or {@link Stamp#NO_LIMIT}. Only voters know it. */
+  public long heapBytes() {
+    return writer.limit.heapBytes();
   }
 
   /** Applies a log entry of one commit. */

@@ -24,14 +24,19 @@ public record GraphOptions(long historyMillis, long historyBytes, long capacityB
     this(historyMillis, historyBytes, Stamp.NO_LIMIT);
   }
 
+  /** The memory that the graph may take, besides its history. */
+  public long memoryBytes() {
+    return (long) (capacityBytes * MEMORY_PER_BYTE + LEAST_MEMORY_BYTES);
+  }
+
   /**
    * The size to which this very graph may grow here. That is less than the capacity if it takes
    * more memory than its size says, as with many indexes, or very many small properties.
    */
   public long roomBytes(GraphStats graph) {
-    double memory = capacityBytes * MEMORY_PER_BYTE + LEAST_MEMORY_BYTES;
+    long memory = memoryBytes();
     double used = (double) graph.memoryBytes() - graph.historyBytes();
-    if (used < memory / 2) {
+    if (used < memory / 2.0) {
       return capacityBytes;
     }
     double perByte = Math.clamp(used / Math.max(1, graph.sizeBytes()), 1, MOST_MEMORY_PER_BYTE);

@@ -118,12 +118,19 @@ public final class Keys {
 
   /** Values that are equal in Cypher have the same hash. */
   public static long hashOfValue(@Nullable Object value) {
+    return hashOfValue(value, 0);
+  }
+
+  /** The same, but whoever doesn't know the seed can't find many values that share a hash. */
+  public static long hashOfValue(@Nullable Object value, long seed) {
     return switch (value) {
       case Long number -> number;
       case Double number ->
-          number == Math.rint(number) ? number.longValue() : Double.doubleToLongBits(number);
+          number == Math.rint(number) && number >= -0x1p63 && number < 0x1p63
+              ? number.longValue()
+              : Double.doubleToLongBits(number);
       case String text -> {
-        long hash = text.length();
+        long hash = seed + text.length();
         for (int i = 0; i < text.length(); i++) {
           hash = combine(hash, text.charAt(i));
         }
@@ -131,16 +138,16 @@ public final class Keys {
       }
       case Boolean truth -> combine(0, truth.hashCode());
       case List<?> list -> {
-        long hash = list.size();
+        long hash = seed + list.size();
         for (Object element : list) {
-          hash = combine(hash, hashOfValue(element));
+          hash = combine(hash, hashOfValue(element, seed));
         }
         yield hash;
       }
       case null, default -> {
         CompoundType type = CompoundType.of(value);
         // No stored value equals any other.
-        yield value == null || type == null ? 0 : hashOfValue(type.parts(value));
+        yield value == null || type == null ? 0 : hashOfValue(type.parts(value), seed);
       }
     };
   }

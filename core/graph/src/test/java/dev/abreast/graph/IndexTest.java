@@ -8,12 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.index.Indexes;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Ranks;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +34,7 @@ class IndexTest {
   private static final IndexDefinition BOXES =
       new IndexDefinition(TRUCK, List.of(new Field(X, Axis.RANK), new Field(Y, Axis.RANK)));
 
-  private final Graph graph = new Graph();
+  private Graph graph = new Graph();
   private final Cursor cursor = new Cursor();
 
   @AfterEach
@@ -64,6 +68,44 @@ class IndexTest {
       checkOrder(at, BY_ID, interval(random));
       checkBox(at, new Interval.Box(interval(random), interval(random)));
     }
+  }
+
+  @Test
+  void oneLongKeyDoesNotWidenTheOtherPages() {
+    commit(50_000, i -> put(truck(i), "x", i == 0 ? "a".repeat(128) : "b" + i));
+    long before = graph.stats().memoryBytes();
+    build(BY_X);
+    assertThat(graph.stats().memoryBytes() - before).isLessThan(50_000L * Scale.of(40, 130));
+    assertThat(
+            vertices(graph.pinNewest().indexes().verticesWithin(BY_X, Interval.ALL, false, cursor)))
+        .hasSize(50_000);
+  }
+
+  @Test
+  void anIndexThatOutgrowsTheMemoryIsGivenUpAndFreed() {
+    graph.close();
+    graph = new Graph(new GraphOptions(0, 0, 1));
+    String wide = "東".repeat(100);
+    commit(130_000, i -> put(truck(i), "x", wide + i));
+    assertThatThrownBy(() -> build(BY_X)).hasMessageContaining("no memory");
+    assertThat(graph.stats().indexes()).isZero();
+
+    while (graph.reclaimMemory()) {}
+    build(BY_ID);
+    assertThat(graph.pinNewest().indexes().has(BY_ID)).isTrue();
+  }
+
+  @Test
+  void hugeNumbersAndListsChosenToCollideHashApart() {
+    Set<Long> hashes = new HashSet<>();
+    for (long i = 1; i <= 1000; i++) {
+      hashes.add(Keys.hashOfValue(1e30 * i));
+      // These two fold to one hash, for whoever knows the seed.
+      long second = -(Hashes.combine(2, i) + 1) * 0x9E3779B97F4A7C15L;
+      assertThat(Keys.hashOfValue(List.of(i, second), 0)).isZero();
+      hashes.add(Keys.hashOfValue(List.of(i, second), 7));
+    }
+    assertThat(hashes).hasSize(2000);
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -340,6 +341,48 @@ final class QueriesTest {
                 cypher(
                     "UNWIND [-1, -2, -1, 9, 9] AS p MERGE (t:Truck {plate: p}) RETURN count(DISTINCT t)")));
     assertThat(((Committed) outcome).results().getFirst().rows()).containsExactly(List.of(3L));
+  }
+
+  /** The index still lists them all under their old value, which took minutes to pass over. */
+  @Test
+  @Timeout(60)
+  void lookUpsOfAValueThatTheCommitHasJustReplacedStayCheap() {
+    List<Change> idle = new ArrayList<>();
+    List<Change> busy = new ArrayList<>();
+    for (long id = 0; id < Scale.of(150_000, 20); id++) {
+      idle.add(put(truck(id), "status", "idle"));
+      busy.add(put(truck(id), "status", "busy"));
+    }
+    apply(new Commit(List.of(), idle));
+    apply(Commit.of(cypher("MATCH (t:Truck {status: 'lost'}) RETURN t")));
+    now += 1000;
+    busy.add(cypher("MATCH (t:Truck {status: 'idle'}) RETURN count(t)"));
+    busy.add(put(truck(3), "status", "idle"));
+    long times = Scale.of(50_000, 500);
+    busy.add(
+        cypher(
+            "UNWIND range(1, "
+                + times
+                + ") AS i MATCH (t:Truck {status: 'idle'}) RETURN count(t)"));
+    assertThat(((Committed) apply(new Commit(List.of(), busy))).results().stream().map(Rows::rows))
+        .containsExactly(List.of(List.of(0L)), List.of(List.of(times)));
+  }
+
+  @Test
+  void commitsGetNoIndexThatTheLimitHasNoRoomFor() {
+    List<Change> fleet = new ArrayList<>();
+    for (long id = 0; id < Scale.of(1000, 20); id++) {
+      fleet.add(put(truck(id), "plate", id));
+    }
+    apply(new Commit(List.of(), fleet));
+    Commit lookUp = Commit.of(cypher("MATCH (t:Truck {plate: 7}) RETURN t.id"));
+    for (int indexes = 0; indexes <= 1; indexes++) {
+      long limitBytes = voter.stats().sizeBytes() * (1 + indexes);
+      voter.apply(new Stamp(voter.level(), now, now, limitBytes), List.of(), () -> {});
+      assertThat(((Committed) apply(lookUp)).results().getFirst().rows())
+          .containsExactly(List.of(7L));
+      assertThat(voter.stats().indexes()).isEqualTo(indexes);
+    }
   }
 
   /** A random graph, which is also put into {@code graph}. */

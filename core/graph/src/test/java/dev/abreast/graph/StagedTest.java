@@ -31,6 +31,7 @@ class StagedTest {
   private final Graph replica = new Graph();
   private long now = 1_000_000;
   private long limitBytes = Stamp.NO_LIMIT;
+  private long heapBytes = Stamp.NO_LIMIT;
 
   private static Commit part(String name, int number, Change... changes) {
     return Commit.of(changes).asPart(new Stage(name, number, false));
@@ -44,7 +45,7 @@ class StagedTest {
   private Outcome apply(Commit... commits) {
     Applied applied =
         graph.apply(
-            new Stamp(graph.level(), now, now, limitBytes),
+            new Stamp(graph.level(), now, now, limitBytes, heapBytes),
             Stream.of(commits).map(CommitCodec::encode).toList(),
             () -> {});
     if (applied.block() != null) {
@@ -137,6 +138,15 @@ class StagedTest {
     }
     assertThat(refusal(part("t", 3, put(truck(1), "log", TEN_MIB)))).isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(graph.stats().sizeBytes()).isZero();
+  }
+
+  @Test
+  void theRoomFitsTheSmallestHeapWhateverTheLimit() {
+    heapBytes = 256 << 20;
+    for (int i = 0; i < 2; i++) {
+      assertThat(apply(part("s", i, put(truck(i), "log", TEN_MIB)))).isInstanceOf(Committed.class);
+    }
+    assertThat(refusal(part("s", 2, put(truck(2), "log", TEN_MIB)))).isEqualTo(ErrorCode.TOO_LARGE);
   }
 
   @Test

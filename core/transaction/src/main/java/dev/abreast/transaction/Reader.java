@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Reader implements GraphReader {
   private static final int STEPS_PER_LISTED = 2;
 
+  /** A value of this weight takes as long to compare as a vertex takes to list. */
+  private static final int TICKS_TO_COMPARE = 64;
+
   /** The vertices and edges that the current statement has deleted, by id. */
   final Set<Object> deleted = new HashSet<>();
 
@@ -36,7 +39,18 @@ final class Reader implements GraphReader {
   private final Budget budget;
 
   /** An index learns of a commit only once that is whole, so its writes so far are filed here. */
-  private final Map<Index, Map<Object, List<Vertex>>> written = new HashMap<>();
+  private final Map<Index, Map<Object, Candidates>> written = new HashMap<>();
+
+  /** The vertices that may have one value. */
+  private static final class Candidates {
+    final Set<Vertex> vertices = new HashSet<>();
+
+    /**
+     * The index is asked only once. It still lists the vertices that the commit has changed, and no
+     * budget counts those.
+     */
+    boolean includeIndex;
+  }
 
   Reader(Data data, Budget budget) {
     this.data = data;
@@ -128,7 +142,7 @@ final class Reader implements GraphReader {
         Vertex vertex = data.find(put.vertex());
         Object value = vertex == null ? null : data.property(vertex, property);
         if (value != null) {
-          byValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(vertex);
+          byValue.computeIfAbsent(value, _ -> new Candidates()).vertices.add(vertex);
         }
       }
     });
@@ -138,15 +152,20 @@ final class Reader implements GraphReader {
   void lookUp(Index index, Object value, Set<Vertex> found) {
     budget.charge(STEPS_PER_LISTED);
 
-    Set<Vertex> matches = new HashSet<>(listed(data.verticesWith(index, value, most())));
-    List<Vertex> recent = requireNonNull(written.get(index)).getOrDefault(value, List.of());
-    for (Vertex vertex : recent) {
-      if (Logic.accepts(Equality.equal(data.property(vertex, index.property()), value))) {
-        matches.add(vertex);
-      }
+    Candidates known =
+        requireNonNull(written.get(index)).computeIfAbsent(value, _ -> new Candidates());
+    budget.charge(known.vertices.size());
+    known.vertices.removeIf(vertex ->
+        !Logic.accepts(
+            Equality.equal(budget.weigh(data.property(vertex, index.property())), value)));
+    if (!known.includeIndex) {
+      // Each match is read and compared, which takes long if the value is long.
+      long most = most() / (1 + Budget.ticksFor(value) / TICKS_TO_COMPARE);
+      known.vertices.addAll(listed(data.verticesWith(index, value, most)));
+      known.includeIndex = true;
     }
-    budget.charge(price(matches.size()) + recent.size());
-    found.addAll(matches);
+    budget.charge(price(known.vertices.size()));
+    found.addAll(known.vertices);
   }
 
   List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing) {

@@ -1,6 +1,5 @@
 package dev.abreast.view;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -27,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views of dates and times follow the clock with no write, and wake only when they must. */
 class CalendarTest {
@@ -105,7 +105,8 @@ class CalendarTest {
       for (long now = 0; now < 3 * 24 * 60 * MINUTE; now += 170 * MINUTE) {
         graph.apply(now, NOTHING);
         assertThat(watched.catchUp().toMemberResult())
-            .isEqualTo(NaiveEvaluator.evaluate(new Member(query), new NaiveStore().newest().atTime(now)));
+            .isEqualTo(
+                NaiveEvaluator.evaluate(new Member(query), new NaiveStore().newest().atTime(now)));
       }
     }
   }

@@ -25,6 +25,7 @@ final class EdgeRemover {
   private final Store store;
   private final Finder finder;
   private final PropertyEditor properties;
+  private final RefusedWork work;
   private final EdgeListEditor list;
   private final TreeEditor trees;
 
@@ -39,7 +40,8 @@ final class EdgeRemover {
   private int mostChanges;
   private int changesLeft;
 
-  EdgeRemover(Store store, Finder finder, PropertyEditor properties) {
+  EdgeRemover(Store store, Finder finder, PropertyEditor properties, RefusedWork work) {
+    this.work = work;
     this.store = store;
     this.finder = finder;
     this.properties = properties;
@@ -102,6 +104,8 @@ final class EdgeRemover {
   }
 
   private void spend(int changes) {
+    // How far past the limit a leaf leads differs between nodes.
+    work.charge((long) Math.min(changes, changesLeft) * RefusedWork.STEPS_PER_REMOVED_EDGE);
     changesLeft -= changes;
     if (changesLeft < 0) {
       throw new Refusal(

@@ -47,14 +47,14 @@ final class Editor {
 
   private long effect;
 
-  Editor(Store store, Finder finder, Prefetcher prefetcher) {
+  Editor(Store store, Finder finder, Prefetcher prefetcher, RefusedWork work) {
     this.prefetcher = prefetcher;
     this.store = store;
     this.finder = finder;
     rewrites = new RewriteMeter(store);
     properties = new PropertyEditor(store, rewrites);
     list = new EdgeListEditor(store);
-    remover = new EdgeRemover(store, finder, properties);
+    remover = new EdgeRemover(store, finder, properties, work);
     members = new TreeEditor(store.parts);
   }
 

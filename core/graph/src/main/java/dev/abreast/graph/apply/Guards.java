@@ -23,6 +23,7 @@ final class Guards {
   private final Store store;
   private final Finder finder;
   private final Queries queries;
+  private final RefusedWork work;
   private final Snapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
   private final EdgeListEditor list;
@@ -32,7 +33,8 @@ final class Guards {
   /** How many more edges the commit's guards may compare with values. */
   private long comparisonsLeft;
 
-  Guards(Store store, Finder finder, Queries queries) {
+  Guards(Store store, Finder finder, Queries queries, RefusedWork work) {
+    this.work = work;
     this.queries = queries;
     this.store = store;
     this.finder = finder;
@@ -123,7 +125,8 @@ final class Guards {
   private void chargeForSearch(EncodedCommit commit, int weight) {
     boolean wasSpent = comparisonsLeft < 0;
     finder.openMatches(commit, pattern);
-    comparisonsLeft -= weight * finder.countMatches();
+    long comparisons = weight * finder.countMatches();
+    comparisonsLeft -= comparisons;
     if (wasSpent || (weight > 1 && comparisonsLeft < 0)) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
@@ -131,6 +134,7 @@ final class Guards {
               + Limits.EDGES_COMPARED_IN_COMMIT
               + " edges for values: name both ends and the key, or use several commits");
     }
+    work.charge(comparisons / RefusedWork.COMPARED_EDGES_PER_STEP);
   }
 
   /** Which of several matches comes first differs between nodes, so only a lone one is named. */

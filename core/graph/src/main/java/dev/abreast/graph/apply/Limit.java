@@ -15,13 +15,24 @@ public final class Limit {
   private final Store store;
   private final WriterNames names;
   private volatile long bytes;
+  private volatile long heapBytes;
   private long stagedBytes;
 
   Limit(Store store, WriterNames names) {
     this.names = names;
     this.store = store;
-    byte[] saved = store.registers.get(Register.LIMIT);
-    bytes = saved.length == 0 ? Stamp.NO_LIMIT : new Bytes(0).wrap(saved).readLong();
+    bytes = load(Register.LIMIT);
+    heapBytes = load(Register.HEAP);
+  }
+
+  private long load(Register register) {
+    byte[] saved = store.registers.get(register);
+    return saved.length == 0 ? Stamp.NO_LIMIT : new Bytes(0).wrap(saved).readLong();
+  }
+
+  /** The smallest voter's heap, as the log last gave it. Any thread may ask. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /** Any thread may ask. */
@@ -71,6 +82,13 @@ public final class Limit {
         ("the %d writer names used in the last 24 hours take a quarter of the graph's limit, so"
                 + " new ones are refused: use a known name, or none, or raise --graph-mib")
             .formatted(names.count()));
+  }
+
+  void setHeap(long smallest) {
+    if (smallest != heapBytes) {
+      heapBytes = smallest;
+      store.registers.set(Register.HEAP, new Bytes().writeLong(smallest).toArray());
+    }
   }
 
   void set(long limitBytes) {

@@ -44,13 +44,14 @@ final class Queries {
   private static final int STEPS_FOR_GUARDS = 25_000;
 
   private static final int PARAMETER_BYTES_PER_STEP = 8;
+  private static final long MOST_DEBT = 200_000;
   private static final Commit NO_MORE = Commit.of();
 
   private record Statement(int changesBefore, Member member) {}
 
   private final Store store;
   private final Editor editor;
-  private final QueryShare share;
+  private final LogShare share;
   private final QueryIndexes indexes;
   private final QueryData data;
   private final CommitCodec oneChange = new CommitCodec();
@@ -75,11 +76,11 @@ final class Queries {
   /** The index of the commit's change that is running. */
   private int index;
 
-  Queries(Store store, Finder finder, Editor editor) {
+  Queries(Store store, Finder finder, Editor editor, Limit limit) {
     this.store = store;
     this.editor = editor;
-    share = new QueryShare(store.registers.get(Register.QUERY_DEBT));
-    indexes = new QueryIndexes(store, share);
+    share = new LogShare(store.registers.get(Register.QUERY_DEBT), MOST_DEBT);
+    indexes = new QueryIndexes(store, share, limit);
     data = new QueryData(store, finder, indexes, this::rehearse);
   }
 
@@ -96,7 +97,7 @@ final class Queries {
     long bytes = (long) commit.contentEnd - commit.sizeAt;
     mostSteps =
         Limits.QUERY_STEPS_IN_COMMIT + Math.min(bytes * STEPS_PER_BYTE, MOST_STEPS_FOR_BYTES);
-    budget = new Budget(isHeldBack ? QueryShare.FREE_STEPS : STEPS_FOR_GUARDS);
+    budget = new Budget(isHeldBack ? LogShare.FREE_STEPS : STEPS_FOR_GUARDS);
     isAtGuards = true;
     verdicts = null;
     if (commit.verdictsAt != 0) {
@@ -146,7 +147,7 @@ final class Queries {
       return apply.apply(commit);
     }
     isAtGuards = false;
-    budget.allow(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
+    budget.allow(isHeldBack ? LogShare.FREE_STEPS : mostSteps);
     try {
       List<Statement> statements = new ArrayList<>();
       while (statements.size() < count) {

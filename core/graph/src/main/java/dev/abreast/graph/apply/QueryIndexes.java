@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Name;
+import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
@@ -18,7 +19,7 @@ import java.util.Map;
 /**
  * The property indexes that the queries of commits may use. An index belongs to one node, but this
  * list is replicated, and it alone decides what a query costs. Each entry is paid for in slices,
- * from the {@link QueryShare}, while every voter builds as much. A voter that has restarted since
+ * from the {@link LogShare}, while every voter builds as much. A voter that has restarted since
  * builds the index again when it is next needed.
  */
 final class QueryIndexes {
@@ -26,17 +27,23 @@ final class QueryIndexes {
   private static final int FEW_VERTICES = Scale.of(64, 2);
 
   private static final int MAX_COUNT = 256;
+
+  /** A voter has a quarter more memory than the graph's limit, and they may take half of that. */
+  private static final int SHARE_PAST_LIMIT = 8;
+
   private static final int VERTICES_AT_ONCE = Scale.of(200_000, 20);
   private static final int STEPS_PER_VERTEX = 2;
   private static final long READY = Integer.MAX_VALUE;
 
   private final Store store;
-  private final QueryShare share;
+  private final LogShare share;
+  private final Limit limit;
 
   /** For each index: how many vertices have been paid for, or {@link #READY}. */
   private final Map<Index, Long> paid = new LinkedHashMap<>();
 
-  QueryIndexes(Store store, QueryShare share) {
+  QueryIndexes(Store store, LogShare share, Limit limit) {
+    this.limit = limit;
     this.store = store;
     this.share = share;
     for (Bytes in = new Bytes(0).wrap(store.registers.get(Register.QUERY_INDEXES));
@@ -56,10 +63,11 @@ final class QueryIndexes {
    */
   void prepare(Index index, Name label, Name property, long revision) {
     if (!isReady(index)) {
-      Names.Entry known = store.labels.find(label);
-      long vertices = known == null ? 0 : known.count;
-      boolean isFull = paid.size() == MAX_COUNT && !paid.containsKey(index);
-      if (vertices <= FEW_VERTICES || isFull || index.property().length() > Limits.NAME_BYTES) {
+      long vertices = verticesOf(label);
+
+      if (vertices <= FEW_VERTICES
+          || index.property().length() > Limits.NAME_BYTES
+          || (!paid.containsKey(index) && !hasRoom(vertices))) {
         return;
       }
       if (!share.isUsedUp()) {
@@ -75,6 +83,21 @@ final class QueryIndexes {
     for (boolean isBuilt = own.answersAt(revision); !isBuilt; ) {
       isBuilt = own.buildSlice(revision);
     }
+  }
+
+  /** No node may refuse these indexes, so the log keeps them within what every voter can hold. */
+  private boolean hasRoom(long moreVertices) {
+    long vertices = moreVertices;
+    for (Index index : paid.keySet()) {
+      vertices += verticesOf(Name.of(index.label()));
+    }
+    long pastLimit = limit.usedBytes() + vertices * Indexes.BYTES_PER_VERTEX - limit.bytes();
+    return paid.size() < MAX_COUNT && pastLimit <= limit.bytes() / SHARE_PAST_LIMIT;
+  }
+
+  private long verticesOf(Name label) {
+    Names.Entry known = store.labels.find(label);
+    return known == null ? 0 : known.count;
   }
 
   private void pay(Index index, long vertices, PropertyIndex own, long revision) {

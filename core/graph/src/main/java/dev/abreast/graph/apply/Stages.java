@@ -28,6 +28,9 @@ final class Stages {
   /** With its copies, a block of this size fits the heap, and a link to a replica. */
   private static final long MOST_ROOM_BYTES = 128 << 20;
 
+  /** A checkpoint has four copies of them on the heap for a moment, and views need their part. */
+  private static final int SHARE_OF_HEAP = 12;
+
   /** What a part takes besides its body, if it is the only one of a stage with a long name. */
   private static final int PART_OVERHEAD_BYTES = 512;
 
@@ -96,7 +99,10 @@ final class Stages {
               .formatted(held.bodies.size(), stage.part(), EXPIRY_MILLIS / 1000));
     }
     long bytes = (long) part.guardsAt - part.sizeAt + PART_OVERHEAD_BYTES;
-    long room = Math.clamp(limit.bytes() / SHARE, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
+    long room =
+        Math.min(
+            Math.clamp(limit.bytes() / SHARE, LEAST_ROOM_BYTES, MOST_ROOM_BYTES),
+            limit.heapBytes() / SHARE_OF_HEAP);
     if (held.bytes + bytes > room || held.changes + part.changeCount > Limits.CHANGES_IN_STAGE) {
       return new Failure(
           ErrorCode.TOO_LARGE,

@@ -44,6 +44,7 @@ public final class Writer {
   private final Store store;
   private final Origins origins;
   private final Stages stages;
+  private final RefusedWork refusedWork;
   private final Guards guards;
   private final Editor editor;
   private final Queries queries;
@@ -76,9 +77,10 @@ public final class Writer {
     Finder finder = new Finder(store);
 
     prefetcher = new Prefetcher(store);
-    editor = new Editor(store, finder, prefetcher);
-    queries = new Queries(store, finder, editor);
-    guards = new Guards(store, finder, queries);
+    refusedWork = new RefusedWork(store.registers);
+    editor = new Editor(store, finder, prefetcher, refusedWork);
+    queries = new Queries(store, finder, editor, limit);
+    guards = new Guards(store, finder, queries, refusedWork);
     stages = new Stages(store.registers, limit);
     emptyCommit.open(CommitCodec.encode(Commit.of()), store.level);
     Arrays.setAll(window, _ -> new EncodedCommit());
@@ -99,6 +101,7 @@ public final class Writer {
     if (store.level.atLeast(FeatureLevel.TWO)) {
       store.registers.set(Register.ORIGINS, origins.encode());
       queries.saveRegisters();
+      refusedWork.saveRegister();
       stages.save(isForVoter);
     }
   }
@@ -106,6 +109,7 @@ public final class Writer {
   public Applied apply(Stamp stamp, List<byte[]> commits, Runnable beforePublishing) {
     raiseLevel(stamp.level());
     limit.set(stamp.limitBytes());
+    limit.setHeap(stamp.heapBytes());
     Head before = store.history.head();
     clockMillis = Math.max(clockMillis, stamp.timeMillis());
     retries.age(stamp, commits.size());
@@ -219,7 +223,11 @@ public final class Writer {
   }
 
   private Outcome decide(EncodedCommit commit) {
-    Outcome outcome = checkAndRecord(commit);
+    if (!store.level.atLeast(FeatureLevel.TWO)) {
+      return checkAndRecord(commit);
+    }
+    refusedWork.begin(retries.ageMillis());
+    Outcome outcome = refusedWork.end(checkAndRecord(commit));
     if (commit.stage != null
         && outcome instanceof Failure failure
         && !failure.code().isTransient()) {
@@ -261,6 +269,10 @@ public final class Writer {
 
   /** A part takes a revision that changes nothing, and the last one brings the changes of all. */
   private Outcome recordPart(EncodedCommit part, Stage stage) {
+    if (stage.isLast() && refusedWork.isHeldBack()) {
+      // Once it has begun to apply, the stage is gone, and the part could not come again.
+      return RefusedWork.MUST_WAIT;
+    }
     Failure failure = stages.hold(part, stage, retries.ageMillis());
     if (failure != null || !stage.isLast()) {
       return failure != null ? failure : record(emptyCommit);

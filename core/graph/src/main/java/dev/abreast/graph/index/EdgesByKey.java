@@ -15,6 +15,8 @@ import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
  * Finds a hub's edges by key, for patterns that leave the far end open. An edge list is in order of
@@ -29,13 +31,13 @@ public final class EdgesByKey {
   private static final int SEARCHES_BEFORE_BUILDING = Scale.of(16, 2);
 
   private static final int MAX_LISTS_COUNTED = 1 << 16;
+  private static final int MAX_CHANGES_KEPT = Scale.of(1 << 16, 4);
 
   // An entry's high half is one of these, or a larger number from the key's hash. Its low half is
   // the far end of a packed edge, and the cell of any other.
   private static final int PACKED = 0;
   private static final int EMPTY_KEY = 1;
 
-  private final Store store;
   private final StoreSnapshot newest;
   private final Cells cells;
   private final TreeEditor tree;
@@ -46,7 +48,13 @@ public final class EdgesByKey {
   private final Long2IntMap roots = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap longSearches = new Long2IntOpenHashMap();
 
-  private boolean changedInStep;
+  /**
+   * The step's changes to trees, as three longs each: the list, the entry, and 1 if it was made.
+   */
+  private final LongArrayList changes = new LongArrayList();
+
+  /** The lists whose trees {@link #changes} can't take back. */
+  private final LongOpenHashSet toBuildOnUndo = new LongOpenHashSet();
 
   // The list being searched.
   private int vertex;
@@ -54,7 +62,7 @@ public final class EdgesByKey {
   private Direction direction = Direction.OUT;
 
   public EdgesByKey(Store store) {
-    this.store = store;
+
     newest = StoreSnapshot.ofWriter(store);
     cells = store.newCells(Cells.INDEX);
     cells.keepHistory(false);
@@ -73,6 +81,7 @@ public final class EdgesByKey {
     if (longSearches.get(list) >= SEARCHES_BEFORE_BUILDING) {
       longSearches.remove(list);
       build(list);
+      toBuildOnUndo.add(list);
     }
     int root = roots.get(list);
     if (root != 0) {
@@ -117,28 +126,56 @@ public final class EdgesByKey {
     if (root == 0) {
       return;
     }
-    changedInStep = true;
+    long entry = entry(farEnd);
+    if (changes.size() < 3 * MAX_CHANGES_KEPT) {
+      changes.add(list);
+      changes.add(entry);
+      changes.add(isMade ? 1 : 0);
+    } else {
+      toBuildOnUndo.add(list);
+    }
+    change(list, entry, isMade);
+  }
+
+  private void change(long list, long entry, boolean isMade) {
     if (isMade) {
-      tree.add(root, entry(farEnd));
-    } else if (tree.remove(root, entry(farEnd))) {
+      tree.add(roots.get(list), entry);
+    } else if (tree.remove(roots.get(list), entry)) {
       tree.free(roots.remove(list));
+      toBuildOnUndo.add(list);
     }
     cells.endStep(true);
   }
 
-  /** The trees can't be taken back, so a step that changed one and is undone drops them all. */
+  /**
+   * Call it once the lists are as the step leaves them. The trees outlast a step that is undone, or
+   * each of many refused commits could pay for them anew.
+   */
   public void endStep(boolean kept) {
-    if (changedInStep && !kept) {
-      roots.values().forEach(tree::free);
-      roots.clear();
-      cells.endStep(true);
+    if (changes.isEmpty() && toBuildOnUndo.isEmpty()) {
+      return;
     }
-    changedInStep = false;
+    if (!kept) {
+      for (int i = changes.size() - 3; i >= 0; i -= 3) {
+        if (!toBuildOnUndo.contains(changes.getLong(i))) {
+          change(changes.getLong(i), changes.getLong(i + 1), changes.getLong(i + 2) == 0);
+        }
+      }
+      toBuildOnUndo.forEach(this::build);
+    }
+    changes.clear();
+    toBuildOnUndo.clear();
+    toBuildOnUndo.trim();
   }
 
+  /** Replaces the list's tree, if it has one. */
   private void build(long list) {
+    if (roots.containsKey(list)) {
+      tree.free(roots.remove(list));
+      cells.endStep(true);
+    }
     int root = 0;
-    Cursor edges = newest.edges(vertex, store.types.get(type).name, direction, new Cursor());
+    Cursor edges = new Cursor().openList(newest, Node.high(list), (int) list);
     while (edges.next()) {
       root = root != 0 ? root : cells.allocate();
       ends.read(edges.edge(), newest);
@@ -147,7 +184,6 @@ public final class EdgesByKey {
     }
     if (root != 0) {
       roots.put(list, root);
-      changedInStep = true;
     }
   }
 

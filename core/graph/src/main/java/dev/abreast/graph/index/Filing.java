@@ -1,8 +1,10 @@
 package dev.abreast.graph.index;
 
-import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Ranks;
 import dev.abreast.model.TextRanks;
@@ -13,15 +15,18 @@ public sealed interface Filing permits Filing.ByHash, Filing.InOrder, ZOrder {
   /** Fills in an entry, or returns false if the index leaves such a vertex out. */
   boolean file(@Nullable Object first, @Nullable Object second, int vertex, Entry out);
 
-  /** Four bytes of a hash, so a reader checks what it finds. */
+  /**
+   * Four bytes of a hash, so a reader checks what it finds. No budget counts the vertices that it
+   * passes over, so the hash is keyed, and NaN, which equals nothing, is left out.
+   */
   record ByHash() implements Filing {
     private static final int SHRUNK_BITS = 3;
 
     @Override
     public boolean file(@Nullable Object value, @Nullable Object none, int vertex, Entry out) {
-      long hash = Scale.hash(Hashes.combine(0, Axis.HASH.of(value)), SHRUNK_BITS);
-      out.start(hash, Integer.BYTES).finish(vertex);
-      return value != null;
+      long hash = Hashes.combine(KeyedHash.KEY, Keys.hashOfValue(value, KeyedHash.KEY));
+      out.start(Scale.hash(hash, SHRUNK_BITS), Integer.BYTES).finish(vertex);
+      return value != null && Values.equal(value, value);
     }
   }
 

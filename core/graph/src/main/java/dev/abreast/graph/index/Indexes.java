@@ -37,6 +37,12 @@ public final class Indexes {
   /** The same for one that has been replaced, or whose place another needs. */
   public static final long UNWANTED_MILLIS = 3000;
 
+  /** About what an index of numbers or of hashes takes for each vertex. */
+  public static final int BYTES_PER_VERTEX = 12;
+
+  /** Indexes may take this share of the graph's memory even on a node that is too small for it. */
+  private static final int LEAST_SHARE = 8;
+
   private static final int PAGES_FREED_IN_SLICE = Scale.of(2048, 2);
 
   /** A box index is checked for wear each time that one in this many of its vertices has moved. */
@@ -126,12 +132,21 @@ public final class Indexes {
   /**
    * The index to build, or null if the graph lacks one of its names.
    *
-   * @throws AbreastException {@code too_expensive} if all places are taken by indexes in use
+   * @throws AbreastException {@code too_expensive} if all places are taken by indexes in use, or
+   *     the memory has no room for it
    */
   public @Nullable PropertyIndex findOrStart(IndexDefinition definition, Filing filing) {
     PropertyIndex index = current(definition);
+    if (index != null && !index.isKept && !index.isBuilt() && !hasRoom(0)) {
+      index.drop();
+      forget(index);
+      throw noRoom();
+    }
     if (index != null || !hasNamesOf(definition)) {
       return index;
+    }
+    if (!hasRoom(newest.estimates().vertices(definition.label()) * BYTES_PER_VERTEX)) {
+      throw noRoom();
     }
     if (count() >= MAX_COUNT
         && all.stream()
@@ -141,6 +156,17 @@ public final class Indexes {
           ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
     }
     return start(definition, filing);
+  }
+
+  private boolean hasRoom(long moreBytes) {
+    long most = store.options.memoryBytes();
+    return store.memory.bytesInUse() - store.history.bytes() + moreBytes <= most
+        || cells.valueBytes() + moreBytes <= most / LEAST_SHARE;
+  }
+
+  private static AbreastException noRoom() {
+    return new AbreastException(
+        ErrorCode.TOO_EXPENSIVE, "this node has no memory for another property index");
   }
 
   /** Drops the indexes that are idle, and returns those that should be built. */
@@ -267,9 +293,14 @@ public final class Indexes {
   }
 
   private boolean dropIfIdle(PropertyIndex index, long idleMillis) {
-    if (!index.dropIfIdle(nowMillis, idleMillis)) {
-      return false;
+    boolean isDropped = index.dropIfIdle(nowMillis, idleMillis);
+    if (isDropped) {
+      forget(index);
     }
+    return isDropped;
+  }
+
+  private void forget(PropertyIndex index) {
     Name label = index.definition.label();
     List<PropertyIndex> rest = of(label).stream().filter(each -> !each.equals(index)).toList();
     byLabel.compute(label, (_, _) -> rest.isEmpty() ? null : rest);
@@ -277,7 +308,6 @@ public final class Indexes {
     all.set(index.position, all.getLast());
     all.removeLast();
     unfreed.add(index.root);
-    return true;
   }
 
   private Names.@Nullable Entry nameOf(Field field) {

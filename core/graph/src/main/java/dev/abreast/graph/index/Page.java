@@ -119,8 +119,25 @@ final class Page {
   /** Moves the entries from an index on to another page. */
   void moveTail(int from, Page other) {
     other.bytes.clear().write(bytes.data, 0, HEADER_BYTES).write(bytes.data, at(from), at(count));
-    other.open();
+    other.open().narrow();
     remove(from, count);
+    narrow();
+  }
+
+  /** Drops padding that no key needs, or one long key would widen every page split from its own. */
+  private void narrow() {
+    int needed = 0;
+    for (int index = 0; index < count; index++) {
+      int length = width;
+      while (length > needed && bytes.data[at(index) + length - 1] == 0) {
+        length--;
+      }
+      needed = length;
+    }
+    for (int index = count - 1; index >= 0 && needed < width; index--) {
+      bytes.resize(at(index) + needed, at(index) + width, 0);
+    }
+    setWidth(needed);
   }
 
   private void widen(int wider) {
@@ -129,8 +146,12 @@ final class Page {
       bytes.resize(end, end, wider - width);
       Arrays.fill(bytes.data, end, end + wider - width, (byte) 0);
     }
-    bytes.data[0] = (byte) ((isInner ? INNER : 0) | (wider >> Byte.SIZE));
-    bytes.data[1] = (byte) wider;
+    setWidth(wider);
+  }
+
+  private void setWidth(int keyBytes) {
+    bytes.data[0] = (byte) ((isInner ? INNER : 0) | (keyBytes >> Byte.SIZE));
+    bytes.data[1] = (byte) keyBytes;
     open();
   }
 

@@ -109,6 +109,15 @@ public final class PropertyIndex {
     return use.get() == Use.USED || use.compareAndExchange(Use.IDLE, Use.USED) != Use.DROPPED;
   }
 
+  boolean isBuilt() {
+    return build == null;
+  }
+
+  /** Only for one that is not built, and so has no reader. */
+  void drop() {
+    use.set(Use.DROPPED);
+  }
+
   /** Drops it if nobody has used it for so long, and returns whether it did. */
   boolean dropIfIdle(long nowMillis, long idleMillis) {
     if (use.compareAndSet(Use.USED, Use.IDLE) || isKept) {

@@ -15,7 +15,7 @@ public final class KeyedHash {
   public static final String KEY_PROPERTY = "abreast.hashKey";
 
   private static final int SHRUNK_BITS = 9;
-  private static final long KEY = Long.getLong(KEY_PROPERTY, 0);
+  public static final long KEY = Long.getLong(KEY_PROPERTY, 0);
   private static final Hasher64 HASHER = Hashing.polymurHash2_0(0, KEY);
 
   private KeyedHash() {}

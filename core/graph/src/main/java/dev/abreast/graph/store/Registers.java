@@ -34,7 +34,13 @@ public final class Registers {
     DEFINITIONS,
 
     /** The parts of staged commits that wait for their last. It is set only for a checkpoint. */
-    STAGES
+    STAGES,
+
+    /** The steps that refused commits have taken. It is current only in a checkpoint. */
+    REFUSAL_DEBT,
+
+    /** The smallest voter's heap, in bytes. */
+    HEAP
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

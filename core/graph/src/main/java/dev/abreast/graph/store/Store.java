@@ -55,6 +55,7 @@ public final class Store {
   public final ListOwners owners = new ListOwners();
   public final Registers registers = new Registers();
   public final History history;
+  public final GraphOptions options;
 
   /** The rules in force. The writer raises it between log entries, and any thread may read it. */
   public volatile FeatureLevel level;
@@ -63,6 +64,7 @@ public final class Store {
   public volatile Checkpoint.@Nullable Parent parent;
 
   public Store(GraphOptions options, Head head, FeatureLevel level, long expectedEntities) {
+    this.options = options;
     this.level = level;
     entities = newEntities(Cells.ENTITIES, expectedEntities);
     history = new History(this, options, head);

@@ -5,8 +5,9 @@ package dev.abreast.replication.raft;
  *
  * @param level the number of the highest feature level that it can follow
  * @param capacityBytes the size of the largest graph that it has room for
+ * @param heapBytes the limit of its heap
  */
-public record Abilities(int level, long capacityBytes) {
+public record Abilities(int level, long capacityBytes, long heapBytes) {
   /** Those of a voter that reports none, as up to release 0.2.0. */
-  public static final Abilities UNREPORTED = new Abilities(1, Long.MAX_VALUE);
+  public static final Abilities UNREPORTED = new Abilities(1, Long.MAX_VALUE, Long.MAX_VALUE);
 }

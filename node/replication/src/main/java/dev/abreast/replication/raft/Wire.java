@@ -248,6 +248,7 @@ final class Wire {
     out.writeBoolean(status.leads());
     out.writeInt(status.abilities().level());
     out.writeLong(status.abilities().capacityBytes());
+    out.writeLong(status.abilities().heapBytes());
     out.writeInt(status.quorum());
   }
 
@@ -265,7 +266,9 @@ final class Wire {
         in.readUTF(),
         in.readBoolean(),
         in.readBoolean(),
-        in.available() == 0 ? Abilities.UNREPORTED : new Abilities(in.readInt(), in.readLong()),
+        in.available() == 0
+            ? Abilities.UNREPORTED
+            : new Abilities(in.readInt(), in.readLong(), in.readLong()),
         in.available() > 0 ? in.readInt() : Peers.majorityOf(voters));
   }
 }

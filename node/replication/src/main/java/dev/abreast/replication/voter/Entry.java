@@ -8,16 +8,14 @@ import java.util.List;
 
 /**
  * What one log entry holds: the leader's stamp, and encoded commits. The first byte is the feature
- * level, which is also the version of the format.
+ * level, which is also the version of the format. The stamp's heap comes last, if it is known.
  */
 record Entry(Stamp stamp, List<byte[]> commits) {
   static Entry decode(ByteBuffer bytes) {
     FeatureLevel level = FeatureLevel.of(bytes.get());
     long timeMillis = bytes.getLong();
-    Stamp stamp =
-        level == FeatureLevel.ONE
-            ? new Stamp(level, timeMillis, timeMillis, Stamp.NO_LIMIT)
-            : new Stamp(level, timeMillis, bytes.getLong(), bytes.getLong());
+    long steadyMillis = level == FeatureLevel.ONE ? timeMillis : bytes.getLong();
+    long limitBytes = level == FeatureLevel.ONE ? Stamp.NO_LIMIT : bytes.getLong();
     int count = bytes.getInt();
     List<byte[]> commits = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
@@ -25,7 +23,8 @@ record Entry(Stamp stamp, List<byte[]> commits) {
       bytes.get(commit);
       commits.add(commit);
     }
-    return new Entry(stamp, commits);
+    long heapBytes = bytes.hasRemaining() ? bytes.getLong() : Stamp.NO_LIMIT;
+    return new Entry(new Stamp(level, timeMillis, steadyMillis, limitBytes, heapBytes), commits);
   }
 
   /** The bytes that these commits take in an entry. */
@@ -38,7 +37,7 @@ record Entry(Stamp stamp, List<byte[]> commits) {
   }
 
   ByteBuffer encode() {
-    ByteBuffer bytes = ByteBuffer.allocate(1 + 3 * Long.BYTES + Integer.BYTES + bytesOf(commits));
+    ByteBuffer bytes = ByteBuffer.allocate(1 + 4 * Long.BYTES + Integer.BYTES + bytesOf(commits));
     bytes.put((byte) stamp.level().number()).putLong(stamp.timeMillis());
     if (stamp.level() != FeatureLevel.ONE) {
       bytes.putLong(stamp.steadyMillis()).putLong(stamp.limitBytes());
@@ -46,6 +45,9 @@ record Entry(Stamp stamp, List<byte[]> commits) {
     bytes.putInt(commits.size());
     for (byte[] commit : commits) {
       bytes.putInt(commit.length).put(commit);
+    }
+    if (stamp.heapBytes() != Stamp.NO_LIMIT) {
+      bytes.putLong(stamp.heapBytes());
     }
     return bytes.flip();
   }

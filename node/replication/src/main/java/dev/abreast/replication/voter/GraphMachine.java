@@ -55,7 +55,10 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public Abilities abilities() {
-    return new Abilities(FeatureLevel.NEWEST.number(), options.roomBytes(graph().stats()));
+    return new Abilities(
+        FeatureLevel.NEWEST.number(),
+        options.roomBytes(graph().stats()),
+        Runtime.getRuntime().maxMemory());
   }
 
   /** The newest revision that the listener has heard of. Any thread may ask. */

@@ -35,7 +35,7 @@ final class Rules {
   /** What this leader has decided, or null until it has asked. */
   private volatile @Nullable Decision decision;
 
-  private record Decision(FeatureLevel level, long limitBytes) {}
+  private record Decision(FeatureLevel level, long limitBytes, long heapBytes) {}
 
   Rules(RaftNode raft, Supplier<Graph> graph, Runnable logEmptyEntry) {
     this.raft = raft;
@@ -77,8 +77,14 @@ final class Rules {
     Decision decided = decision;
     long steadyMillis = steadyStart + NANOSECONDS.toMillis(System.nanoTime());
     return decided == null || !decided.level().atLeast(now.level())
-        ? new Stamp(now.level(), raft.clusterTimeMillis(), steadyMillis, now.limitBytes())
-        : new Stamp(decided.level(), raft.clusterTimeMillis(), steadyMillis, decided.limitBytes());
+        ? new Stamp(
+            now.level(), raft.clusterTimeMillis(), steadyMillis, now.limitBytes(), now.heapBytes())
+        : new Stamp(
+            decided.level(),
+            raft.clusterTimeMillis(),
+            steadyMillis,
+            decided.limitBytes(),
+            decided.heapBytes());
   }
 
   /** Fails if a node says that it could not do a voter's work here. */
@@ -126,16 +132,24 @@ final class Rules {
     Stamp logged = stamp();
     int level = FeatureLevel.NEWEST.number();
     long limitBytes = Stamp.NO_LIMIT;
+    long heapBytes = Stamp.NO_LIMIT;
     for (Optional<Abilities> answer : answers) {
       Abilities abilities =
-          answer.orElse(new Abilities(logged.level().number(), logged.limitBytes()));
+          answer.orElse(
+              new Abilities(logged.level().number(), logged.limitBytes(), logged.heapBytes()));
       level = Math.min(level, abilities.level());
       limitBytes = Math.min(limitBytes, abilities.capacityBytes());
+      heapBytes = Math.min(heapBytes, abilities.heapBytes());
     }
     FeatureLevel next = FeatureLevel.of(Math.max(level, logged.level().number()));
-    Decision decided = new Decision(next, next == FeatureLevel.ONE ? Stamp.NO_LIMIT : limitBytes);
+    Decision decided =
+        next == FeatureLevel.ONE
+            ? new Decision(next, Stamp.NO_LIMIT, Stamp.NO_LIMIT)
+            : new Decision(next, limitBytes, heapBytes);
     decision = decided;
-    if (next != graph.get().level() || decided.limitBytes() != graph.get().limitBytes()) {
+    if (next != graph.get().level()
+        || decided.limitBytes() != graph.get().limitBytes()
+        || decided.heapBytes() != graph.get().heapBytes()) {
       logEmptyEntry.run();
     }
   }

@@ -37,6 +37,15 @@ class RulesTest extends VotersTestBase {
   }
 
   @Test
+  void theSmallestHeapIsInTheLog() throws IOException {
+    voters.start(3);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    for (Node node : voters.all()) {
+      voters.await("the heap", () -> node.graph != null && node.graph.heapBytes() == heapBytes);
+    }
+  }
+
+  @Test
   void theLimitIsThatOfTheSmallestVoterAndRisesOnlyOnceItIsHeard() throws IOException {
     voters.start(3);
     Node small = voters.followers().getFirst();

@@ -3,21 +3,23 @@ package dev.abreast.graph.apply;
 import dev.abreast.graph.memory.Bytes;
 
 /**
- * Keeps queries to a share of the log's time, so that a flood of long ones can't hold up other
+ * Keeps one kind of work to a share of the log's time, so that a flood of it can't hold up other
  * commits. Steps past a small allowance are a debt, which the log's own clock pays off. While it is
  * high, a commit gets only the allowance.
  */
-final class QueryShare {
-  /** What any commit's queries may take. It costs about as much as a hundred plain changes. */
+final class LogShare {
+  /** What any commit may take. It costs about as much as a hundred plain changes. */
   static final long FREE_STEPS = 2000;
 
   private static final long STEPS_PER_MILLI = 1000;
-  private static final long MOST_DEBT = 200_000;
+
+  private final long mostDebt;
 
   private long debt;
   private long ageMillis;
 
-  QueryShare(byte[] saved) {
+  LogShare(byte[] saved, long mostDebt) {
+    this.mostDebt = mostDebt;
     if (saved.length > 0) {
       Bytes in = new Bytes(0).wrap(saved);
       debt = in.readLong();
@@ -37,15 +39,15 @@ final class QueryShare {
   }
 
   boolean isUsedUp() {
-    return debt > MOST_DEBT;
+    return debt > mostDebt;
   }
 
   void spend(long steps) {
     debt += Math.max(0, steps - FREE_STEPS);
   }
 
-  /** Until a long query may run again. */
+  /** Until a long commit may run again. */
   long waitMillis() {
-    return 1 + Math.max(0, debt - MOST_DEBT) / STEPS_PER_MILLI;
+    return 1 + Math.max(0, debt - mostDebt) / STEPS_PER_MILLI;
   }
 }

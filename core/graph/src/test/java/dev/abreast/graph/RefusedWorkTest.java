@@ -1,0 +1,116 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.link;
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.graph.Graphs.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.model.Stage;
+import dev.abreast.model.VertexId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Short commits that work through a hub and are then refused, many times over. */
+class RefusedWorkTest {
+  private static final VertexId HUB = new VertexId("Depot", 0);
+  private static final EdgePattern SPOKES = new EdgePattern(null, "AT", HUB);
+  private static final Change FAILS = link(truck(1), "AT", truck(-1));
+  private static final Commit DELETE = Commit.of(new Change.Delete(HUB));
+  private static final int FLOOD = 2000;
+
+  private Graph graph = hub(false);
+  private long now = 1_000_000;
+
+  @AfterEach
+  void close() {
+    graph.close();
+  }
+
+  static Stream<Commit> wasteful() {
+    return Stream.of(
+        Commit.of(new Change.Delete(HUB), FAILS),
+        Commit.of(new Change.Unlink(SPOKES), new Change.Cypher(new Member("RETURN 1 / 0"))),
+        Commit.of(new Change.Delete(HUB), FAILS).asPart(new Stage("s", 0, true)),
+        new Commit(List.of(new Guard.Exists(SPOKES, Map.of("n", 1L))), List.of()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("wasteful")
+  void mostOfAFloodMustWaitAlikeOnEveryVoterWhileShortCommitsPass(Commit commit) {
+    List<byte[]> entry = new ArrayList<>(Collections.nCopies(FLOOD, CommitCodec.encode(commit)));
+    entry.add(CommitCodec.encode(Commit.of(new Change.Delete(truck(7)))));
+    List<Outcome> outcomes = graph.apply(now, entry).outcomes();
+
+    assertThat(outcomes.stream().filter(RefusedWorkTest::mustWait)).hasSizeGreaterThan(FLOOD / 2);
+    assertThat(outcomes.getLast()).isInstanceOf(Committed.class);
+    try (Graph twin = hub(true)) {
+      assertThat(twin.apply(now, entry).outcomes()).isEqualTo(outcomes);
+    }
+  }
+
+  @Test
+  void aLongCommitThatHadToWaitAppliesInTheEndAlsoAfterARestart() throws IOException {
+    byte[] wasteful = CommitCodec.encode(Commit.of(new Change.Delete(HUB), FAILS));
+    graph.apply(now, Collections.nCopies(FLOOD, wasteful));
+    graph = Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT);
+
+    Commit delete = DELETE.withRetryKey(new RetryKey("w", 1));
+    Outcome wait = graph.apply(now, delete);
+    assertThat(mustWait(wait)).isTrue();
+    now += ((Failure) wait).retryAfterMillis();
+    assertThat(graph.apply(now, delete)).isInstanceOf(Committed.class);
+    assertThat(graph.stats().edges()).isZero();
+  }
+
+  /** Each would walk the hub many times, and index it, if refusals lost its index by key. */
+  @Test
+  @Timeout(60)
+  void refusedSearchesByKeyStayCheapAndLeaveTheRightEdges() {
+    Change byKey = new Change.Unlink(new EdgePattern(null, "AT", HUB, "none"));
+    List<Change> changes =
+        new ArrayList<>(List.of(new Change.Unlink(new EdgePattern(truck(5), "AT", HUB))));
+    changes.addAll(Collections.nCopies(20, byKey));
+    changes.add(FAILS);
+    byte[] refused = CommitCodec.encode(new Commit(List.of(), changes));
+    assertThat(graph.apply(now, Collections.nCopies(30 * FLOOD, refused)).outcomes())
+        .allMatch(outcome -> ((Failure) outcome).code() == ErrorCode.MISSING_VERTEX);
+
+    graph.apply(now, Commit.of(new Change.Unlink(new EdgePattern(null, "AT", HUB, ""))));
+    assertThat(graph.stats().edges()).isZero();
+  }
+
+  private static boolean mustWait(Outcome outcome) {
+    return outcome instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED;
+  }
+
+  /** In reverse, the same graph has other handles and other leaves. */
+  private static Graph hub(boolean isReversed) {
+    List<Change> changes = new ArrayList<>(List.of(put(HUB)));
+    for (int i = 0, count = 30_000; i < count; i++) {
+      VertexId spoke = truck(isReversed ? count - 1 - i : i);
+      changes.addAll(List.of(put(spoke), link(spoke, "AT", HUB)));
+    }
+    Graph made = new Graph();
+    made.apply(0, new Commit(List.of(), changes));
+    return made;
+  }
+}
