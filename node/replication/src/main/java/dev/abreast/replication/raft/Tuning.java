@@ -14,6 +14,8 @@ final class Tuning {
   static {
     // JRaft's own pool times every task, and each entry is one.
     ThreadPoolsFactory.registerThreadPool(Exchange.GROUP, Threads.onDemand("closures"));
+    // Each of a leader's threads would keep up to 256 buffers for appends, which only ever grow.
+    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
   }
 
   private Tuning() {}
