@@ -23,7 +23,7 @@ const MIB = 1 << 20;
 /** What a node may keep for the name of a writer, which lasts a day. */
 const WRITER_BYTES = 160;
 
-/** How far each figure's low point may rise from the run's middle third to its last. */
+/** How far each figure may rise from the run's middle third to its last. */
 const SLACK = { residentMiB: 48, heapMiB: 2, graphMiB: 4, diskMiB: 128, files: 20, threads: 8 };
 
 /** @typedef {import("./local-cluster.mjs").Node} Node */
@@ -163,25 +163,29 @@ async function sample({ url, pid, data }, histogram) {
 }
 
 /**
- * Prints a node's low points, and returns whether they are level.
+ * Prints a node's figures, and returns whether they are level. Caches fill and empty between the
+ * samples, which can move a low point or a high point. A leak moves both.
  * @param {string} name
  * @param {Sample[]} samples
  */
 function judge(name, samples) {
   /** @param {keyof Sample} figure */
-  const lows = (figure) =>
+  const ranges = (figure) =>
     [1, 2].map((third) => {
       const part = samples.slice((third * SAMPLES) / 3, ((third + 1) * SAMPLES) / 3);
-      return Math.min(...part.map((sample) => sample[figure]));
+      const values = part.map((sample) => sample[figure]);
+      return { low: Math.min(...values), high: Math.max(...values) };
     });
-  const [fewer, more] = lows("writers");
+  const [fewer, more] = ranges("writers");
+  const writersMiB = ((more.high - fewer.high) * WRITER_BYTES) / MIB;
   let isLevel = true;
   for (const [figure, slack] of Object.entries(SLACK)) {
-    const [middle, last] = lows(/** @type {keyof Sample} */ (figure));
-    const allowed = slack + (figure === "graphMiB" ? ((more - fewer) * WRITER_BYTES) / MIB : 0);
-    const verdict = last - middle <= allowed ? "level" : "GROWS";
-    isLevel &&= verdict === "level";
-    console.log(`${name} ${figure}: ${middle.toFixed(1)}, then ${last.toFixed(1)}: ${verdict}`);
+    const [middle, last] = ranges(/** @type {keyof Sample} */ (figure));
+    const rise = Math.min(last.low - middle.low, last.high - middle.high);
+    const grows = !(rise <= slack + (figure === "graphMiB" ? writersMiB : 0));
+    isLevel &&= !grows;
+    const spans = [middle, last].map(({ low, high }) => `${low.toFixed(0)} to ${high.toFixed(0)}`);
+    console.log(`${name} ${figure}: ${spans.join(", then ")}: ${grows ? "GROWS" : "level"}`);
   }
   return isLevel;
 }
