@@ -9,12 +9,14 @@ import java.util.regex.Pattern;
 
 /** Host names with an underscore, as containers often have, which the JDK's HTTP client refuses. */
 public final class HostNames {
-  private static final Pattern AUTHORITY = Pattern.compile("([\\w.-]*_[\\w.-]*)(:\\d{1,5})?");
+  private static final Pattern AUTHORITY = Pattern.compile("([\\w.-]*_[\\w.-]*)(?::(\\d{1,5}))?");
 
   private HostNames() {}
 
   public static boolean hasUnderscore(URI url) {
-    return AUTHORITY.matcher(String.valueOf(url.getRawAuthority())).matches();
+    Matcher authority = AUTHORITY.matcher(String.valueOf(url.getRawAuthority()));
+    return authority.matches()
+        && (authority.group(2) == null || Integer.parseInt(authority.group(2)) <= 0xffff);
   }
 
   /** The URL with an address in the place of such a name. Looking that up may block. */

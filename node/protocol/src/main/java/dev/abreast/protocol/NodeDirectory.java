@@ -52,7 +52,7 @@ public final class NodeDirectory {
       var uri = new URI(scheme + url.substring(colon).replaceFirst("(/v1/ws)?/*$", ""));
       boolean usable =
           (scheme.equals("http") || scheme.equals("https"))
-              && uri.getHost() != null
+              && (uri.getHost() != null || HostNames.hasUnderscore(uri))
               && uri.getPort() <= 0xffff
               && uri.getQuery() == null
               && uri.getFragment() == null;

@@ -159,7 +159,8 @@ public final class Node implements AutoCloseable {
     }
     Secret secret = security.secret();
     return new Gate(
-        secret == null ? null : new Tokens(secret, provider, clock), security.allowedOrigins());
+        secret == null ? null : new Tokens(secret, security.audience(), provider, clock),
+        security.allowedOrigins());
   }
 
   private static PeerSecurity peerSecurity(NodeConfig.Security config) throws IOException {

@@ -32,6 +32,7 @@ public record NodeConfig(
    *
    * @param secret with one, clients need tokens; without, the node must listen on loopback
    * @param allowsPlaintext whether it may listen off loopback with no {@code tls}
+   * @param audience what tokens call this cluster in their {@code aud}
    * @param provider the identity provider whose tokens are accepted too
    * @param allowedOrigins the pages that may connect to a node that has no secret
    * @param subjectConnections how many connections one console's subject may have
@@ -40,12 +41,13 @@ public record NodeConfig(
       @Nullable Secret secret,
       @Nullable Tls tls,
       boolean allowsPlaintext,
+      @Nullable String audience,
       Provider.@Nullable Options provider,
       Set<String> allowedOrigins,
       int subjectConnections) {
     /** For a node on loopback that asks for no token. */
     public static Security open(Set<String> allowedOrigins) {
-      return new Security(null, null, false, null, allowedOrigins, Integer.MAX_VALUE);
+      return new Security(null, null, false, null, null, allowedOrigins, Integer.MAX_VALUE);
     }
   }
 

@@ -15,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -24,6 +25,19 @@ import org.junit.jupiter.api.Test;
 class SandboxTest extends InShell {
   private static final Instant START = Instant.parse("2020-01-01T00:00:00Z");
   private static final long DUE = START.toEpochMilli() + 86_400_000;
+
+  @Test
+  void commandsReachAHostWhoseNameHasAnUnderscore() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    Files.writeString(shell.folder.resolve("hosts"), "127.0.0.1 app_graph_1\n");
+    Files.writeString(shell.folder.resolve("depots.csv"), "id\n7\n");
+    String run =
+        "ABREAST_JAVA_OPTS=-Djdk.net.hosts.file=hosts ABREAST_URL=app_graph_1:" + port + " $0 ";
+    // The first uses the Java client, and the second plain HTTP.
+    shell.start("sh", "-c", run + "import --nodes Depot=depots.csv", Shell.LAUNCHER).result();
+    var status = shell.start("sh", "-c", run + "status --json", Shell.LAUNCHER);
+    assertThat(Wire.json(status.result()).path("vertices").asLong()).isOne();
+  }
 
   @Test
   void aTestDecidesWhatTimeItIsAndLeavesNothingBehind() throws Exception {

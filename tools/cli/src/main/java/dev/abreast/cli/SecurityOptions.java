@@ -28,6 +28,12 @@ final class SecurityOptions {
           "Listen off loopback without TLS. Data and tokens then cross the network in the clear.")
   private boolean allowsPlaintext;
 
+  @Option(
+      names = "--audience",
+      paramLabel = "AUD",
+      description = "What tokens call this cluster. One whose aud names only others is refused.")
+  private @Nullable String audience;
+
   @ArgGroup(exclusive = false)
   private @Nullable IdentityProvider provider;
 
@@ -79,13 +85,6 @@ final class SecurityOptions {
     private String issuer;
 
     @Option(
-        names = "--audience",
-        required = true,
-        paramLabel = "AUD",
-        description = "An aud that they must have.")
-    private String audience;
-
-    @Option(
         names = "--role-claim",
         paramLabel = "NAME",
         description = "The claim that holds their role (default: all are consoles).")
@@ -97,9 +96,12 @@ final class SecurityOptions {
   }
 
   NodeConfig.Security read() throws IOException {
-    if (provider != null && secretFile == null) {
+    if (provider != null && audience == null) {
+      throw new IllegalArgumentException("--jwks needs --audience, which its tokens must name");
+    }
+    if (audience != null && secretFile == null) {
       throw new IllegalArgumentException(
-          "--jwks needs --secret-file, without which no token is asked for");
+          "--audience and --jwks need --secret-file, without which no token is asked for");
     }
     if (subjectConnections < 1) {
       throw new IllegalArgumentException("--subject-connections must be 1 or more");
@@ -108,10 +110,10 @@ final class SecurityOptions {
         secretFile == null ? null : Secret.read(secretFile),
         tls == null ? null : new NodeConfig.Tls(tls.certificateChain, tls.privateKey),
         allowsPlaintext,
+        audience,
         provider == null
             ? null
-            : new Provider.Options(
-                provider.keys, provider.issuer, provider.audience, provider.roleClaim),
+            : new Provider.Options(provider.keys, provider.issuer, provider.roleClaim),
         allowedOrigins,
         subjectConnections);
   }

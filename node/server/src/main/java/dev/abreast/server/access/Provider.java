@@ -46,7 +46,7 @@ public final class Provider {
    * @param keys the file or URL of a JSON Web Key Set
    * @param roleClaim the claim that holds a role, or null if every token is a console's
    */
-  public record Options(String keys, String issuer, String audience, @Nullable String roleClaim) {}
+  public record Options(String keys, String issuer, @Nullable String roleClaim) {}
 
   final Options options;
   private final InstantSource clock;

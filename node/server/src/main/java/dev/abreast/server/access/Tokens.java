@@ -1,6 +1,7 @@
 package dev.abreast.server.access;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -20,9 +21,11 @@ import java.security.Key;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -56,15 +59,22 @@ public final class Tokens {
   private final DefaultJWTProcessor<SecurityContext> foreign = new DefaultJWTProcessor<>();
 
   public Tokens(Secret secret, InstantSource clock) {
-    this(secret, null, clock);
+    this(secret, null, null, clock);
   }
 
-  public Tokens(Secret secret, @Nullable Provider provider, InstantSource clock) {
+  /**
+   * Checks a token's {@code aud} if there is an {@code audience}, which a provider needs. The
+   * cluster's own tokens may leave that claim out.
+   */
+  public Tokens(
+      Secret secret, @Nullable String audience, @Nullable Provider provider, InstantSource clock) {
     this.secret = secret;
     this.provider = provider;
     this.clock = clock;
     own.setJWSTypeVerifier((_, _) -> {});
-    own.setJWTClaimsSetVerifier(verifier(null, null, Set.of("role", "sub", "exp")));
+    // To the library, null among the audiences means that the claim may be absent.
+    var ownOrNone = audience == null ? null : new HashSet<>(Arrays.asList(audience, null));
+    own.setJWTClaimsSetVerifier(verifier(ownOrNone, null, Set.of("role", "sub", "exp")));
     own.setJWTClaimsSetAwareJWSKeySelector((header, claimed, _) -> keysFor(header, claimed));
     if (provider != null) {
       // A provider signs other things with the same keys, such as notices of a logout.
@@ -76,8 +86,7 @@ public final class Tokens {
               new JOSEObjectType("application/at+jwt")));
       JWTClaimsSet issued = new JWTClaimsSet.Builder().issuer(provider.options.issuer()).build();
       foreign.setJWTClaimsSetVerifier(
-          verifier(
-              Collections.singleton(provider.options.audience()), issued, Set.of("sub", "exp")));
+          verifier(Collections.singleton(requireNonNull(audience)), issued, Set.of("sub", "exp")));
       foreign.setJWSKeySelector((header, _) -> provider.keysFor(header));
     }
   }

@@ -145,10 +145,10 @@ class ProviderTest {
   }
 
   private void trust(String keys, String roleClaim) throws Exception {
-    provider = new Provider(new Provider.Options(keys, ISSUER, "abreast", roleClaim), () -> now);
+    provider = new Provider(new Provider.Options(keys, ISSUER, roleClaim), () -> now);
     Secret secret =
         Secret.read(Files.writeString(folder.resolve("secret"), "one secret of enough length"));
-    tokens = new Tokens(secret, provider, () -> now);
+    tokens = new Tokens(secret, "abreast", provider, () -> now);
   }
 
   private static JWTClaimsSet claims(Map<String, Object> others) throws Exception {

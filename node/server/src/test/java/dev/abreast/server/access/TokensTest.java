@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,19 @@ class TokensTest {
     var token = new SignedJWT(header.build(), claims);
     token.sign(new MACSigner(tokens.signingKey(Role.READ)));
     assertThat(tokens.verify(token.serialize()).role()).isEqualTo(Role.READ);
+  }
+
+  @Test
+  void aNodeThatHasAnAudienceRefusesTokensForOthers() throws Exception {
+    String other = tokens.mint(Role.READ, "ann", Duration.ofDays(1), Map.of("aud", "staging"));
+    assertThat(tokens.verify(other).role()).isEqualTo(Role.READ);
+
+    tokens = new Tokens(Secret.read(folder.resolve("secret")), "live", null, () -> now);
+    assertRefused(other);
+    for (var claims : List.<Map<String, Object>>of(Map.of("aud", "live"), Map.of())) {
+      String token = tokens.mint(Role.READ, "ann", Duration.ofDays(1), claims);
+      assertThat(tokens.verify(token).role()).isEqualTo(Role.READ);
+    }
   }
 
   @Test
