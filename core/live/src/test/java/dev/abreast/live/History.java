@@ -6,6 +6,7 @@ import dev.abreast.kit.check.GroupChecker.State;
 import dev.abreast.kit.check.NaiveModel;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.kit.check.Replay;
+import dev.abreast.kit.check.Seen;
 import dev.abreast.kit.check.Verdict;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -29,7 +30,7 @@ final class History {
   /** Checks that the members which do not use the clock are still the same at a later revision. */
   void checkUnchangedAt(long revision, State state) {
     Replay replay = Replay.deferred(new Verdict(Assertions::fail), model);
-    replay.checkUnchanged(Promise.EVERYTHING_SETTLES, state, revision);
+    replay.checkUnchanged(Promise.EVERYTHING_SETTLES, state, revision, Seen.UNRECORDED);
     replay.finish();
   }
 }

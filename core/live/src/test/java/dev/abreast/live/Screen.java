@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.kit.check.GroupChecker;
 import dev.abreast.kit.check.GroupChecker.State;
 import dev.abreast.kit.check.Replay;
+import dev.abreast.kit.check.Seen;
 import dev.abreast.kit.check.Verdict;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
@@ -141,13 +142,13 @@ final class Screen implements Outlet {
   private void receive(Response response) {
     GroupChecker group = groups.get(response.id());
     switch (response) {
-      case Response.Push push -> group.onPush(push);
+      case Response.Push push -> group.onPush(push, Seen.UNRECORDED);
       case Response.Result result -> {
         Request.Query query = queries.remove(result.id());
         var state =
             new State(
                 result.revision(), result.timeMillis(), "", query.members(), result.members());
-        replay.checkRead(query.freshness(), 0, state);
+        replay.checkRead(query.freshness(), 0, state, Seen.UNRECORDED);
       }
       case Response.Refused refused when refused.isModify() -> {
         if (group != null) {

@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.client.GroupState;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
@@ -13,9 +14,17 @@ import dev.abreast.protocol.Response;
 import java.util.List;
 import java.util.Map;
 
-/** A fault that can be planted in every node, and the promise whose check must catch it. */
+/**
+ * A fault that can be planted in every node or client library, and the promise whose check must
+ * catch it.
+ */
 enum Bug {
   KEEPS_ITS_OWN_RETRY_KEYS(Promise.COMMITS_KEPT_ONCE),
+  CALLS_AN_ACCEPTED_COMMIT_UNAVAILABLE(Promise.COMMITS_KEPT_ONCE),
+  MISTELLS_WHICH_GUARD_FAILED(Promise.RETRIES_GET_FIRST_OUTCOME),
+  LIBRARY_SHOWS_NO_SECOND_PUSH(Promise.PUSHES_EXACT),
+  LIBRARY_HIDES_THAT_A_GROUP_IS_STALE(Promise.OLD_DATA_NEVER_LOOKS_LIVE),
+  LEAVES_OUT_A_NEW_FINGERPRINT(Promise.PUSHES_EXACT),
   LEAVES_OUT_A_CHANGED_MEMBER(Promise.PUSHES_EXACT),
   RESUMES_ONE_REVISION_EARLY(Promise.PUSHES_IN_ORDER),
   HIDES_HOW_OLD_A_CHANGE_IS(Promise.FIRST_IS_TRUE),
@@ -61,12 +70,20 @@ enum Bug {
     return switch (response) {
       case Response.Delta it
           when this == LEAVES_OUT_A_CHANGED_MEMBER && it.version() == Protocol.NONE ->
-          delta(it, Protocol.NONE, Map.of());
+          delta(it, Protocol.NONE, null, Map.of());
+      case Response.Delta it when this == LEAVES_OUT_A_NEW_FINGERPRINT ->
+          delta(it, it.first(), null, it.members());
       case Response.Delta it
           when this == HIDES_HOW_OLD_A_CHANGE_IS && it.first() != Protocol.NONE ->
-          delta(it, it.revision(), it.members());
+          delta(it, it.revision(), it.fingerprint(), it.members());
       case Response.Result it when this == READS_OLD_DATA_UNDER_A_NEW_REVISION ->
           new Response.Result(it.id(), it.revision() + 1, it.timeMillis(), it.members());
+      case Response.Committed it when this == CALLS_AN_ACCEPTED_COMMIT_UNAVAILABLE ->
+          new Response.Refused(it.id(), new Failure(ErrorCode.UNAVAILABLE, "try again"));
+      case Response.Refused(long id, Failure it, _, _)
+          when this == MISTELLS_WHICH_GUARD_FAILED && it.code() == ErrorCode.GUARD_FAILED ->
+          new Response.Refused(
+              id, new Failure(it.code(), "", it.index() + 1, it.revision(), Failure.NONE));
       case Response.Changed it when this == FEEDS_NO_CHANGES ->
           new Response.Changed(
               it.id(),
@@ -80,7 +97,18 @@ enum Bug {
     };
   }
 
-  private static Response delta(Response.Delta old, long first, Map<String, MemberUpdate> members) {
+  /** What a client library with this bug shows in place of a group's next state. */
+  GroupState distort(GroupState before, GroupState next) {
+    return switch (this) {
+      case LIBRARY_SHOWS_NO_SECOND_PUSH -> before == null ? next : before;
+      case LIBRARY_HIDES_THAT_A_GROUP_IS_STALE ->
+          new GroupState(next.revision(), next.timeMillis(), next.members(), null);
+      default -> next;
+    };
+  }
+
+  private static Response delta(
+      Response.Delta old, long first, String fingerprint, Map<String, MemberUpdate> members) {
     return new Response.Delta(
         old.id(),
         old.revision(),
@@ -88,7 +116,7 @@ enum Bug {
         old.timeMillis(),
         first,
         old.version(),
-        old.fingerprint(),
+        fingerprint,
         members);
   }
 }

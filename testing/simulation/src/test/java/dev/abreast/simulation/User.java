@@ -5,6 +5,7 @@ import dev.abreast.client.GroupState;
 import dev.abreast.kit.check.CommitChecker;
 import dev.abreast.kit.check.GroupChecker;
 import dev.abreast.kit.check.Promise;
+import dev.abreast.kit.check.Seen;
 import dev.abreast.kit.history.Tap;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
@@ -87,7 +88,8 @@ final class User {
             cluster.replay.checkRead(
                 freshness,
                 acknowledged,
-                new GroupChecker.State(it.revision(), it.timeMillis(), "", members, it.members())),
+                new GroupChecker.State(it.revision(), it.timeMillis(), "", members, it.members()),
+                Seen.UNRECORDED),
         failure -> failure.code() == ErrorCode.COMPACTED && freshness instanceof Freshness.Exactly);
   }
 
@@ -114,7 +116,7 @@ final class User {
             Failure failure = AbreastException.find(problem).orElseThrow();
             cluster.verdict.check(
                 Promise.ANSWERS_FIT_REQUESTS,
-                cluster.excuses(failure.code()) || fits.test(failure),
+                fits.test(failure) || cluster.excuses(failure.code()),
                 () -> what + " of " + name + " got " + failure);
           }
           return null;

@@ -46,7 +46,10 @@ final class Watched {
     this.user = user;
     this.name = name;
     queries.forEach(query -> members.put(panel(members.size()), query));
-    group = user.client.watch(members, state -> shown = state);
+    Bug bug = cluster.settings.bug();
+    group =
+        user.client.watch(
+            members, state -> shown = bug == null ? state : bug.distort(shown, state));
     var _ =
         group
             .ended()

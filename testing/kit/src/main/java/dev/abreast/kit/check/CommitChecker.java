@@ -65,7 +65,8 @@ public final class CommitChecker {
         () -> commit + " got " + outcome + " in the log, not " + right);
     if (key == null || first != null) {
       if (outcome instanceof Committed it && it.revision() > replay.revision()) {
-        replay.add(commit, it);
+        replay.add(commit, it, Seen.UNRECORDED);
+        replay.advance(Long.MAX_VALUE);
       }
       return;
     }

@@ -89,11 +89,7 @@ public final class GroupChecker {
     modifies.poll();
   }
 
-  public void onPush(Response.Push push) {
-    onPush(push, Seen.UNRECORDED);
-  }
-
-  void onPush(Response.Push push, Seen seen) {
+  public void onPush(Response.Push push, Seen seen) {
     State held = state;
     long before = held == null ? Protocol.NONE : held.revision();
     Supplier<String> follows = () -> push + " follows " + before;

@@ -70,12 +70,6 @@ public final class Replay {
     emptyCommitsAllowed += followsLog ? 0 : 1;
   }
 
-  /** Takes the log's next commit. */
-  void add(Commit commit, Committed outcome) {
-    add(commit, outcome, Seen.UNRECORDED);
-    advance(Long.MAX_VALUE);
-  }
-
   void add(Commit commit, Committed answer, Seen seen) {
     boolean unique =
         answer.revision() > revision
@@ -174,11 +168,7 @@ public final class Replay {
   }
 
   /** Checks a read that was asked for after this revision had been acknowledged. */
-  public void checkRead(Freshness asked, long acknowledged, GroupChecker.State read) {
-    checkRead(asked, acknowledged, read, Seen.UNRECORDED);
-  }
-
-  void checkRead(Freshness asked, long acknowledged, GroupChecker.State read, Seen seen) {
+  public void checkRead(Freshness asked, long acknowledged, GroupChecker.State read, Seen seen) {
     boolean fresh =
         switch (asked) {
           case Freshness.Latest _ -> read.revision() >= acknowledged;
@@ -210,11 +200,7 @@ public final class Replay {
   }
 
   /** Checks that the members which don't read the clock are the same at a later revision. */
-  public void checkUnchanged(Promise promise, GroupChecker.State state, long at) {
-    checkUnchanged(promise, state, at, Seen.UNRECORDED);
-  }
-
-  void checkUnchanged(Promise promise, GroupChecker.State state, long at, Seen seen) {
+  public void checkUnchanged(Promise promise, GroupChecker.State state, long at, Seen seen) {
     compare(state, at, _ -> promise, member -> !RandomQueries.readsClock(member), seen);
   }
 

@@ -10,10 +10,10 @@ import dev.abreast.kit.history.Event;
  * @param newestRevision the highest revision in any earlier acknowledgement, result or push
  * @param acknowledgedRevision the highest in any earlier acknowledgement
  */
-record Seen(
+public record Seen(
     Event event, long position, String node, long newestRevision, long acknowledgedRevision) {
   /** Stands for what a test knows by other means than the record. */
-  static final Seen UNRECORDED =
+  public static final Seen UNRECORDED =
       new Seen(new Event(Event.Kind.FAULT, Event.NOBODY, 0, new byte[0]), -1, "", 0, 0);
 
   /** The end of a report on a breach. */

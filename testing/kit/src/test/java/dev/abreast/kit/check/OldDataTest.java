@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A console gets a snapshot of some counters, no push after it, and in the end an alive. */
 class OldDataTest {
@@ -49,90 +51,29 @@ class OldDataTest {
     receive(CONSOLE, new Response.Snapshot(1, revision, millis, NONE, NONE, "f", results));
   }
 
-  @Test
-  void aYoungChangeMayWait() {
-    at(1500).add(LEFT, 1);
-    at(4200).assertAliveIsAllowed();
-  }
-
-  @Test
-  void anUndoneChangeNeedsNoPush() {
-    at(1000).add(LEFT, 1);
-    at(1500).add(LEFT, -1);
-    at(4200).assertAliveIsAllowed();
-  }
-
-  @Test
-  void anUndoneChangeDoesNotAgeTheNextOne() {
-    at(1000).add(LEFT, 1);
-    at(1500).add(LEFT, -1);
-    at(3600).add(LEFT, 2);
-    at(4200).assertAliveIsAllowed();
-  }
-
-  @Test
-  void oneRevisionIsEnoughToUndoAChange() {
-    at(1000).add(LEFT, 1);
-    at(2000).add(LEFT, -1);
-    add(LEFT, 2);
-    at(4200).assertAliveIsAllowed();
-  }
-
-  @Test
-  void anOldChangeIsABreach() {
-    at(1000).add(LEFT, 1);
-    at(4200).assertAliveIsABreach();
-  }
-
-  @Test
-  void laterChangesDoNotHideAnOldOne() {
-    at(1000).add(LEFT, 1);
-    at(2000).add(LEFT, 1);
-    at(4000).add(LEFT, 1);
-    at(4200).assertAliveIsABreach();
-  }
-
-  @Test
-  void undoingALaterChangeDoesNotHideAnOldOne() {
-    at(1000).add(LEFT, 1);
-    at(2000).add(LEFT, 5);
-    at(3000).add(LEFT, -5);
-    at(4200).assertAliveIsABreach();
-  }
-
-  @Test
-  void aChangeAfterAnUndoneOneGrowsOldToo() {
-    at(500).add(LEFT, 1);
-    at(800).add(LEFT, -1);
-    at(1000).add(LEFT, 2);
-    at(4200).assertAliveIsABreach();
-  }
-
-  @Test
-  void undoingOneMemberDoesNotExcuseAnother() {
-    at(1000).add(LEFT, 1);
-    add(RIGHT, 1);
-    at(2000).add(LEFT, -1);
-    at(4200).assertAliveIsABreach();
-  }
-
-  @Test
-  void membersThatWereTrueOnlyInTurnAreABreach() {
-    at(1000).add(LEFT, 1);
-    add(RIGHT, 1);
-    at(1500).add(LEFT, -1);
-    at(2000).add(LEFT, 1);
-    at(2500).add(RIGHT, -1);
-    at(3000).add(RIGHT, 1);
-    at(4200).assertAliveIsABreach();
-  }
-
-  @Test
-  void overlappingChangesOfTwoMembersAddUp() {
-    at(1000).add(LEFT, 1);
-    at(2000).add(RIGHT, 1);
-    at(3000).add(LEFT, -1);
-    at(4200).assertAliveIsABreach();
+  /** {@code 1500L+1} adds 1 to the left counter at 1500 ms. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      textBlock =
+          """
+          a young change may wait,                       true,  1500L+1
+          an undone change needs no push,                true,  1000L+1 1500L-1
+          an undone change does not age the next one,    true,  1000L+1 1500L-1 3600L+2
+          one revision is enough to undo a change,       true,  1000L+1 2000L-1 2000L+2
+          an old change is a breach,                     false, 1000L+1
+          later changes do not hide an old one,          false, 1000L+1 2000L+1 4000L+1
+          nor does undoing a later change,               false, 1000L+1 2000L+5 3000L-5
+          a change after an undone one grows old too,    false, 0500L+1 0800L-1 1000L+2
+          undoing one member does not excuse another,    false, 1000L+1 1000R+1 2000L-1
+          members were true only in turn,                false, 1000L+1 1000R+1 1500L-1 2000L+1 2500R-1 3000R+1
+          overlapping changes of two members add up,     false, 1000L+1 2000R+1 3000L-1
+          """)
+  void anAliveAt4200Millis(String story, boolean isAllowed, String changes) {
+    for (String change : changes.split(" ", -1)) {
+      at(Long.parseLong(change.substring(0, 4)))
+          .add(change.charAt(4) == 'L' ? LEFT : RIGHT, Integer.parseInt(change.substring(5)));
+    }
+    at(4200).assertAliveIsAllowed(isAllowed);
   }
 
   @Test
@@ -140,14 +81,14 @@ class OldDataTest {
     for (int second = 1; second <= 8; second++) {
       at(second * 1000L).add(LEFT, second % 2 == 1 ? 1 : -1);
     }
-    at(8500).assertAliveIsABreach();
+    at(8500).assertAliveIsAllowed(false);
   }
 
   @Test
   void aNoticeExcusesAnOldChange() {
     at(1000).add(LEFT, 1);
     at(3500).receive(CONSOLE, new Response.Lagging(1, 2500));
-    at(4200).assertAliveIsAllowed();
+    at(4200).assertAliveIsAllowed(true);
   }
 
   /** Lets time pass, with a commit that the console doesn't see every 100 ms. */
@@ -167,19 +108,14 @@ class OldDataTest {
     receive(WRITER, Response.of(id, store.apply(millis, commit)));
   }
 
-  private void assertAliveIsAllowed() {
-    assertThat(brokenByAlive()).containsExactly(Promise.EVERYTHING_SETTLES);
-  }
-
-  private void assertAliveIsABreach() {
-    assertThat(brokenByAlive())
-        .containsExactly(Promise.OLD_DATA_NEVER_LOOKS_LIVE, Promise.EVERYTHING_SETTLES);
-  }
-
   /** The record ends here, so it never settles. */
-  private Set<Promise> brokenByAlive() {
+  private void assertAliveIsAllowed(boolean isAllowed) {
     receive(CONSOLE, new Response.Alive());
-    return CheckerTest.broken(checker);
+    assertThat(CheckerTest.broken(checker))
+        .isEqualTo(
+            isAllowed
+                ? Set.of(Promise.EVERYTHING_SETTLES)
+                : Set.of(Promise.OLD_DATA_NEVER_LOOKS_LIVE, Promise.EVERYTHING_SETTLES));
   }
 
   private void send(int client, Request request) {
