@@ -1,69 +1,204 @@
-// Usage: node control-room.js PAGE_URL NODE_URL [SCREENSHOT_FOLDER]   Tries a running demo.
+// Usage: node control-room.js PAGE_URL NODE_URL   Tries a demo that has just started.
 import assert from "node:assert/strict";
-import { connect } from "../src/node.js";
-import { withPage } from "./page.js";
+import { connect, records } from "../src/node.js";
+import { assertFits, LAPTOP, MARKUP, PHONE, shows, withPage } from "./page.js";
 
-const [pageUrl, nodeUrl, screenshots] = process.argv.slice(2);
-const MARKUP = '<img src="x" id="injected">';
+const [pageUrl, nodeUrl] = process.argv.slice(2);
+const client = connect(nodeUrl);
+const write = (cypher) => client.commit({ do: [{ cypher }] });
+const read = async (query) => records((await client.query({ rows: { query } })).members.rows);
+const revision = async (page) => Number((await page.textContent("#revision")).replaceAll(",", ""));
+const depot = (page, name) => page.locator("#places g", { hasText: name });
 
-await withPage(pageUrl, async (page) => {
-  const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  const revision = async () => Number((await page.textContent("#revision")).replaceAll(",", ""));
-  const shoot = (name) => screenshots && page.screenshot({ path: `${screenshots}/${name}.png` });
-  await shows("#live", "live");
+async function pick(page, button, choice) {
+  await page.locator(button).click();
+  await page.locator("#choices button", { hasText: choice }).click();
+}
 
-  // The writers may move the same load first, and then the guard refuses.
-  await page.locator("#loads button").last().hover();
-  await shows("#live", "held");
-  await page.locator("#loads button").last().click();
-  await page.locator("#choices button:enabled").first().click();
-  await shows("#notice", /moved to TW-\d+ at revision|Nothing was changed: someone else/);
-  await page.hover("h1");
-  await shows("#torn", /of \d\d/);
-  await shoot("control-room");
+async function twoDesksCannotBookOneDriver(one, other) {
+  const book = "#roster li:has-text('Relief 3') .book";
+  await other.selectOption("#desk", { label: "4" });
+  await Promise.all([pick(one, book, "8:00 to 12:00"), pick(other, book, "10:00 to 14:00")]);
+  for (const page of [one, other]) await shows(page, "#notice", /booked from|Refused/);
+  const won = /booked from/.test(await one.textContent("#notice"));
+  const [winner, loser] = won ? [one, other] : [other, one];
+  const [desk, hours] = won ? ["Desk 1", "8:00 to 12:00"] : ["Desk 4", "10:00 to 14:00"];
+  await shows(loser, "#notice", `Refused: ${desk} already has Relief 3 from ${hours}.`);
+  await shows(loser, ".day button", desk);
+  assert.equal((await read("MATCH (:Driver {id: 'relief-3'})<--(s:Shift) RETURN s")).length, 1);
+  await winner.click(".day button:has-text('Yours')");
+  await loser.locator(".day button", { hasText: desk }).waitFor({ state: "detached" });
+}
 
-  await shows("#reroutes td", "Mainland hub");
-  await shows("#route-text", "minutes");
-  await page.locator("#places g").first().focus();
+/** The demo's own writers never touch the loads and the trucks that this makes. */
+async function aMoveIsRefusedInPlainWords(page) {
+  await write(`MATCH (me:Dispatcher {id: 0}), (d:Depot {id: 5})
+    UNWIND [[900001, 100], [900002, 30], [900003, 1]] AS each
+    CREATE (me)-[:MANAGES]->(t:Truck {id: each[0], plate: 'T' + toString(each[0])}),
+      (me)-[:OWNS]->(l:Load {id: each[0], pallets: each[1]})-[:ON]->(t), (l)-[:DUE_AT]->(d)`);
+  const reassign = "#loads tr:has-text('L900002') button";
+  await pick(page, reassign, "T900001");
+  await shows(page, "#notice", "Refused: T900001 has no room for L900002");
+  await pick(page, reassign, "T900003");
+  await shows(page, "#notice", /L900002 moved to T900003 at revision/);
+  await shows(page, "#trucks td", "L900002 L900003");
+  await page.click(reassign);
+  await write(`MATCH (l:Load {id: 900002})-[on:ON]->(), (t:Truck {id: 900001})
+    DELETE on CREATE (l)-[:ON]->(t)`);
+  await page.click("#choices button:has-text('T900002')");
+  await shows(page, "#notice", "Refused: someone else has just moved L900002.");
+}
+
+/** Notes each load and depot that has moved on the page between two updates. */
+function watchForShifts() {
+  let before = new Map();
+  globalThis.shifted = [];
+  new MutationObserver(() => {
+    const list = document.querySelector("#loads .scroll");
+    const parts = document.querySelectorAll("#loads tbody tr:not(.gone), #places g");
+    const now = new Map(
+      [...parts].map((part) => {
+        const scrolled = scrollY + (list.contains(part) ? list.scrollTop : 0);
+        const name = (part.cells?.[0] ?? part).textContent;
+        return [name, Math.round(part.getBoundingClientRect().top + scrolled)];
+      }),
+    );
+    for (const [name, top] of now) {
+      if (Math.abs((before.get(name) ?? top) - top) > 1) globalThis.shifted.push(name);
+    }
+    before = now;
+  }).observe(document.body, { subtree: true, childList: true });
+}
+
+async function eachTapClosesItsDepotAndChangesTheRoutes(phone) {
+  await phone.locator("#depots").evaluate((map) => map.scrollIntoView());
+  // A touch sees the new scroll position only once that has been drawn.
+  await phone.tap("#depots h2");
+  for (const { id, name } of await read("MATCH (d:Depot) RETURN d.id AS id, d.name AS name")) {
+    const routes = await phone.textContent("#routes");
+    const place = depot(phone, name);
+    const { x, y, width, height } = await place.locator(id % 2 ? "circle" : "text").boundingBox();
+    // A finger is some pixels off.
+    await phone.touchscreen.tap(x + width / 2 + 8, y + height / 2 + (id % 4 < 2 ? 9 : -9));
+    await shows(phone, "#notice", `${name} closed at revision`);
+    await shows(phone, "#places .closed", name);
+    assert.notEqual(await phone.textContent("#routes"), routes);
+    await client.commit({ do: [{ put: ["Depot", id], set: { open: true } }] });
+    await phone.locator("#places .closed").waitFor({ state: "detached" });
+  }
+  const { y, height } = await phone.locator("#notice").boundingBox();
+  assert.ok(y >= 0 && y + height <= PHONE.viewport.height);
+}
+
+async function theRouteGoesRoundAClosedDepot(page) {
+  const stops = async () => (await page.textContent("#route-text")).split(",")[0].split(" → ");
+  const before = await stops();
+  await depot(page, before[1]).focus();
+  await page.keyboard.press("Space");
+  await shows(page, "#places .closed", before[1]);
+  const after = await stops();
+  assert.deepEqual([after[0], after.at(-1)], [before[0], before.at(-1)]);
+  assert.ok(!after.includes(before[1]));
+  await page.keyboard.press("Enter");
+  await page.locator("#places .closed").waitFor({ state: "detached" });
+  assert.deepEqual(await stops(), before);
+
+  await shows(page, "#legend", "closed");
+  await page.locator("#places g").last().focus();
   await page.keyboard.press("Tab");
-  await page.locator("#places g:nth-child(2):focus").waitFor();
-  await page.locator("#places g", { hasText: "Mainland hub" }).locator("circle").click();
-  await shows("#places .closed", "Mainland hub");
-  assert.doesNotMatch(await page.textContent("#reroutes"), /Mainland hub/);
-  assert.doesNotMatch(await page.textContent("#route-text"), /Mainland hub/);
+  assert.equal(await page.locator("#places g:focus").count(), 0);
+}
 
-  await page.selectOption("#desk", { value: "3" });
-  await shows("#trucks td", "TW-1024");
-
-  await page.click("#kill");
-  await shows("#nodes .down", "down");
-  await shoot("leader-killed");
-  const before = await revision();
-  await page.locator("#nodes .down").waitFor({ state: "detached" });
-  await shows("#nodes .leader", "leader");
-  await shows("#live", "live");
-  await page.waitForFunction(
-    (least) => Number(document.getElementById("revision").textContent.replaceAll(",", "")) > least,
-    before + 100,
-  );
-  assert.match(await page.textContent("#torn"), /^0 of/);
-
-  const client = connect(nodeUrl);
+async function theHeaderTellsTheTruthInBothTabs(page) {
   await client.commit({ do: [{ put: ["Depot", 1], set: { name: MARKUP } }] });
-  client.close();
-  await shows("#places text", MARKUP);
-
-  const last = await revision();
+  await shows(page, "#places text", MARKUP);
+  const inRoom = await revision(page);
   await page.click("#show-own");
-  assert.ok((await revision()) >= last);
-  await shows("#results td", "delivered");
-  await shoot("own-queries");
+  assert.ok((await revision(page)) >= inRoom);
+  await shows(page, "#results td", "delivered");
+  // This group hardly ever gets a push, so it is soon behind the other.
   await page.fill("#queries", "MATCH (d:Depot {id: 1}) RETURN d.name");
   await page.click("#editor button");
-  await shows("#results td", MARKUP);
+  await shows(page, "#results td", MARKUP);
   assert.equal(await page.locator("#injected").count(), 0);
+  await page.click("#show-room");
+  await advances(page);
+  const later = await revision(page);
+  await page.click("#show-own");
+  assert.ok((await revision(page)) >= later);
   await page.fill("#queries", "MATCH (d RETURN d");
   await page.click("#editor button");
-  await shows("#problem", "line 1");
-  await shows("#live", "stopped");
-});
+  await shows(page, "#problem", "line 1");
+  await shows(page, "#live", "stopped");
+  await page.click("#show-room");
+  await shows(page, "#live", "live");
+}
+
+async function advances(page) {
+  await page.waitForFunction(
+    (least) => Number(document.getElementById("revision").textContent.replaceAll(",", "")) > least,
+    (await revision(page)) + 50,
+  );
+}
+
+/** Stands between a page and the nodes, and loses the messages whose `op` is in `lost`. */
+async function anOutageMisleadsNobody(open) {
+  let lost = [];
+  const page = await open(LAPTOP, async (fresh) => {
+    await fresh.clock.install();
+    await fresh.routeWebSocket(/v1\/ws/, (socket) => {
+      socket.connectToServer().onMessage((text) => {
+        if (!lost.some((op) => text.includes(`"op":"${op}"`))) socket.send(text);
+      });
+    });
+  });
+  await shows(page, "#trucks td", "TW-1000");
+  lost = ["committed"];
+  await depot(page, "Dunport").click();
+  await shows(page, "#places .closed", "Dunport");
+  await page.clock.fastForward(31_000);
+  await shows(page, "#notice", "the panels show whether the change was made");
+
+  // So it is without a quorum: no node can start the other desk's group.
+  await shows(page, "#live", "live");
+  lost = ["snapshot", "delta"];
+  await page.selectOption("#desk", { label: "2" });
+  await shows(page, "#live", /updating/);
+  assert.equal(await page.locator("#room td:visible, .day button:visible").count(), 0);
+  await page.close();
+}
+
+async function theNodeThatServesThePageCanBeKilled(page) {
+  await page.locator("#nodes li", { hasText: "serves you" }).locator("button").click();
+  await shows(page, "#notice", "Killed voter-");
+  await shows(page, "#nodes .down", "down");
+  await advances(page);
+  await shows(page, "#notice", "Every node is back.");
+  await page.click("#kill");
+  await shows(page, "#nodes .down", "down");
+  await advances(page);
+  await shows(page, "#nodes .leader", "leader");
+  await shows(page, "#live", "live");
+}
+
+await withPage(pageUrl, async (page, open) => {
+  const [other, phone] = await Promise.all([open(), open(PHONE)]);
+  for (const each of [page, other, phone]) await shows(each, "#live", "live");
+  for (const each of [page, phone]) await each.evaluate(watchForShifts);
+  await twoDesksCannotBookOneDriver(page, other);
+  await other.close();
+  await aMoveIsRefusedInPlainWords(page);
+  await write("MATCH (l:Load {id: 900001}) DETACH DELETE l");
+  await shows(page, "#loads .gone", "L900001");
+  await theRouteGoesRoundAClosedDepot(page);
+  await eachTapClosesItsDepotAndChangesTheRoutes(phone);
+  for (const each of [page, phone]) {
+    assert.deepEqual(await each.evaluate(() => globalThis.shifted), []);
+    await assertFits(each, "#room .scroll, #pulse, #drivers");
+  }
+  await phone.close();
+  await theHeaderTellsTheTruthInBothTabs(page);
+  await anOutageMisleadsNobody(open);
+  await theNodeThatServesThePageCanBeKilled(page);
+  assert.match(await page.textContent("#torn"), /^0 of/);
+}).finally(() => client.close());

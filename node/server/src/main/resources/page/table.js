@@ -16,8 +16,9 @@ import { element, flash, keyedList } from "./dom.js";
  * @param {HTMLElement} panel
  * @param {(item: Item, position: number) => unknown} keyOf
  * @param {Column<Item>[]} columns
+ * @param {(item: Item) => string} [styleOf] a row's class name
  */
-export function table(panel, keyOf, columns) {
+export function table(panel, keyOf, columns, styleOf) {
   const grid = element("table");
   grid
     .createTHead()
@@ -30,6 +31,7 @@ export function table(panel, keyOf, columns) {
     return [
       row,
       (item) => {
+        if (styleOf) row.className = styleOf(item);
         for (const update of updates) update(item);
       },
     ];

@@ -1,7 +1,7 @@
 /** @import { GroupState } from "../page/abreast/index.js" */
 import { connect } from "../page/abreast/index.js";
 import { byId, element, keyedList, showStatus } from "../page/dom.js";
-import { notify } from "./notice.js";
+import { endOutage, notifyOfOutage } from "./notice.js";
 import { startOwnQueries } from "./own.js";
 import { startRoom } from "./room.js";
 
@@ -22,6 +22,7 @@ let recent = [];
 let tab = "room";
 let shownRevision = 0;
 let hasStopped = false;
+let kills = 0;
 
 /**
  * @param {string} source the tab whose group this is
@@ -73,7 +74,10 @@ function showTab(name) {
 
 /** @param {string} which a node's name, or "leader" */
 async function kill(which) {
-  notify(await (await fetch(`kill?${which}`, { method: "POST" })).text());
+  // If the demo has stopped, the next poll says so.
+  const answer = await fetch(`kill?${which}`, { method: "POST" }).catch(() => null);
+  if (answer) notifyOfOutage(await answer.text());
+  kills++;
 }
 
 const showNodes = keyedList(
@@ -81,18 +85,19 @@ const showNodes = keyedList(
   (/** @type {NodeCard} */ { name }) => name,
   () => {
     const card = element("li");
-    const title = card.appendChild(element("button", "", "name"));
+    const link = card.appendChild(element("a"));
     const detail = card.appendChild(element("span"));
+    const button = card.appendChild(element("button", "Kill", "danger"));
     return [
       card,
       ({ name, url, role, ready }) => {
-        const doing = ready || role === "down" ? role : "joining";
-        card.className = `dot ${doing}`;
-        Object.assign(title, {
-          textContent: name,
-          title: `Kill ${name}`,
-          onclick: () => kill(name),
-        });
+        const doing = ready || role === "down" ? role : "not ready";
+        card.className = `dot ${doing.replace(" ", "-")}`;
+        if (link.textContent !== name) {
+          Object.assign(link, { textContent: name, href: url, target: "_blank" });
+          link.title = `Open the page of ${name}`;
+          Object.assign(button, { ariaLabel: `Kill ${name}`, onclick: () => kill(name) });
+        }
         detail.textContent = url === client.node ? `${doing} · serves you` : doing;
       },
     ];
@@ -100,10 +105,13 @@ const showNodes = keyedList(
 );
 
 async function pollNodes() {
+  const known = kills;
   const nodes = await fetchNodes().catch(() => null);
-  if (hasStopped !== !nodes) notify(nodes ? "The demo is running again." : "The demo has stopped.");
-  hasStopped = !nodes;
   if (nodes) showNodes(nodes);
+  else if (!hasStopped) notifyOfOutage("The demo has stopped.");
+  hasStopped = !nodes;
+  // An answer from before a kill doesn't show that its node is back.
+  if (known === kills && nodes?.every(({ ready }) => ready)) endOutage();
   setTimeout(pollNodes, POLL_MS);
 }
 

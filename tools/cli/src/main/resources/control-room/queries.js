@@ -1,11 +1,9 @@
 const MY_DEPOT = "MATCH (:Dispatcher {id: $me})-[:WORKS_AT]->(home:Depot)";
 
-/** Depots whose ids are this far apart lie on opposite sides of the map. */
-const ACROSS = 16;
-
 const QUERIES = {
   loads: `MATCH (:Dispatcher {id: $me})-[:OWNS]->(l:Load)-[:ON]->(t:Truck), (l)-[:DUE_AT]->(d:Depot)
-    RETURN l.id AS id, d.name AS depot, l.pallets AS pallets, t.id AS truck, t.plate AS plate
+    RETURN l.id AS id, d.name AS depot, d.open AS open, l.pallets AS pallets, t.id AS truck,
+      t.plate AS plate
     ORDER BY id`,
   trucks: `MATCH (:Dispatcher {id: $me})-[:MANAGES]->(t:Truck)
     OPTIONAL MATCH (l:Load)-[:ON]->(t)
@@ -18,17 +16,16 @@ const QUERIES = {
     WITH d, sum(l.pallets) AS pallets WHERE pallets > d.capacity
     RETURN d.id AS id, d.name AS name, pallets, pallets - d.capacity AS over
     ORDER BY over DESC`,
-  reroutes: `${MY_DEPOT} MATCH (home)-[a:ROUTE]->(via:Depot)-[b:ROUTE]->(dest:Depot)
-    WHERE via.open AND dest.open AND dest <> home AND dest.hubOf IS NULL
-    RETURN via.id AS viaId, via.name AS via, dest.id AS destId, dest.name AS dest,
-      a.minutes + b.minutes AS minutes
-    ORDER BY minutes LIMIT 7`,
-  route: `${MY_DEPOT} MATCH (goal:Depot)
-    WHERE goal.hubOf IS NULL AND NOT (home)-[:ROUTE]->(goal)
-    WITH home, goal ORDER BY abs(abs(goal.id - home.id) - ${ACROSS}), goal.id LIMIT 1
+  drivers: `MATCH (d:Driver {relief: true})
+    RETURN d.id AS id, d.name AS name,
+      [(d)<-[:FOR]-(s:Shift) | s {.id, .desk, .start, .end}] AS shifts
+    ORDER BY id`,
+  routes: `${MY_DEPOT} WHERE home.open
     MATCH p = ANY CHEAPEST (home) (()-[r:ROUTE]->(stop) WHERE stop.open COST r.minutes)+ (goal)
-    RETURN [d IN nodes(p) | d.id] AS stops, [d IN nodes(p) | d.name] AS names,
-      reduce(total = 0, leg IN r | total + leg.minutes) AS minutes`,
+    WHERE goal <> home
+    RETURN goal.id AS id, [d IN nodes(p) | d.id] AS stops,
+      reduce(total = 0, leg IN r | total + leg.minutes) AS minutes
+    ORDER BY id`,
   depots: `${MY_DEPOT} MATCH (d:Depot)
     RETURN d.id AS id, d.name AS name, d.open AS open, d.hubOf IS NOT NULL AS hub, d = home AS home
     ORDER BY id`,

@@ -1,32 +1,30 @@
-/** @import { Client, Commit, GroupState } from "../page/abreast/index.js" */
-/** @import { Depot, Reroute } from "./map.js" */
-import { AbreastError, records } from "../page/abreast/index.js";
-import { byId, element } from "../page/dom.js";
+/** @import { Client, Group, GroupState } from "../page/abreast/index.js" */
+/** @import { Load, Truck } from "./loads.js" */
+import { records } from "../page/abreast/index.js";
+import { byId } from "../page/dom.js";
 import { table } from "../page/table.js";
-import { networkMap } from "./map.js";
+import { count } from "../page/text.js";
+import { driversPanel } from "./drivers.js";
+import { loadName, loadsPanel, TRUCK_PALLETS } from "./loads.js";
+import { networkPanels } from "./network.js";
 import { notify } from "./notice.js";
 import { deskGroup } from "./queries.js";
 
-/** @typedef {{ id: number, depot: string, pallets: number, truck: number, plate: string }} Load */
-/** @typedef {{ id: number, plate: string, loads: number[], pallets: number }} Truck */
 /**
  * @typedef {object} Desk
  * @property {Load[]} loads
  * @property {Truck[]} trucks
  * @property {{ id: number, plate: string, minutes: number }[]} late
  * @property {{ id: number, name: string, pallets: number, over: number }[]} full
- * @property {(Reroute & { via: string, dest: string, minutes: number })[]} reroutes
- * @property {{ stops: number[], names: string[], minutes: number }[]} route
- * @property {Depot[]} depots
+ * @property {import("./drivers.js").Driver[]} drivers
+ * @property {import("./network.js").Route[]} routes
+ * @property {import("./map.js").Depot[]} depots
  */
 
 const DESKS = 12;
 
 /** @type {<Item extends { id: number }>(item: Item) => number} */
 const idOf = ({ id }) => id;
-
-/** @param {number} id */
-const loadName = (id) => `L${id}`;
 
 /**
  * Watches one dispatcher's desk, and lets the visitor act on it.
@@ -35,97 +33,53 @@ const loadName = (id) => `L${id}`;
  * @returns {(revision: number) => Promise<unknown> | undefined} brings the group up to a revision
  */
 export function startRoom(client, onState) {
-  /** @type {Truck[]} */
-  let trucks = [];
+  const desks = /** @type {HTMLSelectElement} */ (byId("desk"));
+  const loads = loadsPanel(client);
+  const network = networkPanels(client);
+  const showDrivers = driversPanel(client, () => Number(desks.value));
+  const showTables = tables();
+  /** @type {Group | undefined} */
+  let group;
   let pushes = 0;
   let disagreements = 0;
 
-  /**
-   * @param {Commit} commit
-   * @param {string} done
-   */
-  async function act(commit, done) {
-    try {
-      const { revision } = await client.commit(commit);
-      notify(`${done} at revision ${revision.toLocaleString("en")}.`);
-    } catch (error) {
-      notify(describeFailure(error));
-    }
+  /** @param {GroupState} state */
+  function show(state) {
+    const failure = Object.values(state.members).find(({ error }) => error)?.error;
+    if (failure) return stop(failure);
+    const members = Object.entries(state.members).map(([name, rows]) => [name, records(rows)]);
+    const desk = /** @type {Desk} */ (Object.fromEntries(members));
+    loads.show(desk.loads, desk.trucks);
+    network.show(desk.depots, desk.routes, new Set(desk.full.map(idOf)));
+    showDrivers(desk.drivers);
+    showTables(desk);
+    byId("room").ariaBusy = "false";
+    pushes++;
+    if (!agree(desk)) disagreements++;
+    byId("torn").textContent = `${disagreements} of ${count(pushes)}`;
+    onState(state);
   }
 
-  /** @param {Depot} depot */
-  function toggle({ id, name, open }) {
-    void act(
-      { do: [{ put: ["Depot", id], set: { open: !open } }] },
-      `${name} ${open ? "closed" : "opened"}`,
-    );
+  /** @param {{ message: string }} failure */
+  function stop({ message }) {
+    notify(`The panels have stopped: ${message}`);
+    onState("stopped");
   }
 
-  /** @param {Load} load */
-  function reassign(load) {
-    const vertex = /** @type {const} */ (["Load", load.id]);
-    const choices = trucks.map((truck) => {
-      const choice = element("button", `${truck.plate} · ${truck.pallets} pallets`);
-      choice.disabled = truck.id === load.truck;
-      choice.onclick = () =>
-        act(
-          {
-            // If someone else has moved the load meanwhile, the guard refuses this.
-            if: [{ exists: [vertex, "ON", ["Truck", load.truck]] }],
-            do: [{ unlink: [vertex, "ON", null] }, { link: [vertex, "ON", ["Truck", truck.id]] }],
-          },
-          `${loadName(load.id)} moved to ${truck.plate}`,
-        );
-      return choice;
-    });
-    byId("reassign-title").textContent = `Move ${loadName(load.id)} from ${load.plate} to`;
-    byId("choices").replaceChildren(...choices);
-    /** @type {HTMLDialogElement} */ (byId("reassign")).showModal();
-  }
-
-  const showDesk = panels(reassign, toggle);
-  const group = client.watch(
-    deskGroup(0),
-    (state) => {
-      // The whole desk stands still, so that no row moves away from under a click.
-      if (document.querySelector("#loads button:hover") && matchMedia("(hover: hover)").matches) {
-        onState("held");
-        return;
-      }
-      const members = Object.entries(state.members).map(([name, rows]) => [name, records(rows)]);
-      const desk = /** @type {Desk} */ (Object.fromEntries(members));
-      trucks = desk.trucks;
-      showDesk(desk);
-      pushes++;
-      if (!agree(desk)) disagreements++;
-      byId("torn").textContent = `${disagreements} of ${pushes.toLocaleString("en")} updates`;
-      onState(state);
-    },
-    ({ message }) => {
-      notify(message);
-      onState("stopped");
-    },
-  );
-
-  const desks = /** @type {HTMLSelectElement} */ (byId("desk"));
-  desks.append(...Array.from({ length: DESKS }, (_, id) => new Option(`${id + 1}`, `${id}`)));
-  desks.onchange = async () => {
-    const desk = desks.value;
+  function watch() {
+    group?.close();
+    // The last desk's rows are hidden until this one's come, however long the cluster takes.
     byId("room").ariaBusy = "true";
-    await group.modify({ set: deskGroup(Number(desk)) });
-    if (desk === desks.value) byId("room").ariaBusy = "false";
-  };
-  return (revision) => group.sync(revision);
-}
-
-/** @param {unknown} error */
-function describeFailure(error) {
-  const code = error instanceof AbreastError ? error.code : null;
-  if (code === "guard_failed") return "Nothing was changed: someone else has just moved that load.";
-  if (code === "unknown_outcome" || code === "outcome_forgotten") {
-    return "No answer came in time. The panels will show whether the change was made.";
+    loads.clear();
+    network.clear();
+    onState("updating");
+    group = client.watch(deskGroup(Number(desks.value)), show, stop);
   }
-  return `Nothing was changed: ${error instanceof Error ? error.message : error}`;
+
+  desks.append(...Array.from({ length: DESKS }, (_, id) => new Option(`${id + 1}`, `${id}`)));
+  desks.onchange = watch;
+  watch();
+  return (revision) => group?.sync(revision);
 }
 
 /**
@@ -138,24 +92,20 @@ function agree({ loads, trucks }) {
 }
 
 /**
- * @param {(load: Load) => void} reassign
- * @param {(depot: Depot) => void} toggle
+ * The panels that only show.
  * @returns {(desk: Desk) => void}
  */
-function panels(reassign, toggle) {
-  /** @type {(rows: Desk["loads"]) => void} */
-  const showLoads = table(byId("loads"), idOf, [
-    { title: "Load", text: ({ id }) => loadName(id), style: "code" },
-    { title: "Bound for", text: ({ depot }) => depot, style: "wide" },
-    { title: "Pallets", text: ({ pallets }) => `${pallets}`, style: "number" },
-    { title: "Truck", text: ({ plate }) => plate, style: "code" },
-    { title: "", text: () => "Reassign", style: "number", onClick: reassign },
-  ]);
+function tables() {
   /** @type {(rows: Desk["trucks"]) => void} */
   const showTrucks = table(byId("trucks"), idOf, [
     { title: "Truck", text: ({ plate }) => plate, style: "code" },
     { title: "Carrying", text: (t) => t.loads.map(loadName).join(" ") || "–", style: "code wraps" },
-    { title: "Pallets", text: (t) => `${t.pallets}`, style: "bar", fill: (t) => t.pallets / 120 },
+    {
+      title: "Pallets",
+      text: (t) => `${t.pallets}`,
+      style: "bar",
+      fill: (t) => t.pallets / TRUCK_PALLETS,
+    },
   ]);
   /** @type {(rows: Desk["late"]) => void} */
   const showLate = table(byId("late"), idOf, [
@@ -179,23 +129,9 @@ function panels(reassign, toggle) {
       fill: (d) => d.over / 150,
     },
   ]);
-  /** @type {(rows: Desk["reroutes"]) => void} */
-  const showReroutes = table(byId("reroutes"), (_, position) => position, [
-    { title: "Via", text: ({ via }) => via },
-    { title: "To", text: ({ dest }) => dest, style: "wide" },
-    { title: "Minutes", text: (r) => `${r.minutes}`, style: "bar", fill: (r) => r.minutes / 240 },
-  ]);
-  const showMap = networkMap(toggle);
   return (desk) => {
-    showLoads(desk.loads);
     showTrucks(desk.trucks);
     showLate(desk.late);
     showFull(desk.full);
-    showReroutes(desk.reroutes);
-    const [route] = desk.route;
-    showMap(desk.depots, desk.reroutes, new Set(desk.full.map(idOf)), route?.stops ?? []);
-    byId("route-text").textContent = route
-      ? `${route.names.join(" → ")}, ${route.minutes} minutes`
-      : "Every way is closed";
   };
 }

@@ -8,6 +8,9 @@ import dev.abreast.cli.LocalCluster.Layout;
 import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +39,16 @@ final class DemoCommand implements Callable<Integer> {
   private static final int STEPS_PER_SECOND = 50;
   private static final int OPEN_COMMITS = 1000;
   private static final int LINE_SECONDS = 2;
+
+  /** The drivers that all desks share. Other desks have booked two of them already. */
+  private static final String RELIEF_DRIVERS =
+      """
+      CREATE (:Driver {id: 'relief-1', name: 'Relief 1', relief: true})
+               <-[:FOR]-(:Shift {desk: 4, start: 8, end: 12}),
+             (:Driver {id: 'relief-2', name: 'Relief 2', relief: true})
+               <-[:FOR]-(:Shift {desk: 7, start: 14, end: 18}),
+             (:Driver {id: 'relief-3', name: 'Relief 3', relief: true})\
+      """;
 
   @Option(
       names = "--port",
@@ -81,6 +94,7 @@ final class DemoCommand implements Callable<Integer> {
     List<String> urls = cluster.nodes().stream().map(LocalCluster.Node::url).toList();
     try (Client client = Client.builder(urls).connect()) {
       freight.graph().forEach(commit -> client.commit(commit).join());
+      client.commit(Commit.of(new Change.Cypher(new Member(RELIEF_DRIVERS)))).join();
       try (ControlRoom _ = new ControlRoom(pagePort, cluster);
           Group desk =
               client.watch(
