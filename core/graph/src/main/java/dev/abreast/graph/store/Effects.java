@@ -1,6 +1,6 @@
 package dev.abreast.graph.store;
 
-import dev.abreast.graph.version.Touches;
+import dev.abreast.graph.version.ChangeLog;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares what a revision touched with the revision before, and states the difference as changes.
  */
-public final class Effects implements Touches.SubjectVisitor {
+public final class Effects implements ChangeLog.SubjectVisitor {
   /** A place in one of the maps, as they grow. */
   private static final int SUBJECT_BYTES = 64;
 

@@ -1,5 +1,6 @@
 package dev.abreast.graph.store;
 
+import dev.abreast.replication.feed.Parent;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
@@ -18,7 +19,7 @@ import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.graph.version.History;
 import dev.abreast.graph.version.Horizon;
-import dev.abreast.graph.version.Touches;
+import dev.abreast.graph.version.ChangeLog;
 import dev.abreast.graph.version.UndoLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ public final class Store {
   public final Names propertyNames = new Names(this, 3, "property names", MAX_PROPERTY_NAMES);
 
   public final LogicalSize size = new LogicalSize();
-  public final Touches touches = new Touches(this);
+  public final ChangeLog touches = new ChangeLog(this);
   public final Indexes indexes = new Indexes(this);
   public final EdgesByKey edgesByKey = new EdgesByKey(this);
   public final ListOwners owners = new ListOwners();

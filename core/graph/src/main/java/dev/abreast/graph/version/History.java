@@ -9,7 +9,7 @@ import dev.abreast.graph.store.StoreSnapshot;
 
 /**
  * The revisions that can be read: for each, its time, and where it ends in the {@link UndoLog} and
- * in {@link Touches}. Trimming only moves the {@link Horizon} and frees pages.
+ * in {@link ChangeLog}. Trimming only moves the {@link Horizon} and frees pages.
  */
 public final class History {
   private static final int UNDO_AT = 0;

@@ -7,7 +7,7 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
 
 /** What each revision in history touched. A touch is two longs, a subject and a value. */
-public final class Touches {
+public final class ChangeLog {
   // A subject that is not negative is an edge, and its value a mask. The others hold a vertex in
   // their low half, and above it either a label, with a mask as value, or a mark that the value is
   // a key.
@@ -28,7 +28,7 @@ public final class Touches {
   private final PagedLog log;
   private long stepStart;
 
-  public Touches(Store store) {
+  public ChangeLog(Store store) {
     this.store = store;
     this.log = new PagedLog(store.memory);
   }
