@@ -6,6 +6,7 @@ import dev.abreast.live.console.Subscription;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.PushWriter;
+import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,9 +58,6 @@ public final class Lane {
   private int deliveries;
   private long taskMillis;
   private long nodeLagMillis;
-
-  @SuppressWarnings("UnusedVariable") // Storing what was read keeps the compiler from skipping it.
-  private long readAhead;
 
   /** The coordinator's own: mailboxes that it has filled, and not yet told this lane about. */
   private List<Mailbox> post = new ArrayList<>();
@@ -146,7 +144,7 @@ public final class Lane {
     for (Subscription group : turn) {
       read += group.readAhead() + (group.console.isWritable() ? 1 : 0);
     }
-    readAhead = read;
+    ReadAhead.keep(read);
     turn.forEach(Subscription::deliver);
     turn.clear();
     if (!backlog.isEmpty()) {

@@ -1,6 +1,5 @@
 package dev.abreast.graph.store;
 
-import dev.abreast.replication.feed.Parent;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
@@ -17,9 +16,9 @@ import dev.abreast.graph.memory.Allocator;
 import dev.abreast.graph.memory.HashIndex;
 import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.version.Cells;
+import dev.abreast.graph.version.ChangeLog;
 import dev.abreast.graph.version.History;
 import dev.abreast.graph.version.Horizon;
-import dev.abreast.graph.version.ChangeLog;
 import dev.abreast.graph.version.UndoLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

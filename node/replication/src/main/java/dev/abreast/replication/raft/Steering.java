@@ -16,8 +16,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every way in which we make JRaft do what it has no setting for: messages that we forge or alter,
  * and our reach into its log. Each method gives its reason and its test. Read them all against the
- * source of any new version of JRaft. Messages that we only refuse or delay, as a network might,
- * are the business of {@link Exchange}.
+ * source of any new version of JRaft.
+ *
+ * <p>{@link Exchange} also forges refusals, which JRaft takes for a peer that it could not reach:
+ *
+ * <ul>
+ *   <li>Of a vote, either way, for a candidate below the floor, since a disk may be old. Test:
+ *       {@code AdmissionTest.itBacksNobodyBelowTheFloorAndDoesNotStand}.
+ *   <li>Of a pre-vote that reaches a leader, which would back a rival whenever its slowest follower
+ *       was late. Test: {@code
+ *       ElectionTest.aLeaderThatHasAMajorityBacksNoFollowerThatMissedItsHeartbeats}.
+ *   <li>In place of a pre-vote that was granted before a leader spoke, which would depose that
+ *       leader. Test: {@code
+ *       ElectionTest.aPreVoteThatArrivesAfterALeaderHasSpokenStartsNoElection}.
+ *   <li>Of every append of a slow leader that cannot hand over, so that the others elect another.
+ *       Test: {@code SlowLinkTest.aLeaderThatCannotHandOverFallsSilent}.
+ *   <li>Of a second offer of a checkpoint, on which JRaft would throw. Test: {@code
+ *       DownloadTest.anOfferThatIsRepeatedDuringTheLoadIsRefused}.
+ * </ul>
+ *
+ * <p>{@link TimerPlugin} and {@link RpcPlugin} use JRaft's own extension points, and forge nothing.
  */
 final class Steering {
   /** Well under the length of JRaft's queue for the apply thread, which {@link Tuning} sets. */
