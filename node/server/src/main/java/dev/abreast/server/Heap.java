@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the Java heap in proportion to the node's views. ZGC lets garbage fill the heap up to its
@@ -10,7 +11,7 @@ import java.lang.management.ManagementFactory;
  */
 final class Heap {
   /** How often {@link #fit} should be called. */
-  static final long FIT_MILLIS = 500;
+  static final long FIT_MILLIS = 50;
 
   private static final long LEAST_BYTES = 512L << 20;
 
@@ -22,6 +23,7 @@ final class Heap {
   private final HotSpotDiagnosticMXBean jvm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final long limitBytes = Runtime.getRuntime().maxMemory();
+  private final @Nullable HeapPages pages = isSet("UseZGC") ? new HeapPages() : null;
   private long softLimitBytes;
 
   Heap() {
@@ -33,19 +35,17 @@ final class Heap {
     return isSet("UseCompressedOops") ? limitBytes : limitBytes / 3 * 2;
   }
 
-  /**
-   * Suits the heap to views of this estimated size, which may take seconds. One thread calls it.
-   */
+  /** Suits the heap to views of this estimated size, a step at a time. One thread calls it. */
   void fit(long viewBytes) {
     long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes);
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));
-      // Room for a commit that advances most views at once, or for a failed node's consoles.
-      long burstBytes = viewBytes / 2 * 3;
-      if (viewBytes >= STEP_BYTES && isSet("UseZGC")) {
-        HeapPages.prepare(Math.min(limitBytes, wanted + burstBytes));
-      }
+    }
+    // Room for a commit that advances most views at once, or for a failed node's consoles.
+    long burstBytes = viewBytes / 2 * 3;
+    if (viewBytes >= STEP_BYTES && pages != null) {
+      pages.prepareToward(Math.min(limitBytes, wanted + burstBytes));
     }
   }
 

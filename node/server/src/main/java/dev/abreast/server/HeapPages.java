@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,19 +17,39 @@ import org.slf4j.LoggerFactory;
  */
 final class HeapPages {
   private static final Logger LOG = LoggerFactory.getLogger(HeapPages.class);
-  private static final long PIECE_BYTES = 16L << 20;
+  private static final long PIECE_BYTES = 4L << 20;
 
-  private HeapPages() {}
+  /** Memory this near the heap's end is prepared in haste. */
+  private static final long NEAR_BYTES = 256L << 20;
 
-  /** Makes it cheap for the heap to grow to this size. */
-  static void prepare(long bytes) {
+  private static final int PIECES_IN_HASTE = 16;
+
+  private @Nullable Path heap;
+  private long preparedBytes;
+
+  HeapPages() {
     try {
-      Optional<Path> heap = file();
-      if (heap.isPresent()) {
-        fill(heap.get(), bytes);
+      heap = file().orElse(null);
+    } catch (IOException e) {
+      LOG.warn("Cannot prepare memory for the heap: {}", e.toString());
+    }
+  }
+
+  /**
+   * Takes one step toward making it cheap for the heap to grow to this size. Steps are short while
+   * the heap has room, since taking much memory at once stalls a virtual machine.
+   */
+  void prepareToward(long bytes) {
+    long heapBytes = Runtime.getRuntime().totalMemory();
+    preparedBytes = Math.max(preparedBytes, heapBytes);
+    int pieces = preparedBytes - heapBytes < NEAR_BYTES ? PIECES_IN_HASTE : 1;
+    long end = Math.min(bytes, preparedBytes + pieces * PIECE_BYTES);
+    try {
+      if (heap != null && preparedBytes + PIECE_BYTES <= end) {
+        fill(heap, end);
       }
     } catch (IOException e) {
-      LOG.warn("Could not prepare memory for the heap: {}", e.toString());
+      LOG.debug("Could not prepare memory for the heap", e);
     }
   }
 
@@ -46,12 +67,13 @@ final class HeapPages {
     }
   }
 
-  private static void fill(Path heap, long bytes) throws IOException {
-    try (var file = FileChannel.open(heap)) {
-      long at = Runtime.getRuntime().totalMemory();
-      for (; at + PIECE_BYTES <= Math.min(bytes, file.size()); at += PIECE_BYTES) {
+  private void fill(Path path, long end) throws IOException {
+    try (var file = FileChannel.open(path)) {
+      for (;
+          preparedBytes + PIECE_BYTES <= Math.min(end, file.size());
+          preparedBytes += PIECE_BYTES) {
         try (var arena = Arena.ofConfined()) {
-          file.map(FileChannel.MapMode.READ_ONLY, at, PIECE_BYTES, arena).load();
+          file.map(FileChannel.MapMode.READ_ONLY, preparedBytes, PIECE_BYTES, arena).load();
         }
       }
     }

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 /** A node's own threads, sized from its cores. Most start on first use. */
 final class Threads {
   private static final int FEW_SOCKET_THREADS = 4;
+  private static final int FEW_SLOW_LANE_THREADS = 8;
 
   private final int cores;
   private final List<ExecutorService> pools = new ArrayList<>();
@@ -41,7 +42,7 @@ final class Threads {
         pool("worker", cores),
         cores,
         pool(Priorities.lowered(named("bulk")), cores),
-        pool("slow-lane", half()),
+        pool("slow-lane", slowLaneThreads()),
         half(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
         wallMillis);
@@ -72,6 +73,11 @@ final class Threads {
   void close() {
     closed = true;
     pools.forEach(ExecutorService::shutdown);
+  }
+
+  /** Long jobs may take half of the cores. A crowd's first evaluations may take more of a few. */
+  private int slowLaneThreads() {
+    return Math.max(half(), Math.min(cores - 1, FEW_SLOW_LANE_THREADS));
   }
 
   private int half() {

@@ -12,16 +12,22 @@ class HeapTest {
   @Test
   void memoryIsPreparedOnlyForManyViewsAndTheHeapThenGrowsIntoIt() throws Exception {
     Heap heap = new Heap();
-    heap.fit(40 * MIB);
+    fitFully(heap, 40 * MIB);
     assertThat(heldBytes()).isLessThan(512 * MIB);
 
-    heap.fit(100 * MIB);
+    fitFully(heap, 100 * MIB);
     long prepared = heldBytes();
     assertThat(prepared).isBetween(945 * MIB, 965 * MIB);
 
     byte[] large = new byte[(int) (300 * MIB)];
     assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
     assertThat(heldBytes()).isEqualTo(prepared);
+  }
+
+  private static void fitFully(Heap heap, long viewBytes) {
+    for (int step = 0; step < 300; step++) {
+      heap.fit(viewBytes);
+    }
   }
 
   /** Java has no call that gives a file's blocks. */

@@ -41,7 +41,7 @@ final class Scheduler {
   private static final int WORK_TO_AWAIT = 12;
 
   /** The slow lane is given enough first evaluations to last until the coordinator's next turn. */
-  private static final int CHUNKS_A_THREAD = 4;
+  private static final int CHUNKS_A_THREAD = 8;
 
   /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
   private static final int MOST_UNUSED_CHANGES = 16;
