@@ -13,7 +13,9 @@ Every node must give the same rows, and the JDK's rules for zones change with it
 So a datetime is not a `ZonedDateTime`, which would bring the JDK's rules along. It stores its offset beside its zone's
 name, and reading, comparing or sending one needs no rules at all. The price is that newer rules need a new release,
 and must wait behind a feature level during the upgrade. The library has IANA's full history before 1970, where the JDK
-merges zones, and one scenario of the TCK sees the difference in 1818.
+merges zones, and one scenario of the TCK sees the difference in 1818. It was skipped at first, which hid a different answer.
+Matching it needs a table of the merged zones, and would give Stockholm the summer times of Berlin. So a local time from before a
+zone's standard time, and before 1900, is now refused unless it has an offset.
 
 ## When does `l.due < datetime() - duration('P1M')` change?
 

@@ -58,6 +58,11 @@ public final class Changes {
     return new Change.Put(vertex, new Update(Map.of(), Map.of(property, amount), false, true));
   }
 
+  /** Gives a vertex a second label, or takes it away. */
+  public static Change label(VertexId vertex, String label, boolean has) {
+    return new Change.Put(vertex, new Update(Map.of(), Map.of(), false, false, Map.of(label, has)));
+  }
+
   public static Change link(VertexId from, String type, VertexId to, Object... properties) {
     return new Change.Link(new EdgeId(from, type, to), setting(properties));
   }

@@ -5,7 +5,9 @@ import static dev.abreast.view.Roads.between;
 import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.model.Change;
 import dev.abreast.model.Member;
 import java.util.List;
@@ -108,6 +110,37 @@ class SearchTest {
       assertThat(watched.catchUp().rows()).containsExactly(List.of(16L));
       assertThat(watched.view.work()).isLessThan(2000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-[r:ROAD*#]->(b) RETURN b.id, min(length(p)), max(b.id)",
+        "<-[r:ROAD*2..# WHERE r.km > 0]-(b) RETURN b.id % 3, min(size(r))",
+        "-[r:ROAD*0..#]->(b) WHERE b.id > 2 WITH b, min(length(p)) AS n RETURN n, count(b)"
+      })
+  void theLeastLengthOfUnboundedPathsIsThatOfAllPaths(String rest) {
+    String query = "MATCH p = (:Depot {id: 0})" + rest;
+    try (Roads roads = new Roads(3, 4)) {
+      assertThat(roads.read(new Member(query.replace("#", ""))).rows())
+          .isNotEmpty()
+          .isEqualTo(roads.read(new Member(query.replace("*#", "*..8").replace("#", "8"))).rows());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "min(length(p)), max(length(p))",
+        "min(length(p)), min(p)",
+        "min(size(r)), min(r)",
+        "min(length(p)), count(*)",
+        "min(length(p)), length(p)",
+        "min(-length(p))"
+      })
+  void anyOtherUseOfTheirLengthsIsRefused(String result) {
+    assertThatThrownBy(() -> Cypher.parse("MATCH p = (:Depot)-[r*]->() RETURN " + result))
+        .hasMessageContaining("unbounded paths");
   }
 
   @Test

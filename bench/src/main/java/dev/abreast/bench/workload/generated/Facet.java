@@ -19,8 +19,18 @@ enum Facet {
   /** Whom one of the item's team follows. */
   FOLLOWS,
   /** All of them: the item is deleted, and made again. */
-  LIFE;
+  LIFE,
+  /** This and those after it are written only where {@link Schema#hasFeatures}. */
+  POSITION,
+  DEADLINE,
+  URGENCY,
+  /** Nothing of the item: a road or a site. */
+  ROAD;
 
   /** Those that a file may be sorted by. */
   static final List<Facet> SORTABLE = List.of(SCORE, STATUS, AMOUNT, DUE, NAME);
+
+  boolean isFeature() {
+    return compareTo(POSITION) >= 0;
+  }
 }

@@ -33,7 +33,6 @@ public final class Generated implements Workload {
   public Generated(Scale scale) {
     this.scale = scale;
     schema = new Schema(scale);
-    items = new Items(scale, schema);
     Panels.fixed(scale, schema).forEach(panel -> shown.add(new Shown(panel, 1)));
     SplittableRandom random = scale.random("choice", 0);
     List<Panel> left = new ArrayList<>(Panels.optional(scale, schema));
@@ -46,7 +45,13 @@ public final class Generated implements Workload {
         shown.add(new Shown(panel, random.nextDouble(0.1, 1)));
       }
     }
+    if (schema.hasFeatures) {
+      for (List<Panel> feature : FeaturePanels.byFeature(scale, schema)) {
+        shown.add(new Shown(Schema.any(random, feature), random.nextDouble(0.1, 1)));
+      }
+    }
     mix = new Mix(scale, schema, shown);
+    items = new Items(scale, schema, mix);
   }
 
   /** What was drawn, in lines for the user. */
@@ -70,6 +75,7 @@ public final class Generated implements Workload {
             vertices(Label.TAG, schema.tags),
             vertices(Label.USER, schema.users),
             inBatches(scale, "boards", schema.boards, 500, (board, _, out) -> addBoard(board, out)),
+            inBatches(scale, "sites", schema.sites.count(), 200, schema.sites::add),
             inBatches(scale, "ties", schema.users, 50, this::addTies),
             inBatches(
                 scale,
@@ -77,7 +83,7 @@ public final class Generated implements Workload {
                 schema.items,
                 500,
                 (line, random, out) ->
-                    out.add(items.vertex(itemAt(line), (double) line / schema.items, random))),
+                    items.addVertex(itemAt(line), (double) line / schema.items, random, out)),
             inBatches(
                 scale,
                 "edges",

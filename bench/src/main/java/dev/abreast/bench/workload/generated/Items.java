@@ -1,6 +1,7 @@
 package dev.abreast.bench.workload.generated;
 
 import static dev.abreast.bench.workload.Changes.add;
+import static dev.abreast.bench.workload.Changes.label;
 import static dev.abreast.bench.workload.Changes.put;
 
 import dev.abreast.bench.workload.Scale;
@@ -26,14 +27,20 @@ final class Items {
   /** About this many items have each code. */
   static final int ITEMS_PER_CODE = 10;
 
-  private static final List<Facet> PROPERTIES =
-      Stream.concat(Facet.SORTABLE.stream(), Stream.of(Facet.PLACE)).toList();
+  static final double URGENT_SHARE = 0.1;
+
+  private static final String URGENT = "Urgent";
   private static final int NEEDS_WITHIN = 20;
 
   private final Scale scale;
   private final Schema schema;
 
-  Items(Scale scale, Schema schema) {
+  /** The facets that every item has as properties. */
+  private final List<Facet> properties = new ArrayList<>(Facet.SORTABLE);
+
+  Items(Scale scale, Schema schema, Mix mix) {
+    properties.add(Facet.PLACE);
+    Stream.of(Facet.POSITION, Facet.DEADLINE).filter(mix::has).forEach(properties::add);
     this.scale = scale;
     this.schema = schema;
   }
@@ -41,9 +48,9 @@ final class Items {
   /**
    * @param sortedShare where the item stands in its file, from 0 to 1
    */
-  Change vertex(int item, double sortedShare, SplittableRandom random) {
+  void addVertex(int item, double sortedShare, SplittableRandom random, List<Change> out) {
     List<Object> values = new ArrayList<>();
-    for (Facet facet : PROPERTIES) {
+    for (Facet facet : properties) {
       values.addAll(
           values(
               facet, item, facet == schema.sortedBy ? sortedShare : random.nextDouble(), random));
@@ -52,7 +59,10 @@ final class Items {
     values.addAll(List.of("code", random.nextInt(1 + schema.items / ITEMS_PER_CODE)));
     values.addAll(field(random));
     values.addAll(field(random));
-    return put(id(item), values.toArray());
+    out.add(put(id(item), values.toArray()));
+    if (schema.hasFeatures && random.nextDouble() < URGENT_SHARE) {
+      out.add(label(id(item), URGENT, true));
+    }
   }
 
   void addEdges(int item, SplittableRandom random, List<Change> out) {
@@ -70,8 +80,10 @@ final class Items {
   void rewrite(Facet facet, int item, long position, SplittableRandom random, List<Change> out) {
     VertexId id = id(item);
     switch (facet) {
-      case SCORE, STATUS, AMOUNT, DUE, NAME, PLACE, FIELD ->
+      case SCORE, STATUS, AMOUNT, DUE, NAME, PLACE, FIELD, POSITION, DEADLINE ->
           out.add(put(id, values(facet, item, random.nextDouble(), random).toArray()));
+      case URGENCY -> out.add(label(id, URGENT, random.nextDouble() < URGENT_SHARE));
+      case ROAD -> out.add(schema.sites.rewrite(random));
       case OWNER -> {
         out.add(unlink(id, Relation.OWNER, null));
         addOwner(item, random, out);
@@ -96,7 +108,7 @@ final class Items {
       case FOLLOWS -> refollow(schema.teammateOf(item, random), random, out);
       case LIFE -> {
         out.add(new Change.Delete(id));
-        out.add(vertex(item, random.nextDouble(), random));
+        addVertex(item, random.nextDouble(), random, out);
         addEdges(item, random, out);
       }
     }
@@ -132,8 +144,13 @@ final class Items {
         SplittableRandom home = scale.random("home", item);
         yield List.of("x", near(home, random), "y", near(home, random));
       }
+      case POSITION -> {
+        SplittableRandom home = scale.random("home", item);
+        yield List.of("at", schema.position(near(home, random) / SIDE, near(home, random) / SIDE));
+      }
+      case DEADLINE -> List.of("by", schema.deadline(share));
       case FIELD -> field(random);
-      case OWNER, TAGS, NEEDS, SEEN, ACTS, FOLLOWS, LIFE ->
+      case OWNER, TAGS, NEEDS, SEEN, ACTS, FOLLOWS, LIFE, URGENCY, ROAD ->
           throw new IllegalArgumentException(facet + " is not a property");
     };
   }

@@ -45,6 +45,9 @@ final class Mix {
     guardedShare = random.nextDouble(0.3);
     for (Facet facet : Facet.values()) {
       boolean isRead = shown.stream().anyMatch(each -> each.panel().exposure().containsKey(facet));
+      if (facet.isFeature() && !isRead) {
+        continue;
+      }
       int weight = Schema.logUniform(random, 1, 30);
       weights.put(facet, isRead ? weight : Math.ceilDiv(weight, 8));
     }
@@ -58,6 +61,11 @@ final class Mix {
     double team = schema.teamSize * Math.max(1.0, (double) scale.consoles() / schema.users);
     effectiveShare = Math.min(1, GROUPS_PER_COMMIT / reach);
     countedShare = Math.clamp((GROUPS_PER_COMMIT - reach) / team, 0, 1);
+  }
+
+  /** Whether the traffic writes it, which for a feature is whether any panel reads it. */
+  boolean has(Facet facet) {
+    return weights.containsKey(facet);
   }
 
   Facet nextFacet(SplittableRandom random) {

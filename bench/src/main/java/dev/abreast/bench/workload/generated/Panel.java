@@ -28,7 +28,11 @@ record Panel(
   /** Making an item again exposes a panel to all its facets at once. */
   double exposureTo(Facet facet) {
     return facet == Facet.LIFE
-        ? exposure.values().stream().mapToDouble(Double::doubleValue).max().orElse(0)
+        ? exposure.entrySet().stream()
+            .filter(each -> each.getKey() != Facet.ROAD)
+            .mapToDouble(Map.Entry::getValue)
+            .max()
+            .orElse(0)
         : exposure.getOrDefault(facet, 0.0);
   }
 }

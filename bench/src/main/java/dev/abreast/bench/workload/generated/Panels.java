@@ -32,17 +32,17 @@ final class Panels {
   private final Scale scale;
   private final Schema schema;
   private final SplittableRandom random;
-  private final List<Panel> all = new ArrayList<>();
+  final List<Panel> all = new ArrayList<>();
 
   /** How many rows a list is cut to. */
-  private final int limit;
+  final int limit;
 
-  private final double mine;
-  private final double onBoard;
-  private final double inTenant;
-  private final double open;
+  final double mine;
+  final double onBoard;
+  final double inTenant;
+  final double open;
 
-  private Panels(Scale scale, Schema schema) {
+  Panels(Scale scale, Schema schema) {
     this.scale = scale;
     this.schema = schema;
     random = scale.random("panels", 0);
@@ -379,15 +379,15 @@ final class Panels {
   }
 
   /** A list's exposure: a row leaves it, or another enters. */
-  private double top(double candidates) {
+  double top(double candidates) {
     return 2 * min(limit, candidates);
   }
 
-  private void add(String name, Scope scope, String query, Map<Facet, Double> exposure) {
+  void add(String name, Scope scope, String query, Map<Facet, Double> exposure) {
     add(name, scope, query, (_, _) -> properties(), exposure);
   }
 
-  private void add(
+  void add(
       String name, Scope scope, String query, Parameters own, Map<Facet, Double> exposure) {
     String text = schema.oriented(query.replace("$limit", Integer.toString(limit)));
     Parameters parameters =
@@ -404,7 +404,7 @@ final class Panels {
     all.add(new Panel(name, scope, text, parameters, exposure));
   }
 
-  private Object id(Label label, int number) {
+  Object id(Label label, int number) {
     return schema.vertex(label, number).id();
   }
 }

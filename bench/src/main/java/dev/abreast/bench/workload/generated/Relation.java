@@ -23,5 +23,7 @@ enum Relation {
   /** From a user to an item. */
   SEEN,
   /** From a user to an item, with a key and properties. */
-  ACTED
+  ACTED,
+  /** From a site to its neighbour, and back, so that no schema turns it round. */
+  ROAD
 }

@@ -4,10 +4,15 @@ import dev.abreast.bench.workload.Changes;
 import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Zipf;
 import dev.abreast.model.Change;
+import dev.abreast.model.DateTime;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Point;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -40,6 +45,21 @@ final class Schema {
 
   static final int WATCHED_TAGS = 2;
   static final int REGIONS = 21;
+
+  /** Deadlines lie within so many days, half of them before the workload's clock starts. */
+  static final int DEADLINE_DAYS = 60;
+
+  static final List<String> ZONES =
+      List.of("UTC", "Europe/Berlin", "America/St_Johns", "Pacific/Auckland");
+
+  /** Earlier seeds keep the workloads that have been measured. */
+  private static final long FIRST_SEED_WITH_FEATURES = 200;
+
+  /** Where the map of positions may start: in Europe, short of the date line, or of a pole. */
+  private static final List<Point> CORNERS =
+      List.of(Point.geographic(45, 5), Point.geographic(-20, 175), Point.geographic(80, -30));
+
+  private static final double MAP_DEGREES = 10;
 
   private static final int BOARDS_IN_A_BLOCK = 8;
   private static final int MIN_EDGES_PER_USER = 100;
@@ -74,9 +94,16 @@ final class Schema {
   final int tags;
   final int kinds;
 
+  /** Whether it has routes, stored points, Cypher's times and second labels. */
+  final boolean hasFeatures;
+
+  final Sites sites;
+
   private final Map<Label, IdStyle> idStyles = new EnumMap<>(Label.class);
   private final Set<Relation> reversed = EnumSet.noneOf(Relation.class);
   private final TimeUnit timeUnit;
+  private final Point corner;
+  private final boolean storesZones;
   private final double boardSkew;
   private final double followSkew;
   private final Zipf tagPopularity;
@@ -101,7 +128,12 @@ final class Schema {
       idStyles.put(
           label, random.nextBoolean() ? IdStyle.INTEGER : any(random, List.of(IdStyle.values())));
     }
-    Arrays.stream(Relation.values()).filter(_ -> random.nextInt(3) == 0).forEach(reversed::add);
+    Arrays.stream(Relation.values()).filter(each -> each != Relation.ROAD && random.nextInt(3) == 0).forEach(reversed::add);
+    hasFeatures = scale.seed() >= FIRST_SEED_WITH_FEATURES;
+    sites = new Sites(scale, hasFeatures);
+    SplittableRandom ofFeatures = scale.random("map", 0);
+    corner = any(ofFeatures, CORNERS);
+    storesZones = ofFeatures.nextBoolean();
 
     int edgesPerUser = logUniform(random, MIN_EDGES_PER_USER, 500);
     long wantedUsers = Math.max(scale.consoles(), scale.edges() / edgesPerUser);
@@ -110,7 +142,7 @@ final class Schema {
     users = boards * teamSize;
     tenants = Math.ceilDiv(boards, boardsPerTenant);
     long edgesOfUsers = (long) users * (2 + follows + WATCHED_TAGS) + boards;
-    items = (int) ((scale.edges() - edgesOfUsers) / (4 + tagsPerItem + actsPerItem));
+    items = (int) ((scale.edges() - edgesOfUsers - sites.roads()) / (4 + tagsPerItem + actsPerItem));
     int least = Math.max(5, scale.consoles() / AUDIENCE);
     tags = Math.max(least, items / logUniform(random, 50, 5000));
     kinds = least * logUniform(random, 1, 10);
@@ -192,6 +224,27 @@ final class Schema {
       case MICROS -> (Object) (long) (seconds * 1e6);
       case FLOAT_DAYS -> (Object) (Math.rint(seconds / 0.0864) / 1e6);
     };
+  }
+
+  /** The deadline that this share of all deadlines comes before, to the second. */
+  DateTime deadline(double share) {
+    long seconds = START_SECONDS + (long) ((share - 0.5) * Duration.ofDays(DEADLINE_DAYS).toSeconds());
+    // Tokyo's offset doesn't change, so no rules of zones are needed here.
+    ZoneOffset offset = storesZones ? ZoneOffset.ofHours(9) : ZoneOffset.UTC;
+    return new DateTime(
+        LocalDateTime.ofEpochSecond(seconds, 0, offset), offset, storesZones ? "Asia/Tokyo" : null);
+  }
+
+  /** The point that is these shares of the way east and north across the map. */
+  Point position(double east, double north) {
+    double latitude = Math.min(90, corner.y() + north * MAP_DEGREES);
+    double longitude = Math.IEEEremainder(corner.x() + east * MAP_DEGREES, 360);
+    return Point.geographic(Math.rint(latitude * 1e4) / 1e4, Math.rint(longitude * 1e4) / 1e4);
+  }
+
+  /** The side of a square that is as large as the map, in degrees of latitude. */
+  double degreesOfSquare() {
+    return MAP_DEGREES * Math.sqrt(Math.cos(Math.toRadians(corner.y() + MAP_DEGREES / 2)));
   }
 
   /** The amount that this share of all amounts lies below. */

@@ -6,7 +6,8 @@
  * boards belong to tenants, and items have tags, prerequisites and a history. The seed draws the
  * {@code Schema} (sizes, skews, id types, edge directions, property names, the order of the files),
  * some {@code Panel}s, and how often each {@code Facet} of an item is written. The ranges come from
- * what applications do, and from no engine.
+ * what applications do, and from no engine. Seeds from 200 on also draw a panel each of paths,
+ * stored points, times and second labels.
  *
  * <p>A seed stays reasonable in two ways. Each panel could be kept by hand with a sorted index or a
  * running sum, and no result is shared by more than about 500 consoles, except the hot one. And

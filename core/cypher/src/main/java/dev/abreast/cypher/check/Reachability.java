@@ -22,8 +22,8 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, and
- * nothing counts their rows. It goes through each block from its last clause to its first.
+ * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, other
+ * than for their {@link LeastLengths}, and nothing counts their rows. It goes through each block from its last clause to its first.
  */
 public final class Reachability {
   /** Whether a chain should be searched, given what its steps have to pass. */
@@ -52,10 +52,12 @@ public final class Reachability {
   private Block block(Block block, List<Variable> wanted, boolean isCounted) {
     Set<Variable> read = new HashSet<>(wanted);
     block.order().forEach(key -> read.add(key.variable()));
+    var lengths = new LeastLengths(read);
     boolean counted = isCounted;
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : block.clauses().reversed()) {
-      clauses.add(clause(clause, read, counted));
+      clauses.add(clause(clause, read, lengths, counted));
+      lengths.add(clauses.getLast());
       List<Expr> mentioned = new ArrayList<>();
       Body.addMentions(clauses.getLast(), mentioned);
       read.addAll(Body.reads(mentioned, Integer.MAX_VALUE));
@@ -76,9 +78,9 @@ public final class Reachability {
     };
   }
 
-  private Clause clause(Clause clause, Set<Variable> read, boolean isCounted) {
+  private Clause clause(Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     return switch (clause) {
-      case Clause.Match match -> match(match, read, isCounted);
+      case Clause.Match match -> match(match, read, lengths, isCounted);
       case Clause.Filter(int stage, var conditions) -> new Clause.Filter(stage, all(conditions));
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(stage, bindings.stream().map(each -> binding(each, read)).toList());
@@ -108,7 +110,7 @@ public final class Reachability {
         binding.variable(), isUnusedPath ? new Expr.Literal(null) : expr(binding.value()));
   }
 
-  private Clause match(Clause.Match match, Set<Variable> read, boolean isCounted) {
+  private Clause match(Clause.Match match, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     List<Expr> conditions = all(match.conditions());
     List<Hop> hops = new ArrayList<>();
     for (Hop hop : match.hops()) {
@@ -121,12 +123,14 @@ public final class Reachability {
                     search.goal(), search.count(), search.roles(), all(search.tests()), cost)));
         continue;
       }
-      if (hop.length() != null && !isCounted && !read.contains(hop.edge())) {
+      boolean wantsShortest =
+          required.containsKey(hop.edge()) && match.hops().size() == 1 && lengths.has(hop.edge());
+      if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
         List<Expr> rest = steps.takeFrom(conditions);
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
             && avoidOthers(hop, match.hops(), steps)) {
-          Search reach = steps.search(Search.Goal.REACH, null, null);
+          Search reach = steps.search(wantsShortest ? Search.Goal.BEST : Search.Goal.REACH, null, null);
           if (isWanted.test(hop, reach)) {
             hops.add(hop.with(reach));
             conditions = rest;

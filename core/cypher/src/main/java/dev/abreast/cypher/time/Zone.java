@@ -30,6 +30,9 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
   /** A little short of the last year that a date can have. */
   private static final long MOST_SECONDS = 31_000_000_000_000_000L;
 
+  /** From this year on, every local time has an answer. */
+  private static final int STANDARD_TIME_YEAR = 1900;
+
   private static final Set<String> NAMES = Set.copyOf(ZoneRulesProvider.getAvailableZoneIds());
 
   static Zone of(DateTime time) {
@@ -74,6 +77,13 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
     if (name == null) {
       return new DateTime(local, fixed(), null);
     }
+    if (offset == null && isLocalMeanTime(local)) {
+      throw new DateTimeException(
+          TemporalText.quoted(name)
+              + " had no standard time in "
+              + local.getYear()
+              + "; give an offset such as +01:00");
+    }
     org.threeten.bp.LocalDateTime same =
         org.threeten.bp.LocalDateTime.ofEpochSecond(
             local.toEpochSecond(ZoneOffset.UTC), 0, org.threeten.bp.ZoneOffset.UTC);
@@ -86,6 +96,18 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
       chosen = offset;
     }
     return at(local.toEpochSecond(chosen), local.getNano());
+  }
+
+  /**
+   * Whether it is before the zone's first standard time. Each town then kept its own, and editions
+   * of the rules differ on which town's to give.
+   */
+  private boolean isLocalMeanTime(LocalDateTime local) {
+    if (local.getYear() >= STANDARD_TIME_YEAR || rules().isFixedOffset()) {
+      return false;
+    }
+    ZoneOffsetTransition first = rules().getTransitions().getFirst();
+    return local.toEpochSecond(convert(first.getOffsetBefore())) < first.toEpochSecond();
   }
 
   /** The first second after this one at which the offset changes, or {@code Long.MAX_VALUE}. */

@@ -30,7 +30,7 @@ final class Ball {
   final Int2DoubleOpenHashMap distances = new Int2DoubleOpenHashMap();
   double radius;
 
-  private final boolean isAroundSource;
+  final boolean isAroundSource;
 
   Ball(Edges searched, boolean isAroundSource) {
     this.edges = isAroundSource ? searched : searched.reversed();

@@ -2,12 +2,13 @@ package dev.abreast.view.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Costs;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * of their own. So the balls' watches let through only steps that come or get cheaper. Such a step
  * lowers the distances beyond it. The search must run again only if that brings a way into the
  * corridor as short as its own, or a way between the balls within the limit.
+ *
+ * <p>The best path stays best if one of its own steps gets cheaper. The balls then go on as if that
+ * step cost what it did.
  */
 final class Corridor {
   /** A repair gives way to a search past this much work, and four more for each distance. */
@@ -34,10 +38,23 @@ final class Corridor {
 
   private static final int BYTES = 500;
 
+  private static final int STEP_BYTES = 120;
+
+  /**
+   * A step of a path, as the search found it.
+   *
+   * @param before the cost of the path up to it
+   * @param after and with it
+   */
+  private record PathStep(int near, int far, Number before, Number after, boolean fails) {}
+
   final IntOpenHashSet vertices;
 
   private final Explorer explorer;
-  private final LongOpenHashSet pathEdges = new LongOpenHashSet(0);
+
+  /** The steps of the paths found, by their edges. */
+  private final Long2ObjectOpenHashMap<PathStep> pathSteps = new Long2ObjectOpenHashMap<>(0);
+
   private final SearchStep step;
   private final Ball forward;
   private final Ball backward;
@@ -69,12 +86,14 @@ final class Corridor {
   }
 
   long bytes() {
-    return BYTES + (long) Ball.VERTEX_BYTES * (size() + vertices.size() + pathEdges.size());
+    return BYTES + (long) Ball.VERTEX_BYTES * (size() + vertices.size()) + (long) STEP_BYTES * pathSteps.size();
   }
 
-  void putOnPath(long edge, Snapshot graph) {
-    if (pathEdges.add(edge)) {
-      explorer.noteEdge(edge, graph);
+  void putOnPath(Trail last, Snapshot graph) {
+    Trail from = requireNonNull(last.before);
+    var taken = new PathStep(from.vertex, last.vertex, from.cost, last.cost, last.error != null);
+    if (pathSteps.putIfAbsent(last.edge, taken) == null) {
+      explorer.noteEdge(last.edge, graph);
     }
   }
 
@@ -105,7 +124,7 @@ final class Corridor {
     for (int i = 0; i < touches.size(); i++) {
       long detail = run.touches.detail(touches.getInt(i));
       if (Keys.concernsEdges(run.touches.key(touches.getInt(i)))
-          ? pathEdges.contains(detail)
+          ? pathSteps.containsKey(detail) && !isNoDearer(run, detail)
           : vertices.contains((int) detail)) {
         return false;
       }
@@ -113,6 +132,14 @@ final class Corridor {
     return new Lowering(run, forward, backward, lastWork).leavesPaths(touches)
         && new Lowering(run, backward, forward, lastWork).leavesPaths(touches)
         && size() <= mostVertices;
+  }
+
+  private boolean isNoDearer(Run run, long edge) {
+    PathStep old = pathSteps.get(edge);
+    Trail from = new Trail(null, Lookup.NO_EDGE, old.near, 0, old.before, null);
+    Trail now =
+        old.fails || !run.graph().hasEdge(edge) ? null : explorer.extend(run, from, edge, old.far, null);
+    return now != null && now.error == null && Costs.compare(now.cost, old.after) <= 0;
   }
 
   private int size() {
@@ -180,13 +207,18 @@ final class Corridor {
       return goesOn();
     }
 
+    private boolean isOnPath(int inner, long edge) {
+      PathStep taken = pathSteps.get(edge);
+      return taken != null && inner == (ball.isAroundSource ? taken.near : taken.far);
+    }
+
     private boolean goesOn() {
       return !metPath && run.work() <= lastWork;
     }
 
     @Override
     public void visit(int inner, long edge, int outer) {
-      double before = ball.distances.get(inner);
+      double before = isOnPath(inner, edge) ? Ball.OUTSIDE : ball.distances.get(inner);
       double weight =
           before == Ball.OUTSIDE
               ? Weights.REJECTED

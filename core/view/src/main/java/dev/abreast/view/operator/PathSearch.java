@@ -329,7 +329,7 @@ final class PathSearch {
       least = at.error == null ? least : at.error.least(least);
       distances.putOnPath(at);
       if (corridor != null) {
-        corridor.putOnPath(at.edge, run.graph());
+        corridor.putOnPath(at, run.graph());
       }
       if (step.needsPath) {
         edges.add(EdgeRef.of(run.graph(), at.edge));

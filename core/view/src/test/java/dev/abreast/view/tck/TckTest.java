@@ -15,6 +15,7 @@ import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,8 +28,9 @@ final class TckTest {
   private static final Pattern UNBOUNDED =
       Pattern.compile("(\\[[\\w:|]*\\*)(?:(\\d*)\\.\\.)?(?=\\s*[\\]{])");
 
-  /** It expects Berlin's offset in 1818, as in editions of the zone rules that merge the two. */
-  private static final String OLD_LOCAL_TIME = "1818-07-21T21:40:32.142[Europe/Stockholm]";
+  /** A named path, or an edge with a length. */
+  private static final Pattern HAS_PATH =
+      Pattern.compile("(MATCH|,|\\[)\\s*\\w+\\s*=\\s*\\(|-\\[[\\w:|]*\\*");
 
   /** They expect {@code a.id} to be null, or {@code keys(n)} to be without it. */
   private static final Pattern NEEDS_NO_ID =
@@ -37,10 +39,17 @@ final class TckTest {
   @Test
   void everyScenarioPassesOrIsRefusedByName() throws IOException, URISyntaxException {
     Map<String, Integer> counts = new TreeMap<>();
+    Map<String, Integer> bySubject = new TreeMap<>();
     List<String> failures = new ArrayList<>();
     for (Scenario scenario : Scenario.all()) {
       try {
-        counts.merge(run(scenario), 1, Integer::sum);
+        String outcome = run(scenario);
+        counts.merge(outcome, 1, Integer::sum);
+        if (!outcome.equals("writes")) {
+          subjectOf(scenario)
+              .map(subject -> subject + (outcome.equals(PASSED) ? " pass" : " are refused"))
+              .ifPresent(key -> bySubject.merge(key, 1, Integer::sum));
+        }
       } catch (AssertionError | RuntimeException | BrokenInvariant e) {
         failures.add(
             (scenario.name() + ": " + scenario.member().query() + ": " + e).replaceAll("\\s+", " ")
@@ -51,15 +60,27 @@ final class TckTest {
     assertThat(counts)
         .isEqualTo(
             Map.ofEntries(
-                entry(PASSED, 3423),
+                entry(PASSED, 3424),
                 entry("writes", 318),
                 entry("a comparison that never holds", 5),
                 entry("local mean time", 1),
                 entry("rand()", 65),
                 entry("procedures", 52),
-                entry("unbounded paths; with a bound: passed", 26),
+                entry("unbounded paths; with a bound: passed", 25),
                 entry("unbounded paths; with a bound: its setup aggregates", 1),
                 entry("a vertex with no id", 5)));
+    assertThat(bySubject)
+        .isEqualTo(
+            Map.of("paths pass", 104, "errors in paths pass", 183, "paths are refused", 26, "times pass", 1005, "times are refused", 6));
+  }
+
+  private static Optional<String> subjectOf(Scenario scenario) {
+    if (scenario.name().startsWith("Temporal") || scenario.member().query().contains("duration(")) {
+      return Optional.of("times");
+    }
+    return Optional.of(scenario.expectsError() ? "errors in paths" : "paths")
+        .filter(_ ->
+            scenario.name().startsWith("Path") || HAS_PATH.matcher(scenario.member().query()).find());
   }
 
   /** Says that it passed, or why it does not apply. Throws if it fails. */
@@ -68,9 +89,6 @@ final class TckTest {
     if (WRITES.matcher(member.query()).find()) {
       assertThatThrownBy(() -> Cypher.parse(member.query())).isInstanceOf(AbreastException.class);
       return "writes";
-    }
-    if (member.query().contains(OLD_LOCAL_TIME)) {
-      return "local mean time";
     }
     if (NEEDS_NO_ID.matcher(scenario.name()).lookingAt()) {
       return "a vertex with no id";
@@ -93,6 +111,9 @@ final class TckTest {
     }
     if (refusal.getMessage().contains("cannot compare a duration with")) {
       return "a comparison that never holds";
+    }
+    if (refusal.getMessage().contains("had no standard time in 1818")) {
+      return "local mean time";
     }
     if (refusal.getMessage().contains("unbounded paths")) {
       String bounded = UNBOUNDED.matcher(scenario.member().query()).replaceAll("$1$2..32");
