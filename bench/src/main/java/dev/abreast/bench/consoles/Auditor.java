@@ -13,15 +13,19 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what consoles hold with reads at the same revision. Its {@link ConsoleThread} owns it.
  */
 final class Auditor implements Link.Owner {
+  /** {@code timestamp()}, or a function such as {@code date()} or {@code datetime.truncate()}. */
+  private static final Pattern MAY_READ_CLOCK =
+      Pattern.compile("(?i)timestamp|(date|time)(\\.\\w+)?\\s*\\(");
+
   /** A check beyond this many is skipped, and counted. */
   private static final int MOST_WAITING = 512;
 
@@ -66,9 +70,7 @@ final class Auditor implements Link.Owner {
   void checkFirst(
       int console, Map<String, Member> members, long first, Map<String, HeldMember> before) {
     Map<String, Member> timeless = new LinkedHashMap<>(members);
-    timeless
-        .values()
-        .removeIf(member -> member.query().toLowerCase(Locale.ROOT).contains("timestamp"));
+    timeless.values().removeIf(member -> MAY_READ_CLOCK.matcher(member.query()).find());
     if (!timeless.isEmpty()) {
       Map<String, HeldMember> held = new HashMap<>(before);
       held.keySet().retainAll(timeless.keySet());

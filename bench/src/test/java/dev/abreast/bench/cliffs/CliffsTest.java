@@ -28,7 +28,7 @@ class CliffsTest {
       new Replay.Settings(COMMITS, 1000, 1, Duration.ofDays(1), CONSOLES);
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 16);
+    return LongStream.concat(LongStream.rangeClosed(1, 16), LongStream.rangeClosed(200, 205));
   }
 
   @ParameterizedTest

@@ -84,7 +84,7 @@ class WorkloadsTest {
   void everySeedAndPaymentsKeepTo120BytesAnEdge() {
     int edges = 20_000;
     assertThat(
-            LongStream.rangeClosed(0, 100)
+            LongStream.concat(LongStream.rangeClosed(0, 100), LongStream.range(200, 240))
                 .mapToObj(seed -> new Scale(edges, edges / 500, 100, seed))
                 .map(scale -> scale.seed() == 0 ? new Payments(scale) : new Generated(scale))
                 .map(workload ->
@@ -93,6 +93,17 @@ class WorkloadsTest {
                         .mapToLong(line -> RequestJson.encodeCommit(line).length)
                         .sum()))
         .allSatisfy(bytes -> assertThat(bytes).isLessThan(115L * edges)); // Ids grow with the size.
+  }
+
+  @Test
+  void seedsFrom200OnDrawPathsPointsTimesAndLabels() {
+    assertThat(
+            LongStream.range(200, 230)
+                .mapToObj(seed -> new Generated(new Scale(5000, 6, 20, seed)))
+                .flatMap(Workload::groups)
+                .flatMap(group -> group.members().keySet().stream()))
+        .contains("cheapest", "fewestRoads", "separation", "blockers", "circle", "box", "closest")
+        .contains("overdue", "dueToday", "comingUp", "period", "urgent", "calmOfTenant");
   }
 
   private static List<Step> steps(Lines lines) throws IOException {

@@ -98,6 +98,34 @@ class CorridorTest {
   }
 
   @Test
+  void aRoadThatPassesItsTestAsBeforeWakesNoShortestPath() {
+    try (Roads roads = new Roads(10, 0)) {
+      String query =
+          "MATCH p = shortestPath((:Depot {id: $from})-[r:ROAD* WHERE r.km < 9]->(:Depot {id: $to}))"
+              + " RETURN length(p)";
+      Watched watched = roads.watch(between(query, 40, 49));
+      roads.commit(road(50, 51, 8L), road(51, 52, 9L));
+      watched.catchUp();
+      assertThat(watched.advances).isEqualTo(1);
+      roads.commit(road(51, 52, 8L));
+      watched.catchUp();
+      assertThat(watched.advances).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aRouteDoesNotSearchAgainWhenItsOwnRoadGetsCheaper() {
+    try (Roads roads = new Roads(40, 100)) {
+      Watched watched = roads.watch(between(ROUTE, 410, 1230));
+      List<?> stops = (List<?>) watched.catchUp().rows().getFirst().getFirst();
+      long before = watched.view.work();
+      roads.commit(road((Long) stops.get(9), (Long) stops.get(10), 0L));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(stops));
+      assertThat(watched.view.work() - before).isBetween(1L, 100L);
+    }
+  }
+
+  @Test
   void aRouteOfThirtyRoadsKeepsLittle() {
     try (Roads roads = new Roads(80, 100)) {
       Watched watched = roads.watch(between(ROUTE, 33 * 80 + 33, 47 * 80 + 47));

@@ -186,7 +186,6 @@ final class FeaturePanels {
         MATCH (:Tenant {id: $tenant})<-[:OF]-(:Board)<-[:ON]-(i:Item) WHERE NOT i:Urgent \
         RETURN i.id AS item, i.score AS score ORDER BY score DESC LIMIT $limit\
         """,
-        Map.of(
-            URGENCY, flips * panels.top(panels.inTenant), SCORE, panels.top(panels.inTenant)));
+        Map.of(URGENCY, flips * panels.top(panels.inTenant), SCORE, panels.top(panels.inTenant)));
   }
 }

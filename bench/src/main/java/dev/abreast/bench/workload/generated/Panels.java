@@ -387,8 +387,7 @@ final class Panels {
     add(name, scope, query, (_, _) -> properties(), exposure);
   }
 
-  void add(
-      String name, Scope scope, String query, Parameters own, Map<Facet, Double> exposure) {
+  void add(String name, Scope scope, String query, Parameters own, Map<Facet, Double> exposure) {
     String text = schema.oriented(query.replace("$limit", Integer.toString(limit)));
     Parameters parameters =
         (user, drawn) -> {

@@ -128,7 +128,9 @@ final class Schema {
       idStyles.put(
           label, random.nextBoolean() ? IdStyle.INTEGER : any(random, List.of(IdStyle.values())));
     }
-    Arrays.stream(Relation.values()).filter(each -> each != Relation.ROAD && random.nextInt(3) == 0).forEach(reversed::add);
+    Arrays.stream(Relation.values())
+        .filter(each -> each != Relation.ROAD && random.nextInt(3) == 0)
+        .forEach(reversed::add);
     hasFeatures = scale.seed() >= FIRST_SEED_WITH_FEATURES;
     sites = new Sites(scale, hasFeatures);
     SplittableRandom ofFeatures = scale.random("map", 0);
@@ -142,7 +144,8 @@ final class Schema {
     users = boards * teamSize;
     tenants = Math.ceilDiv(boards, boardsPerTenant);
     long edgesOfUsers = (long) users * (2 + follows + WATCHED_TAGS) + boards;
-    items = (int) ((scale.edges() - edgesOfUsers - sites.roads()) / (4 + tagsPerItem + actsPerItem));
+    items =
+        (int) ((scale.edges() - edgesOfUsers - sites.roads()) / (4 + tagsPerItem + actsPerItem));
     int least = Math.max(5, scale.consoles() / AUDIENCE);
     tags = Math.max(least, items / logUniform(random, 50, 5000));
     kinds = least * logUniform(random, 1, 10);
@@ -228,7 +231,8 @@ final class Schema {
 
   /** The deadline that this share of all deadlines comes before, to the second. */
   DateTime deadline(double share) {
-    long seconds = START_SECONDS + (long) ((share - 0.5) * Duration.ofDays(DEADLINE_DAYS).toSeconds());
+    long seconds =
+        START_SECONDS + (long) ((share - 0.5) * Duration.ofDays(DEADLINE_DAYS).toSeconds());
     // Tokyo's offset doesn't change, so no rules of zones are needed here.
     ZoneOffset offset = storesZones ? ZoneOffset.ofHours(9) : ZoneOffset.UTC;
     return new DateTime(

@@ -45,7 +45,9 @@ final class LeastLengths {
         }
       }
     } else if (clause instanceof Clause.Let let) {
-      let.bindings().stream().filter(this::measures).forEach(each -> mentioned.remove(each.value()));
+      let.bindings().stream()
+          .filter(this::measures)
+          .forEach(each -> mentioned.remove(each.value()));
     }
     read.addAll(Body.reads(mentioned, Integer.MAX_VALUE));
   }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, other
- * than for their {@link LeastLengths}, and nothing counts their rows. It goes through each block from its last clause to its first.
+ * than for their {@link LeastLengths}, and nothing counts their rows. It goes through each block
+ * from its last clause to its first.
  */
 public final class Reachability {
   /** Whether a chain should be searched, given what its steps have to pass. */
@@ -78,7 +79,8 @@ public final class Reachability {
     };
   }
 
-  private Clause clause(Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
+  private Clause clause(
+      Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     return switch (clause) {
       case Clause.Match match -> match(match, read, lengths, isCounted);
       case Clause.Filter(int stage, var conditions) -> new Clause.Filter(stage, all(conditions));
@@ -110,7 +112,8 @@ public final class Reachability {
         binding.variable(), isUnusedPath ? new Expr.Literal(null) : expr(binding.value()));
   }
 
-  private Clause match(Clause.Match match, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
+  private Clause match(
+      Clause.Match match, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     List<Expr> conditions = all(match.conditions());
     List<Hop> hops = new ArrayList<>();
     for (Hop hop : match.hops()) {
@@ -130,7 +133,8 @@ public final class Reachability {
         List<Expr> rest = steps.takeFrom(conditions);
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
             && avoidOthers(hop, match.hops(), steps)) {
-          Search reach = steps.search(wantsShortest ? Search.Goal.BEST : Search.Goal.REACH, null, null);
+          Search reach =
+              steps.search(wantsShortest ? Search.Goal.BEST : Search.Goal.REACH, null, null);
           if (isWanted.test(hop, reach)) {
             hops.add(hop.with(reach));
             conditions = rest;

@@ -33,6 +33,11 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
   /** From this year on, every local time has an answer. */
   private static final int STANDARD_TIME_YEAR = 1900;
 
+  /** The library leaves these names of UTC out of its list. */
+  private static final Set<String> UTC_NAMES = Set.of("UTC", "GMT", "UT");
+
+  private static final ZoneRules UTC_RULES = ZoneRules.of(org.threeten.bp.ZoneOffset.UTC);
+
   private static final Set<String> NAMES = Set.copyOf(ZoneRulesProvider.getAvailableZoneIds());
 
   static Zone of(DateTime time) {
@@ -150,7 +155,10 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
   }
 
   private ZoneRules rules() {
-    if (!NAMES.contains(Objects.requireNonNull(name))) {
+    if (UTC_NAMES.contains(Objects.requireNonNull(name))) {
+      return UTC_RULES;
+    }
+    if (!NAMES.contains(name)) {
       throw new DateTimeException(
           "there is no time zone "
               + TemporalText.quoted(name)

@@ -86,7 +86,9 @@ final class Corridor {
   }
 
   long bytes() {
-    return BYTES + (long) Ball.VERTEX_BYTES * (size() + vertices.size()) + (long) STEP_BYTES * pathSteps.size();
+    return BYTES
+        + (long) Ball.VERTEX_BYTES * (size() + vertices.size())
+        + (long) STEP_BYTES * pathSteps.size();
   }
 
   void putOnPath(Trail last, Snapshot graph) {
@@ -138,7 +140,9 @@ final class Corridor {
     PathStep old = pathSteps.get(edge);
     Trail from = new Trail(null, Lookup.NO_EDGE, old.near, 0, old.before, null);
     Trail now =
-        old.fails || !run.graph().hasEdge(edge) ? null : explorer.extend(run, from, edge, old.far, null);
+        old.fails || !run.graph().hasEdge(edge)
+            ? null
+            : explorer.extend(run, from, edge, old.far, null);
     return now != null && now.error == null && Costs.compare(now.cost, old.after) <= 0;
   }
 

@@ -6,7 +6,6 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.watch.Load;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -187,10 +186,10 @@ final class Explorer {
   }
 
   private boolean passesTests(Run run) {
-    List<Code> tests = step.rules.tests();
+    List<Condition> tests = step.rules.tests();
     for (int i = 0; i < tests.size(); i++) {
       try {
-        if (!Logic.accepts(tests.get(i).scalar().eval(run))) {
+        if (!Logic.accepts(tests.get(i).code().scalar().eval(run))) {
           return false;
         }
       } catch (QueryError ofTest) {

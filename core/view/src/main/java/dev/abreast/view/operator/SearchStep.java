@@ -28,16 +28,17 @@ public final class SearchStep extends StatefulStep {
   /**
    * What a step costs.
    *
-   * @param formula the same, if it can be worked out outside a view
+   * @param parameters the arguments that it reads
    */
-  public record Cost(Code code, @Nullable StepFormula formula, NegativeTerms terms) {}
+  public record Cost(Code code, BitSet parameters, NegativeTerms terms) {}
 
   /**
    * Which edges may be taken, and at what cost. The code runs once the reads are in their slots.
    */
-  public record Rules(Edges edges, List<Read> reads, List<Code> tests, @Nullable Cost cost) {
+  public record Rules(Edges edges, List<Read> reads, List<Condition> tests, @Nullable Cost cost) {
     Stream<Code> codes() {
-      return Stream.concat(tests.stream(), Stream.ofNullable(cost).map(Cost::code));
+      return Stream.concat(
+          tests.stream().map(Condition::code), Stream.ofNullable(cost).map(Cost::code));
     }
 
     List<Read> readBy(List<Code> codes) {

@@ -13,6 +13,7 @@ import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.eval.Scalars;
+import dev.abreast.view.operator.Condition;
 import dev.abreast.view.operator.Edges;
 import dev.abreast.view.operator.NegativeTerms;
 import dev.abreast.view.operator.SearchStep;
@@ -99,15 +100,17 @@ public final class SearchRules {
         .roles()
         .forEach((variable, role) ->
             declare(variable, role == Search.Role.EDGE, (role == Search.Role.LEFT) == fromLeft));
-    List<Code> tests =
-        search.tests().stream()
-            .map(test -> compile(test).failingIf(!Syntax.isBoolean(test)))
-            .toList();
+    List<Condition> tests = search.tests().stream().map(this::test).toList();
     SearchStep.Cost cost = search.cost() == null ? null : cost(search.cost(), edges);
     if (parts.stream().noneMatch(Expr.Subquery.class::isInstance)) {
       reads.removeIf(read -> compiled.stream().noneMatch(code -> code.reads().get(read.slot())));
     }
     return new SearchStep.Rules(edges, List.copyOf(reads), tests, cost);
+  }
+
+  private Condition test(Expr test) {
+    Code code = compile(test).failingIf(!Syntax.isBoolean(test));
+    return new Condition(code, Derivations.parameters(test, flow), null);
   }
 
   private SearchStep.Cost cost(Expr cost, Edges edges) {
@@ -133,7 +136,7 @@ public final class SearchRules {
             : new StepFormula(NegativeTerms.anyIsNegative(ofStep), parameters, reads);
     return new SearchStep.Cost(
         code,
-        code.tracked() ? null : new StepFormula(code, Derivations.parameters(cost, flow), reads),
+        Derivations.parameters(cost, flow),
         new NegativeTerms(edges, isSuspect, fixed, hasOthers));
   }
 

@@ -71,7 +71,17 @@ final class TckTest {
                 entry("a vertex with no id", 5)));
     assertThat(bySubject)
         .isEqualTo(
-            Map.of("paths pass", 104, "errors in paths pass", 183, "paths are refused", 26, "times pass", 1005, "times are refused", 6));
+            Map.of(
+                "paths pass",
+                104,
+                "errors in paths pass",
+                183,
+                "paths are refused",
+                26,
+                "times pass",
+                1005,
+                "times are refused",
+                6));
   }
 
   private static Optional<String> subjectOf(Scenario scenario) {
@@ -80,7 +90,8 @@ final class TckTest {
     }
     return Optional.of(scenario.expectsError() ? "errors in paths" : "paths")
         .filter(_ ->
-            scenario.name().startsWith("Path") || HAS_PATH.matcher(scenario.member().query()).find());
+            scenario.name().startsWith("Path")
+                || HAS_PATH.matcher(scenario.member().query()).find());
   }
 
   /** Says that it passed, or why it does not apply. Throws if it fails. */
