@@ -1,5 +1,6 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.graph.memory.Scale;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 abstract class Lookup extends Operator {
   static final long NO_EDGE = -1;
 
+  /** Between so many rows, a sieve for each is put off until the lack of them has cost as much. */
+  private static final int FEW_ROWS = Scale.of(4, 0);
+
+  private static final int MANY_ROWS = Scale.of(1024, 8);
+  private static final int SIEVES_A_WAKE = 6;
+
+
   /** Numbers the sources, each as a key of one value. */
   private final RowTable sources = new RowTable(0);
 
@@ -39,6 +47,9 @@ abstract class Lookup extends Operator {
 
   /** Null until the first row is kept. */
   private @Nullable Listener listener;
+
+  /** How many needless wakes it will bear before its watches take the bound, or 0 if they have. */
+  private int wakesToBear;
 
   /** The view's {@link Cutoff}, if this is its screened lookup. */
   final @Nullable Cutoff cutoff;
@@ -154,7 +165,7 @@ abstract class Lookup extends Operator {
       return 0;
     }
     if (listener == null) {
-      listener = new Listener(run, step, sourceMask, relayedMask(), bound());
+      listener = listen(run, wakesToBear > 0 ? Screen.NO_BOUND : bound());
     }
     Listener own = listener;
     int size = sources.size();
@@ -173,6 +184,46 @@ abstract class Lookup extends Operator {
     run.holdGrowth(sources);
     run.holdGrowth(rows);
     return change;
+  }
+
+  /**
+   * Tells a screened lookup how many rows it starts with. Where the bound means something else for
+   * each, as in a ranking by the sum of two hops, their sieves are most of the view.
+   */
+  final void expect(int rowCount) {
+    boolean mayWait =
+        step instanceof HopStep && step.siftsByRow(bound()) && !step.siftsByRow(Screen.NO_BOUND);
+    if (mayWait && rowCount > FEW_ROWS && rowCount <= MANY_ROWS) {
+      wakesToBear = Math.ceilDiv(rowCount, SIEVES_A_WAKE);
+    }
+  }
+
+  /** Ends an advance, in which some touches may have changed nothing. */
+  final void endAdvance(Run run, int needlessTouches) {
+    if (wakesToBear > 0) {
+      wakesToBear = sources.size() > MANY_ROWS ? 0 : Math.max(0, wakesToBear - needlessTouches);
+      if (wakesToBear == 0 && listener != null) {
+        takeBound(run, listener);
+      }
+    }
+  }
+
+  private void takeBound(Run run, Listener plain) {
+    Listener sifted = listen(run, bound());
+    listener = sifted;
+    forEachSource(source -> {
+      for (Row row : rowsOf(source)) {
+        run.beginSlice();
+        run.restore(step.input, row.values());
+        keys(source, key -> sifted.count(run, key, row.weight()));
+      }
+      setOwnWatches(plain, source, false);
+    });
+    plain.release();
+  }
+
+  private Listener listen(Run run, long bound) {
+    return new Listener(run, step, sourceMask, relayedMask(), bound);
   }
 
   /** Counts one more or fewer way to a vertex, and returns whether that has to be settled. */
