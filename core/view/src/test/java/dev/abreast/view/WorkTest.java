@@ -310,6 +310,21 @@ class WorkTest {
   }
 
   @Test
+  void anAgeInWholeMinutesIsComputedAgainOnlyWhenItChanges() {
+    for (String age :
+        List.of(
+            "(timestamp() - i.price) / 60000",
+            "toInteger((timestamp() - i.price) / 60000.0)",
+            "floor((timestamp() - i.price) / 60000.0)")) {
+      Watched watched = warehouse.watch("MATCH (i:Item {id: 7}) RETURN " + age + " AS age");
+
+      assertThat(watched.view.nextThresholdMillis()).as(age).isEqualTo(17 * 60_000 + 7);
+    }
+    Watched exact = warehouse.watch("MATCH (i:Item {id: 7}) RETURN (timestamp() - i.price) / 6.0");
+    assertThat(exact.view.nextThresholdMillis()).isEqualTo(Warehouse.START_MILLIS + 1);
+  }
+
+  @Test
   void aHopOverManyTypesHoldsOneWatchForEachVertex() {
     String types = IntStream.range(0, 1000).mapToObj(n -> "T" + n).collect(Collectors.joining("|"));
     Watched many = warehouse.watch("MATCH (:Bin {id: 0})<-[:IN|" + types + "]-(i) RETURN count(*)");

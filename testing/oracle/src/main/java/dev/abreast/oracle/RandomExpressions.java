@@ -229,7 +229,9 @@ final class RandomExpressions {
         now + " <= " + time,
         now + " - " + time + " > 500",
         time + " + 1000 >= " + now,
-        now + " / 1000 > " + time + " / 1000");
+        now + " / 1000 > " + time + " / 1000",
+        "(" + now + " - " + time + ") / 300 % 2 = 0",
+        "toInteger((" + time + " - " + now + ") / 700.0) IN [0, -2]");
   }
 
   /** Hands {@code body} the text {@code x IN list}, and the names inside the loop. */

@@ -31,6 +31,27 @@ public final class Timeline {
     };
   }
 
+  /**
+   * The same for a number that divides or rounds one which moves, as an age in whole days does.
+   * Whether it goes in steps shows only now, since dividing a float gives none.
+   */
+  public Scalar ofRounded(Scalar operand, Scalar value) {
+    return frame -> {
+      Object moving = evalOrRetry(operand, frame);
+      Object now = evalOrRetry(value, frame);
+      if (isFinite(moving) && isFinite(now)) {
+        expireAtChange(frame, value, 1);
+      } else if (moving != null) {
+        frame.expireAt(frame.clockMillis() + 1);
+      }
+      return now;
+    };
+  }
+
+  private static boolean isFinite(@Nullable Object value) {
+    return value instanceof Number && Threshold.canMove(value);
+  }
+
   /** An error may go at any time. */
   static @Nullable Object evalOrRetry(Scalar scalar, Frame frame) {
     try {

@@ -1,10 +1,10 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.graph.memory.Scale;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.row.Row;
 import dev.abreast.view.row.RowBags;
 import dev.abreast.view.row.RowTable;
@@ -28,7 +28,6 @@ abstract class Lookup extends Operator {
 
   private static final int MANY_ROWS = Scale.of(1024, 8);
   private static final int SIEVES_A_WAKE = 6;
-
 
   /** Numbers the sources, each as a key of one value. */
   private final RowTable sources = new RowTable(0);

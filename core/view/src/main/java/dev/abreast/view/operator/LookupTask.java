@@ -32,7 +32,7 @@ final class LookupTask extends Task {
   private @Nullable ArrayDeque<Input> ranked;
 
   private int inputs;
- private int needlessTouches;
+  private int needlessTouches;
 
   private static final class Input extends Waiting {
     final Object source;
@@ -111,7 +111,7 @@ final class LookupTask extends Task {
     if (waiting.isEmpty()) {
       shortlist.close(run);
       cutoff.bound = shortlist.bound();
- lookup.expect(inputs);
+      lookup.expect(inputs);
       run.hold((long) -WAITING_BYTES * inputs);
       queue = ranked;
       unflushed = false;
@@ -121,7 +121,7 @@ final class LookupTask extends Task {
 
   @Override
   void end(Run run) {
- lookup.endAdvance(run, needlessTouches);
+    lookup.endAdvance(run, needlessTouches);
     if (lookup.found != null && unsettled != null) {
       lookup.found.settle(run, unsettled);
     }
@@ -157,7 +157,13 @@ final class LookupTask extends Task {
       boolean matched = existed && step.bind(run, candidate.at(run.before), bound);
       @Nullable Object[] old = matched ? run.capture(step.output) : null;
       if (exists && step.bind(run, candidate.at(run.graph()), bound)) {
-        if (old != null && run.holds(step.output, old)) { continue; } emit(run, row.weight()); } else if (old == null) { needlessTouches++; }
+        if (old != null && run.holds(step.output, old)) {
+          continue;
+        }
+        emit(run, row.weight());
+      } else if (old == null) {
+        needlessTouches++;
+      }
       if (old != null) {
         run.restore(step.output, old);
         emit(run, -row.weight());

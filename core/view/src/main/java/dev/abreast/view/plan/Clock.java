@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Tells how an expression depends on {@code timestamp()}. */
 final class Clock {
@@ -59,6 +60,18 @@ final class Clock {
                   && moves(right, flow, depth - 1)
                   && isFixed(left, flow));
       default -> false;
+    };
+  }
+
+  /** The operand that {@link #moves}, if the expression divides or rounds one, or else null. */
+  static @Nullable Expr roundedOperand(Expr expr, Flow flow) {
+    return switch (expr) {
+      case Expr.Binary(var operator, var left, _) when operator == BinaryOperator.DIVIDE ->
+          moves(expr, flow) ? left : null;
+      case Expr.Call(var function, var arguments)
+          when MONOTONE_FUNCTIONS.contains(function) || function == ScalarFunction.TO_INTEGER ->
+          arguments.size() == 1 && moves(arguments.getFirst(), flow) ? arguments.getFirst() : null;
+      default -> null;
     };
   }
 

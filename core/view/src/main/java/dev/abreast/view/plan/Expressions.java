@@ -53,6 +53,12 @@ final class Expressions {
       Code value = new Expressions(flow, true).compile(expr).code();
       return new Typed(Code.over(timeline(expr).ofSteps(value.scalar()), value), Kind.PLAIN);
     }
+    Expr rounded = underThreshold ? null : Clock.roundedOperand(expr, flow);
+    if (rounded != null) {
+      Code value = moving(expr);
+      Scalar steps = timeline(rounded).ofRounded(moving(rounded).scalar(), value.scalar());
+      return new Typed(Code.over(steps, value), Kind.PLAIN);
+    }
     Variable subject = flow.isDeriving ? null : Derivations.subjectOf(expr, flow);
     if (subject != null
         && found(subject) instanceof Binding.Found found
