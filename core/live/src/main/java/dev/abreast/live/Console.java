@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Console {
   private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
 
-  /** What its groups are charged to. Connections of one client may be given the same. */
+  /** What its groups and reads are charged to. Connections of one client may be given the same. */
   public volatile Account account = new Account();
 
   private final Lane lane;
@@ -143,9 +143,9 @@ public final class Console {
                       .formatted(id)));
       case Request.Subscribe subscribe -> subscribe(subscribe);
       case Request.Query query ->
-          reads().start(id, (gate, to) -> node.query(query, this::caller, gate, to));
+          reads().start(id, (gate, to) -> node.query(query, this::caller, account, gate, to));
       case Request.Explain ask ->
-          reads().start(id, (gate, to) -> node.explain(ask, caller, gate, to));
+          reads().start(id, (gate, to) -> node.explain(ask, caller, account, gate, to));
       case Request.Auth _, Request.Commit _, Request.Changes _ ->
           throw new IllegalArgumentException("not a console's request: " + request);
     }

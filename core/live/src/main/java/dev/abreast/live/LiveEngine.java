@@ -1,6 +1,7 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Reads;
 import dev.abreast.live.read.Waits;
@@ -75,8 +76,9 @@ public final class LiveEngine {
    * @param answer gets one {@link Response.Result} or {@link Response.Refused}, on any thread
    * @return what stops the read, when nobody waits for the answer any more
    */
-  public Runnable read(Request.Query query, Caller caller, Consumer<Response> answer) {
-    return reads.query(query, () -> caller, context.slowLane, answer)::end;
+  public Runnable read(
+      Request.Query query, Caller caller, Account client, Consumer<Response> answer) {
+    return reads.query(query, () -> caller, client, Runnable::run, answer)::end;
   }
 
   /** Lists the views that have done the most work. {@code answer} must return at once. */

@@ -8,6 +8,7 @@ import static dev.abreast.live.Freight.loads;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
@@ -16,9 +17,11 @@ import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.Response.Delta;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What one expensive member, stalled console or flood does to the others. */
@@ -58,6 +61,32 @@ final class IsolationTest {
 
       assertThat(screen.read()).hasSizeGreaterThan(3);
       assertThat(node.engine.stats().slowAdvances()).isGreaterThan(6);
+    }
+  }
+
+  @Test
+  void aClientThatFloodsReadsNeitherShutsOutNorOutrunsAnother() {
+    try (var node = loaded(TIGHT)) {
+      var query = new Request.Query(1, Map.of("m", PAIRS), new Freshness.AtLeast(0), 2000);
+      var greedy = new Account();
+      node.slowLane.paused = true;
+      List<Runnable> stops =
+          Stream.generate(() -> node.engine.read(query, Caller.ANONYMOUS, greedy, _ -> {}))
+              .limit(20_000)
+              .toList();
+      long flood = node.engine.stats().reads();
+      List<Response> answers = new ArrayList<>();
+      node.engine.read(query, Caller.ANONYMOUS, new Account(), answers::add);
+
+      node.slowLane.paused = false;
+      while (answers.isEmpty()) {
+        node.threads.step();
+      }
+      assertThat(answers).hasExactlyElementsOfTypes(Response.Result.class);
+      assertThat(node.engine.stats().reads()).isGreaterThan(flood - 100);
+      stops.forEach(Runnable::run);
+      node.settle();
+      assertThat(greedy.bytes()).isZero();
     }
   }
 

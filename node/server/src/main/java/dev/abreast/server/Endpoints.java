@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -101,7 +102,9 @@ final class Endpoints {
         RequestJson.decodeCommit(
             body.bytes(), replication.clusterId(), body.charge(), encoder::add);
     encoder.finish(rest);
-    return replyTo(answer -> backend.commit(encoder, Runnable::run, () -> true, answer));
+    // A console's commit may wait for its turn, and then needs a thread to start on.
+    Executor thread = body.grant().caller().isConfined() ? backend.background() : Runnable::run;
+    return replyTo(answer -> backend.commit(encoder, thread, () -> true, answer));
   }
 
   CompletableFuture<Reply> apply(Commit commit) {
@@ -132,7 +135,14 @@ final class Endpoints {
           body.grant().requireUnexpired(System.currentTimeMillis());
           return backend.engine().context.work.charged(charge -> Reply.of(result, charge));
         });
-    Runnable cancel = backend.engine().read(query, body.grant().caller(), response::complete);
+    Runnable cancel =
+        backend
+            .engine()
+            .read(
+                query,
+                body.grant().caller(),
+                backend.traffic().accountOf(body.grant()),
+                response::complete);
     var _ =
         reply.whenComplete((_, _) -> {
           if (reply.isCancelled()) {

@@ -7,6 +7,7 @@ import dev.abreast.live.Caller;
 import dev.abreast.live.Console;
 import dev.abreast.live.Lane;
 import dev.abreast.live.Outlet;
+import dev.abreast.live.Refusals;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
@@ -48,7 +49,16 @@ final class GuardConsole implements GuardViews, Outlet {
 
   GuardConsole(Lane lane, byte[] commit) {
     this.lane = lane;
-    lane.execute(() -> subscribe(Verdicts.guardsOf(commit)));
+    lane.execute(() -> attempt(() -> subscribe(Verdicts.guardsOf(commit))));
+  }
+
+  /** Parameters or rows that can't be read back refuse the commit, and must not halt the leader. */
+  private void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      failure = Refusals.of(e);
+    }
   }
 
   private void subscribe(List<Guard.ByQuery> all) {
@@ -114,7 +124,11 @@ final class GuardConsole implements GuardViews, Outlet {
 
   @Override
   public void send(byte[] bytes, int offset, int length) {
-    switch (ResponseJson.decode(bytes, offset, length)) {
+    attempt(() -> take(ResponseJson.decode(bytes, offset, length)));
+  }
+
+  private void take(@Nullable Response response) {
+    switch (response) {
       case Response.Snapshot snapshot -> {
         snapshot.members().forEach(this::update);
         reach(snapshot.revision());
@@ -143,7 +157,7 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   private void answerIfThere() {
-    if (revision == wantedRevision) {
+    if (revision == wantedRevision && failure == null) {
       answer.accept(new Verdicts(revision, new ArrayList<>(objections.values())));
     }
   }

@@ -1,5 +1,6 @@
 package dev.abreast.live.budget;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,12 +15,18 @@ public final class Account {
 
   private final AtomicLong bytes = new AtomicLong();
 
+  /** Its reads that wait or run. */
+  public final AtomicInteger reads = new AtomicInteger();
+
+  /** What their queries and parameters take. */
+  public final AtomicLong readBytes = new AtomicLong();
+
   /** The coordinator's own: recent work, which halves as time passes. */
   private long work;
 
   private long halvedMillis;
 
-  /** The memory of its views. Any thread may ask. */
+  /** The memory of its views and running reads. Any thread may ask. */
   public long bytes() {
     return bytes.get();
   }

@@ -50,7 +50,12 @@ public final class RequestMemory {
 
   /** Takes room if there is some. A request that is alone always fits. */
   public boolean reserve(long bytes) {
-    long room = bytes > SMALL_BYTES ? limitBytes / 4 * 3 : limitBytes;
+    return reserve(bytes, 0);
+  }
+
+  /** The same for a client that holds some already, which counts toward what is large. */
+  public boolean reserve(long bytes, long heldBytes) {
+    long room = bytes + heldBytes > SMALL_BYTES ? limitBytes / 4 * 3 : limitBytes;
     long before = totalBytes.getAndAdd(bytes);
     if (before > 0 && before + bytes > room) {
       release(bytes);

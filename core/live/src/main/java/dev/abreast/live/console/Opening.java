@@ -3,6 +3,7 @@ package dev.abreast.live.console;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Caller;
 import dev.abreast.live.Context;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.Evaluation;
@@ -29,6 +30,7 @@ final class Opening {
   private final Reads reads;
   private final Request.Subscribe request;
   private final Caller caller;
+  private final Account client;
   private final Call call;
   private final Consumer<Cursor> opened;
 
@@ -38,12 +40,14 @@ final class Opening {
       Reads reads,
       Request.Subscribe request,
       Caller caller,
+      Account client,
       Call call,
       Consumer<Cursor> opened) {
     this.context = context;
     this.reads = reads;
     this.request = request;
     this.caller = caller;
+    this.client = client;
     this.call = call;
     this.opened = opened;
   }
@@ -85,7 +89,7 @@ final class Opening {
     attempt.step(() -> {
       Snapshot held = context.graph.pin(request.after());
       Consumer<@Nullable Result[]> done = results -> finish.accept(versionsOf(results));
-      new Evaluation(context, roster, held, RECALL_WORK, attempt, done).start();
+      new Evaluation(context, client, roster, held, RECALL_WORK, attempt, done).start();
     });
   }
 

@@ -96,6 +96,7 @@ public final class Subscription {
             lane.engine.reads,
             request,
             console.caller(),
+            console.account,
             opening,
             c -> onLane(() -> opened(c)))
         .start();

@@ -3,6 +3,7 @@ package dev.abreast.live.read;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -19,6 +20,7 @@ public final class Evaluation {
   private static final int MOST_LONG_JOBS = 1024;
 
   private final Context context;
+  private final Account client;
   private final Roster roster;
   private final Snapshot snapshot;
   private final long workEach;
@@ -37,12 +39,14 @@ public final class Evaluation {
    */
   public Evaluation(
       Context context,
+      Account client,
       Roster roster,
       Snapshot snapshot,
       long workEach,
       Call call,
       Consumer<@Nullable Result[]> done) {
     this.context = context;
+    this.client = client;
     this.roster = roster;
     this.snapshot = snapshot;
     this.workEach = workEach;
@@ -66,7 +70,7 @@ public final class Evaluation {
     call.step(this::proceed);
     boolean ended = call.hasEnded() || slot == results.length;
     if (ended) {
-      context.memory.release(chargedBytes);
+      context.memory.release(client, chargedBytes);
       call.step(() -> done.accept(results));
     }
     return ended;
@@ -99,7 +103,7 @@ public final class Evaluation {
     boolean ended = running.proceed(budget);
     chargedBytes =
         context.memory.charge(
-            chargedBytes, resultBytes + running.memoryBytes() + running.plan().bytes());
+            client, chargedBytes, resultBytes + running.memoryBytes() + running.plan().bytes());
     if (ended) {
       keep(running);
     }

@@ -74,7 +74,7 @@ public final class ReadGate {
       if (unanswered.contains(next.read)) {
         next.read.running = true;
         running++;
-        context.slowLane.execute(next.evaluation);
+        next.evaluation.run();
       }
     }
   }

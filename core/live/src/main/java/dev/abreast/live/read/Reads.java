@@ -6,7 +6,9 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Caller;
 import dev.abreast.live.Context;
 import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.budget.Turns;
 import dev.abreast.live.console.Panel;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.AbreastException;
@@ -37,12 +39,19 @@ public final class Reads {
   /** Reads past this many, waiting or running, are refused. */
   private static final int MOST_READS = 20_000;
 
+  /** A client with more than this may not use the last quarter of them. */
+  private static final int FEW_READS = 64;
+
+  /** How many reads of one client are evaluated at once. Two connections can use them all. */
+  private static final int MOST_RUNNING = 16;
+
   /** A read that uses the clock is served at a revision no older than this. */
   private static final long CLOCK_SLACK_MILLIS = 1000;
 
   private final Context context;
   private final Waits waits;
   private final IndexBuilder indexes;
+  private final Turns<Account> turns = new Turns<>(MOST_RUNNING);
 
   public Reads(Context context, Waits waits, IndexBuilder indexes) {
     this.context = context;
@@ -54,11 +63,17 @@ public final class Reads {
    * Answers a query.
    *
    * @param caller is asked again when the read runs, which may be long after it came
-   * @param gate passes its evaluation on to the slow lane, when the asker has room for the answer
+   * @param gate runs a brief task, which starts the evaluation, when the asker has room for the
+   *     answer
    */
   public Call query(
-      Request.Query query, Supplier<Caller> caller, Executor gate, Consumer<Response> answer) {
-    Call call = start(query.id(), query.members(), query.freshness(), answer);
+      Request.Query query,
+      Supplier<Caller> caller,
+      Account client,
+      Executor gate,
+      Consumer<Response> answer) {
+    Turns<Account>.Turn turn = turns.newTurn(client);
+    Call call = start(query.id(), query.members(), query.freshness(), client, turn, answer);
     // A range index costs every later write, which one read doesn't repay.
     plan(
         query.members(),
@@ -67,16 +82,26 @@ public final class Reads {
         call,
         roster -> {
           Runnable evaluate =
-              () -> call.step(() -> evaluate(query, roster, caller.get(), call, answer));
+              () -> call.step(() -> evaluate(query, roster, caller.get(), client, call, answer));
           awaitFresh(
-              query.freshness(), query.waitMillis(), roster, call, () -> gate.execute(evaluate));
+              query.freshness(),
+              query.waitMillis(),
+              roster,
+              call,
+              () -> runInTurn(gate, turn, evaluate));
         });
     return call;
   }
 
   public Call explain(
-      Request.Explain explain, Caller caller, Executor gate, Consumer<Response> answer) {
-    Call call = start(explain.id(), explain.members(), new Freshness.Latest(), answer);
+      Request.Explain explain,
+      Caller caller,
+      Account client,
+      Executor gate,
+      Consumer<Response> answer) {
+    Turns<Account>.Turn turn = turns.newTurn(client);
+    Call call =
+        start(explain.id(), explain.members(), new Freshness.Latest(), client, turn, answer);
     Runnable describe =
         () -> {
           var plans = new LinkedHashMap<String, @Nullable Object>();
@@ -89,8 +114,12 @@ public final class Reads {
             answer.accept(new Response.Explained(explain.id(), plans));
           }
         };
-    call.step(() -> gate.execute(() -> call.step(describe)));
+    call.step(() -> runInTurn(gate, turn, () -> call.step(describe)));
     return call;
+  }
+
+  private void runInTurn(Executor gate, Turns<Account>.Turn turn, Runnable work) {
+    gate.execute(() -> turn.take(() -> context.slowLane.execute(work)));
   }
 
   /** Checks members, and builds the indexes that they want, on the slow lane. */
@@ -178,17 +207,26 @@ public final class Reads {
   }
 
   private Call start(
-      long id, Map<String, Member> members, Freshness freshness, Consumer<Response> answer) {
+      long id,
+      Map<String, Member> members,
+      Freshness freshness,
+      Account client,
+      Turns<Account>.Turn turn,
+      Consumer<Response> answer) {
     long bytes = RequestMemory.weigh(members.values());
-    boolean fits = context.requests.reserve(bytes);
+    boolean fits = context.requests.reserve(bytes, client.readBytes.getAndAdd(bytes));
     var call =
         new Call(
             failure -> answer.accept(Refusals.answer(context, id, reword(failure, freshness))),
             () -> {
               context.counters.reads.decrementAndGet();
               context.requests.release(fits ? bytes : 0);
+              client.reads.decrementAndGet();
+              client.readBytes.addAndGet(-bytes);
+              turn.end();
             });
-    if (context.counters.reads.incrementAndGet() > MOST_READS) {
+    int most = client.reads.incrementAndGet() > FEW_READS ? MOST_READS / 4 * 3 : MOST_READS;
+    if (context.counters.reads.incrementAndGet() > most) {
       call.fail(Refusals.overloaded("this node has too many reads in progress"));
     } else if (!fits) {
       call.fail(Refusals.outOfMemory());
@@ -202,7 +240,12 @@ public final class Reads {
   }
 
   private void evaluate(
-      Request.Query query, Roster planned, Caller caller, Call call, Consumer<Response> answer) {
+      Request.Query query,
+      Roster planned,
+      Caller caller,
+      Account client,
+      Call call,
+      Consumer<Response> answer) {
     if (caller.isConfined() && query.freshness() instanceof Freshness.Exactly) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "at: a console cannot read at a past revision");
@@ -233,6 +276,6 @@ public final class Reads {
                     query.id(), snapshot.revision(), snapshot.timeMillis(), members));
           }
         };
-    new Evaluation(context, roster, snapshot, Long.MAX_VALUE, call, done).start();
+    new Evaluation(context, client, roster, snapshot, Long.MAX_VALUE, call, done).start();
   }
 }

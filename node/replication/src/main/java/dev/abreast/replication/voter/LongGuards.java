@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class LongGuards {
 
   /** A client that was refused may take this long to come again. */
   private static final long OPEN_NANOS = SECONDS.toNanos(15);
+
+  /** But when places are short, views go once their commit has stayed away this long. */
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(500);
 
   /** A hold ends after this long, and sooner if the views are slow. */
   private static final long HOLD_NANOS = SECONDS.toNanos(1);
@@ -64,7 +68,8 @@ final class LongGuards {
     @Nullable GuardViews openViews(byte[] commit);
   }
 
-  private record Open(@Nullable GuardViews views, long sinceNanos) {}
+  /** {@code askedNanos} is when its commit last came. */
+  private record Open(@Nullable GuardViews views, long sinceNanos, AtomicLong askedNanos) {}
 
   private record Submission(List<byte[]> commits, Consumer<List<Outcome>> done) {}
 
@@ -122,6 +127,9 @@ final class LongGuards {
           CommitFormat.hasQueries(commits.get(i))
               ? open.get(Verdicts.contentOf(commits.get(i)))
               : null;
+      if (known != null) {
+        known.askedNanos().set(log.nanoTime());
+      }
       if (known != null && (failureOf(known) != null || requireNonNull(known.views()).isReady())) {
         return i;
       }
@@ -218,12 +226,22 @@ final class LongGuards {
 
   private synchronized void openViews(byte[] commit) {
     ByteBuffer content = Verdicts.contentOf(commit);
+    if (open.size() == MOST_OPEN && !open.containsKey(content)) {
+      closeOneIdle();
+    }
     if (open.size() < MOST_OPEN && !open.containsKey(content)) {
-      Open opened = new Open(log.openViews(commit), log.nanoTime());
+      Open opened = new Open(log.openViews(commit), log.nanoTime(), new AtomicLong(log.nanoTime()));
       open.put(content, opened);
       log.schedule(EVALUATION_NANOS, () -> stopIfSlow(opened));
       log.schedule(OPEN_NANOS, () -> close(content, opened));
     }
+  }
+
+  private void closeOneIdle() {
+    open.entrySet().stream()
+        .filter(each -> log.nanoTime() - each.getValue().askedNanos().get() > IDLE_NANOS)
+        .findFirst()
+        .ifPresent(idle -> close(idle.getKey(), idle.getValue()));
   }
 
   private static void stopIfSlow(Open known) {

@@ -83,6 +83,20 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     assertThat(((Failure) outcomes.getFirst()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
   }
 
+  @Test
+  void commitsThatWereGivenUpMakeRoomForAnother() {
+    for (int i = 0; i < 100; i++) {
+      Guard other = new Guard.Some(new Member("UNWIND range(1, 100000) AS i RETURN i + " + i));
+      guards.submit(List.of(CommitCodec.encode(new Commit(List.of(other), List.of()))), _ -> {});
+    }
+    pass(600);
+    ask();
+    isReady = true;
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1);
+    assertThat(outcomes).singleElement().isInstanceOf(Committed.class);
+  }
+
   /** The first attempt, which opens the views. */
   private void ask() {
     guards.submit(List.of(LONG), outcomes::addAll);

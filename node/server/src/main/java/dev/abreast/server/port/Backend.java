@@ -100,6 +100,8 @@ public record Backend(
   public void commit(
       CommitEncoder finished, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
     Consumer<Outcome> disclose = outcome -> answer.accept(finished.disclose(outcome));
+    byte[] bytes = finished.bytes();
+    String subject = finished.consoleSubject();
     Failure refusal = finished.refusal();
     Failure overQuota = finished.admitWriter(traffic.writers);
     if (overQuota != null) {
@@ -109,10 +111,20 @@ public record Backend(
           refusal,
           finished.definitionsRevision(),
           failure -> thread.execute(() -> answer.accept(failure)));
-    } else if (CommitFormat.hasQueries(finished.bytes())) {
-      new Resend(this, finished.bytes(), thread, isLatest, disclose).send();
+    } else if (subject == null) {
+      send(bytes, thread, isLatest, disclose);
     } else {
-      commit(finished.bytes(), outcome -> thread.execute(() -> disclose.accept(outcome)));
+      traffic.commits.send(
+          subject, bytes.length, thread, end -> send(bytes, thread, isLatest, end), disclose);
+    }
+  }
+
+  private void send(
+      byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+    if (CommitFormat.hasQueries(commit)) {
+      new Resend(this, commit, thread, isLatest, answer).send();
+    } else {
+      commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
     }
   }
 

@@ -205,6 +205,11 @@ public final class CommitEncoder {
     return writer == null ? null : quota.admit(grant.subject(), writer, System.nanoTime());
   }
 
+  /** Null unless the client is a console. */
+  @Nullable String consoleSubject() {
+    return caller.isConfined() ? grant.subject() : null;
+  }
+
   long definitionsRevision() {
     return definitions.revision();
   }

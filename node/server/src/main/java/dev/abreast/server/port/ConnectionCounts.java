@@ -84,6 +84,12 @@ final class ConnectionCounts {
     return share == null ? null : share.account;
   }
 
+  /** The account of a console's subject that has a connection, or else a new one. */
+  synchronized Account accountOf(Grant grant) {
+    Share share = grant.role() == Role.CONSOLE ? shares.get(grant.subject()) : null;
+    return share == null ? new Account() : share.account;
+  }
+
   private void leaveSubject(Channel channel) {
     String subject = subjects.remove(channel);
     if (subject != null) {

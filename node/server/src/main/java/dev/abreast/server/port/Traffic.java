@@ -1,8 +1,10 @@
 package dev.abreast.server.port;
 
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
+import dev.abreast.server.access.Grant;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -21,6 +23,7 @@ public final class Traffic {
 
   final ConnectionCounts counts;
   final WriterQuota writers;
+  final CommitQuota commits = new CommitQuota();
 
   private final AtomicInteger consoles = new AtomicInteger();
   private final Histogram commitSeconds;
@@ -119,5 +122,10 @@ public final class Traffic {
 
   void connectionPaused() {
     pauses.inc();
+  }
+
+  /** What a request over HTTP is charged to. */
+  public Account accountOf(Grant grant) {
+    return counts.accountOf(grant);
   }
 }

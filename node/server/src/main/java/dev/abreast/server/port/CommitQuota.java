@@ -1,0 +1,74 @@
+package dev.abreast.server.port;
+
+import dev.abreast.graph.Verdicts;
+import dev.abreast.live.budget.Turns;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one console's subject to a few commits in flight from this node. The leader has few places
+ * for long guards, and can't tell whose they are. Safe for any thread.
+ */
+final class CommitQuota {
+  static final int MOST_IN_FLIGHT = 8;
+
+  private static final long MOST_OPEN_BYTES = 32 << 20;
+
+  /** So a subject has at most 8,192 open commits, as one connection has. */
+  private static final int LEAST_BYTES = 4096;
+
+  /** The leader keeps the views of a commit that was given up until they have been idle a while. */
+  private static final long ABANDONED_MILLIS = 1000;
+
+  private static final Failure TOO_MANY =
+      new Failure(ErrorCode.OVERLOADED, "this token's subject has too many commits in progress")
+          .retryAfter(100);
+
+  private final Turns<String> turns = new Turns<>(MOST_IN_FLIGHT);
+  private final Map<String, Long> openBytes = new ConcurrentHashMap<>();
+
+  /**
+   * Sends a commit when it is its turn. Those of one subject that share a thread keep their order.
+   *
+   * @param thread runs a task later, and never inside the call
+   * @param send sends it, and gives its outcome to the consumer
+   */
+  void send(
+      String subject,
+      int commitBytes,
+      Executor thread,
+      Consumer<Consumer<Outcome>> send,
+      Consumer<Outcome> answer) {
+    long bytes = Math.max(commitBytes, LEAST_BYTES);
+    if (count(subject, bytes) > MOST_OPEN_BYTES) {
+      count(subject, -bytes);
+      thread.execute(() -> answer.accept(TOO_MANY));
+      return;
+    }
+    Turns<String>.Turn turn = turns.newTurn(subject);
+    Consumer<Outcome> end =
+        outcome -> {
+          count(subject, -bytes);
+          if (Verdicts.NEEDED.equals(outcome)) {
+            CompletableFuture.delayedExecutor(ABANDONED_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(turn::end);
+          } else {
+            turn.end();
+          }
+          answer.accept(outcome);
+        };
+    turn.take(() -> thread.execute(() -> send.accept(end)));
+  }
+
+  private long count(String subject, long change) {
+    Long total = openBytes.merge(subject, change, (a, b) -> a + b == 0 ? null : a + b);
+    return total == null ? 0 : total;
+  }
+}
