@@ -51,6 +51,9 @@ async function asAdmin(page) {
   await shows(page, "#cards li", /replica-1.*replica, ready/);
   await page.click("nav >> text=Queries");
 
+  await watch(page, "MATCH (u:User) RETURN u, [date('2027-01-05'), 'a', null]");
+  await shows(page, "#results tbody tr", '(:User {id: "ann"})[2027-01-05, "a", null]');
+
   // A notice goes when its name comes.
   await watch(page, "MATCH (l:Lead) RETURN l.id");
   await shows(page, ".notices", "No vertex has the label `Lead`; the nearest is `Load`.");

@@ -41,23 +41,25 @@ class SandboxTest extends InShell {
 
   @Test
   void aTestDecidesWhatTimeItIsAndLeavesNothingBehind() throws Exception {
-    Shell.Program sandbox = shell.abreast("sandbox", "--port", port, "--time", START);
+    Shell.Program sandbox = shell.abreast("sandbox", "--time", START);
     Shell.await(() -> !sandbox.process().isAlive() || sandbox.out().endsWith("\n"));
-    assertThat(sandbox.out()).as(sandbox.err()).isEqualTo("http://127.0.0.1:" + port + "\n");
+    assertThat(sandbox.out()).as(sandbox.err()).matches("http://127.0.0.1:\\d+\n");
+    String node = sandbox.out().strip();
     Path data = Path.of(sandbox.err().replaceFirst("(?s).*with its data in (\\S+).*", "$1"));
 
-    try (Client client = Client.connect(sandbox.out().strip())) {
+    try (Client client = Client.connect(node)) {
       var put = new CommitBuilder().put(new VertexId("Load", 5), load -> load.set("due", DUE));
       assertThat(client.commit(put.build()).join().timeMillis()).isEqualTo(START.toEpochMilli());
       var late = new Member("MATCH (l:Load) WHERE l.due < timestamp() RETURN l.id");
       Group group = client.watch(Map.of("late", late), _ -> {});
 
-      GroupState onTime = group.sync(((Response.Committed) setClock(DUE)).revision()).join();
+      GroupState onTime = group.sync(((Response.Committed) setClock(node, DUE)).revision()).join();
       assertThat(onTime.timeMillis()).isEqualTo(DUE);
       assertThat(onTime.rows("late")).isEmpty();
-      GroupState after = group.sync(((Response.Committed) setClock(DUE + 1)).revision()).join();
+      GroupState after =
+          group.sync(((Response.Committed) setClock(node, DUE + 1)).revision()).join();
       assertThat(after.rows("late")).containsExactly(List.of(5L));
-      assertThat(((Response.Refused) setClock(DUE)).failure().message()).contains("go back");
+      assertThat(((Response.Refused) setClock(node, DUE)).failure().message()).contains("go back");
     }
 
     assertThat(data).isNotEmptyDirectory();
@@ -66,9 +68,9 @@ class SandboxTest extends InShell {
     assertThat(data).doesNotExist();
   }
 
-  private Response setClock(long millis) throws Exception {
+  private Response setClock(String node, long millis) throws Exception {
     var request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/clock"))
+        HttpRequest.newBuilder(URI.create(node + "/v1/clock"))
             .POST(BodyPublishers.ofString("{\"time\":" + millis + "}"));
     try (var http = HttpClient.newHttpClient()) {
       return ResponseJson.decodeBody(http.send(request.build(), BodyHandlers.ofByteArray()).body());

@@ -94,7 +94,8 @@ final class ClusterCommand implements Callable<Integer> {
       table.add(node.name(), node.url(), cluster.process(node).pid(), node.log());
     }
     System.out.printf(
-        "%sFor commands that go on when a node fails: export ABREAST_URL=%s%n"
+        "%sEach URL opens a page in a browser.%n"
+            + "For commands that go on when a node fails: export ABREAST_URL=%s%n"
             + "The cluster is ready. Ctrl-C stops it.%n",
         table, cluster.nodes().stream().map(LocalCluster.Node::url).collect(joining(",")));
     return Foreground.await();

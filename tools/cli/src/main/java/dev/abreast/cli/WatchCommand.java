@@ -6,8 +6,10 @@ import dev.abreast.client.Client;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.Freshness;
+import dev.abreast.server.page.Notice;
 import java.io.Console;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -79,8 +81,11 @@ final class WatchCommand implements Callable<Integer> {
   }
 
   private void showNotices(Notices latest) {
-    latest.await();
+    List<Notice> found = latest.await();
     synchronized (this) {
+      if (found.equals(notices == null ? List.of() : notices.await())) {
+        return;
+      }
       notices = latest;
       if (redraws() && shown != null) {
         print(shown, "");

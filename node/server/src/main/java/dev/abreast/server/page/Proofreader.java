@@ -135,8 +135,7 @@ final class Proofreader {
   private Survey.@Nullable Sample sampleOf(@Nullable String label) {
     return label == null || isOther(label) || graph.estimates().vertices(Name.of(label)) == 0
         ? null
-        : samples.computeIfAbsent(
-            label, _ -> survey.sample(Name.of(label), Survey.SAMPLED_VERTICES, _ -> {}));
+        : samples.computeIfAbsent(label, _ -> survey.sample(Name.of(label), _ -> {}));
   }
 
   private boolean isOther(String label) {

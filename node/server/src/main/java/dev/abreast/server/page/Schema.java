@@ -28,9 +28,6 @@ record Schema(
 
   static final int MOST_LISTED = 1000;
 
-  /** How many vertices are read over all labels, so that the survey's steps reach the last. */
-  private static final int SHARED_VERTICES = 10_000;
-
   /**
    * The vertices that have one first label.
    *
@@ -67,24 +64,26 @@ record Schema(
 
     Schema read() {
       List<Name> names = listed(survey.firstLabels());
-      int most = Math.min(Survey.SAMPLED_VERTICES, SHARED_VERTICES / Math.max(1, names.size()));
       List<Label> labels =
-          names.stream().sorted(comparing(Name::text)).map(name -> label(name, most)).toList();
+          names.stream()
+              .sorted(comparing(Name::text))
+              .map(name -> label(name, names.size()))
+              .toList();
       List<Type> types =
           listed(survey.types()).stream().sorted(comparing(Name::text)).map(this::type).toList();
       List<String> properties = listed(survey.properties()).stream().sorted().toList();
       return new Schema(graph.revision(), labels, types, properties, isTruncated);
     }
 
-    private Label label(Name name, int most) {
+    private Label label(Name name, int labels) {
+      Survey share = new Survey(graph, labels);
       SortedSet<String> others = new TreeSet<>();
       Survey.Sample sample =
-          survey.sample(
+          share.sample(
               name,
-              most,
               vertex -> {
                 others.addAll(listed(graph.otherLabels(vertex)));
-                survey.skimEdges(vertex, this::noteEdge);
+                share.skimEdges(vertex, edge -> noteEdge(edge, share));
               });
       return new Label(
           name.text(),
@@ -94,11 +93,11 @@ record Schema(
           !sample.isWhole());
     }
 
-    private void noteEdge(long edge) {
+    private void noteEdge(long edge, Survey share) {
       Name type = graph.type(edge);
       edgeProperties
           .computeIfAbsent(type, _ -> new TreeSet<>())
-          .addAll(survey.propertiesOfEdge(edge));
+          .addAll(share.propertiesOfEdge(edge));
       ends.computeIfAbsent(type, _ -> new TreeSet<>(comparing(Ends::from).thenComparing(Ends::to)))
           .add(new Ends(graph.label(graph.from(edge)).text(), graph.label(graph.to(edge)).text()));
     }

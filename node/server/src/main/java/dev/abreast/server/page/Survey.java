@@ -33,10 +33,16 @@ final class Survey {
   record Sample(SortedSet<String> properties, boolean isWhole) {}
 
   final Snapshot graph;
-  private int stepsLeft = MOST_STEPS;
+  private int stepsLeft;
 
   Survey(Snapshot graph) {
+    this(graph, 1);
+  }
+
+  /** One of several surveys, which share the steps. */
+  Survey(Snapshot graph, int surveys) {
     this.graph = graph;
+    this.stepsLeft = MOST_STEPS / surveys;
   }
 
   /** The labels that some vertex has as its first. */
@@ -54,8 +60,8 @@ final class Survey {
     return graph.propertyNames().map(Name::text).filter(Survey::isProperty);
   }
 
-  /** Reads up to {@code most} vertices of a first label, and shows each to {@code visitor} too. */
-  Sample sample(Name label, int most, IntConsumer visitor) {
+  /** Reads some vertices of a first label, and shows each to {@code visitor} too. */
+  Sample sample(Name label, IntConsumer visitor) {
     SortedSet<String> names = new TreeSet<>();
     IntConsumer read =
         vertex -> {
@@ -68,13 +74,13 @@ final class Survey {
               });
           visitor.accept(vertex);
         };
-    if (graph.estimates().vertices(label) <= most) {
+    if (graph.estimates().vertices(label) <= SAMPLED_VERTICES) {
       for (Cursor all = graph.vertices(label, new Cursor()); stepsLeft-- > 0 && all.next(); ) {
         read.accept(all.vertex());
       }
       return new Sample(names, stepsLeft > 0);
     }
-    for (int seed = 0; seed < most && stepsLeft-- > 0; seed++) {
+    for (int seed = 0; seed < SAMPLED_VERTICES && stepsLeft-- > 0; seed++) {
       int vertex = graph.estimates().sampleVertex(label, seed);
       if (vertex != Snapshot.NONE) {
         read.accept(vertex);

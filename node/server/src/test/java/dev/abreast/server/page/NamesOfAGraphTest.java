@@ -1,5 +1,6 @@
 package dev.abreast.server.page;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -121,6 +122,19 @@ class NamesOfAGraphTest {
             .mapToObj(i -> "MATCH (n:Knid" + i + ") RETURN n")
             .toArray(String[]::new);
     assertThat(notices(queries)).hasSize(Proofreader.MOST_NOTICES);
+  }
+
+  @Test
+  void wideVerticesLeaveStepsForTheLabelsAfterThem() {
+    Map<String, Object> wide =
+        IntStream.range(0, 400).boxed().collect(toMap(i -> "column" + i, _ -> true));
+    apply(
+        IntStream.range(0, Survey.SAMPLED_VERTICES)
+            .<Change>mapToObj(i -> new Change.Put(new VertexId("Account", i), Update.setting(wide)))
+            .toList());
+    assertThat(Schema.of(graph.pinNewest()).labels())
+        .map(label -> label.properties().size())
+        .containsExactly(400, 0, 1, 2);
   }
 
   private List<Notice> notices(String... queries) {
