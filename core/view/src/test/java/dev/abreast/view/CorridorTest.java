@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches between two known ends, against the search from one end, which has no corridor. */
 class CorridorTest {
@@ -32,11 +33,12 @@ class CorridorTest {
 
   static Stream<Arguments> searches() {
     Stream<Arguments> byCosts =
-        COSTS.stream().map(costs -> Arguments.of("ANY CHEAPEST", "-[r:ROAD COST r.km]->+", costs));
+        Stream.of("-[r:ROAD COST r.km]->+", "-[r:ROAD COST r.km]->{1,10}")
+            .flatMap(
+                step -> COSTS.stream().map(costs -> Arguments.of("ANY CHEAPEST", step, costs)));
     Stream<Arguments> byRules =
         Stream.of(
                 "-[r:ROAD COST r.km]-+",
-                "-[r:ROAD COST r.km]->{1,9}",
                 "-[r:ROAD COST r.km]->{1,16}",
                 "-[r:ROAD WHERE r.km <> 1 COST r.km]->*",
                 "-[r:ROAD COST r[toLower('KM')]]->+",
@@ -125,10 +127,12 @@ class CorridorTest {
     }
   }
 
-  @Test
-  void aRouteOfThirtyRoadsKeepsLittle() {
+  @ParameterizedTest
+  @ValueSource(strings = {"+", "{1,60}"})
+  void aRouteOfThirtyRoadsKeepsLittle(String repeat) {
     try (Roads roads = new Roads(80, 100)) {
-      Watched watched = roads.watch(between(ROUTE, 33 * 80 + 33, 47 * 80 + 47));
+      Watched watched =
+          roads.watch(between(ROUTE.replace(")+", ")" + repeat), 33 * 80 + 33, 47 * 80 + 47));
       assertThat(watched.watchCount()).isLessThan(1200);
       assertThat(watched.view.memoryBytes()).isLessThan(50_000);
     }

@@ -16,8 +16,8 @@ final class Ball {
   /** For a vertex in a table that is about half full. */
   static final int VERTEX_BYTES = 24;
 
-  /** A vertex that waits to be gone on from. */
-  record Visit(double distance, int vertex) implements Comparable<Visit> {
+  /** A vertex that waits to be gone on from, and how many steps led to it. */
+  record Visit(double distance, int vertex, int hops) implements Comparable<Visit> {
     @Override
     public int compareTo(Visit other) {
       return Double.compare(distance, other.distance);

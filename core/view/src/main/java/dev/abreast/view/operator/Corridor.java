@@ -91,6 +91,11 @@ final class Corridor {
         + (long) STEP_BYTES * pathSteps.size();
   }
 
+  /** Whether every path that is better than one of this cost lies inside. */
+  boolean holdsAllUpTo(Number cost) {
+    return Weights.ofSum(cost) <= limit - slack * 3 / 4 || Double.isInfinite(limit);
+  }
+
   void putOnPath(Trail last, Snapshot graph) {
     Trail from = requireNonNull(last.before);
     var taken = new PathStep(from.vertex, last.vertex, from.cost, last.cost, last.error != null);
@@ -238,7 +243,7 @@ final class Corridor {
               || (old != Ball.OUTSIDE && reached <= old + slack && vertices.contains(outer));
       if (!metPath && reached < (old == Ball.OUTSIDE ? ball.radius : old)) {
         ball.distances.put(outer, reached);
-        lowered.add(new Ball.Visit(reached, outer));
+        lowered.add(new Ball.Visit(reached, outer, 0));
         if (old == Ball.OUTSIDE) {
           watch(requireNonNull(run.watches), true, ball, outer);
         }

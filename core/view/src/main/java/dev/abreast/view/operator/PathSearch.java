@@ -96,10 +96,10 @@ final class PathSearch {
     this.costs = cost == null ? null : new CostCheck(run, cost.terms(), explorer);
     if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
       jobs.push(this::takeNext);
-      jobs.push(() -> sweepPrefixes(root, target));
-      if (hasCorridor()) {
-        jobs.push(() -> narrow(new TwoWaySearch(run, step, explorer, source, target)));
-      }
+      jobs.push(
+          hasCorridor()
+              ? () -> narrow(new TwoWaySearch(run, step, explorer, source, target))
+              : () -> sweepPrefixes(root, target));
     }
     jobs.push(this::checkCosts);
   }
@@ -146,13 +146,12 @@ final class PathSearch {
     return !step.isTracked && needsOnlyEnds() && target != Snapshot.NONE && lastTaken != null;
   }
 
-  /** Whether the paths wanted are the best of all walks between two vertices. */
+  /** Whether the paths wanted are the best of all walks between two vertices, up to some length. */
   private boolean hasCorridor() {
     return target != Snapshot.NONE
         && target != root.vertex
         && count == 1
-        && step.wanted.length().min() <= 1
-        && (step.rules.cost() == null || step.wanted.length().isUnbounded());
+        && step.wanted.length().min() <= 1;
   }
 
   private void checkCosts() {
@@ -162,12 +161,29 @@ final class PathSearch {
   }
 
   private void narrow(TwoWaySearch search) {
-    if (search.proceed()) {
-      bytes += search.bytes;
-      corridor = search.corridor(step);
-      explorer.within = corridor.vertices;
-    } else {
+    if (!search.proceed()) {
       jobs.push(() -> narrow(search));
+      return;
+    }
+    bytes += search.bytes;
+    Corridor narrowed = search.corridor(step);
+    corridor = narrowed;
+    if (narrowed != null) {
+      explorer.within = narrowed.vertices;
+      if (step.rules.cost() != null && !step.wanted.length().isUnbounded()) {
+        jobs.push(() -> widenIfTooLong(narrowed));
+      }
+    }
+    jobs.push(() -> sweepPrefixes(root, target));
+  }
+
+  /** If the cheapest paths have too many edges, the best of the others may lie anywhere. */
+  private void widenIfTooLong(Corridor narrowed) {
+    Trail best = limitOf(target);
+    if (best == null ? !narrowed.vertices.isEmpty() : !narrowed.holdsAllUpTo(best.cost)) {
+      corridor = null;
+      explorer.within = null;
+      jobs.push(() -> sweepPrefixes(root, target));
     }
   }
 

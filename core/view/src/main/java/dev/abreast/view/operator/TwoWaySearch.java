@@ -1,5 +1,6 @@
 package dev.abreast.view.operator;
 
+import dev.abreast.cypher.ast.Hop.Length;
 import dev.abreast.graph.Snapshot;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -7,12 +8,16 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link Corridor} between two vertices. Dijkstra's search grows a {@link Ball} around
  * each, until their radii add up to more than the best paths can weigh. Every such path then has a
  * step from one ball to the other, and is traced from there back to both ends. It can stop between
  * any two edges.
+ *
+ * <p>With costs, it knows nothing of a bound on the number of edges, except that it gives up once a
+ * ball has passed that.
  */
 final class TwoWaySearch {
   /** What a vertex takes that has been reached, with its places in a table and a queue. */
@@ -39,7 +44,7 @@ final class TwoWaySearch {
       this.ball = ball;
       this.inwards = ball.edges.reversed();
       queued.defaultReturnValue(Double.POSITIVE_INFINITY);
-      queue.add(new Ball.Visit(0, end));
+      queue.add(new Ball.Visit(0, end, 0));
     }
 
     void trace(int vertex) {
@@ -58,6 +63,7 @@ final class TwoWaySearch {
   private final Side backward;
   private final List<Bridge> bridges = new ArrayList<>();
   private final Walk walk = Walk.take();
+  private final int mostHops;
   private double lightest;
   private double limit;
   private boolean isTracing;
@@ -67,6 +73,7 @@ final class TwoWaySearch {
 
   private Side side;
   private double distance;
+  private int hops;
 
   TwoWaySearch(Run run, SearchStep step, Explorer explorer, int source, int target) {
     this.run = run;
@@ -74,10 +81,11 @@ final class TwoWaySearch {
     forward = new Side(new Ball(step.rules.edges(), true), source);
     backward = new Side(new Ball(step.rules.edges(), false), target);
     side = forward;
+    Length length = step.wanted.length();
+    boolean hasCosts = step.rules.cost() != null;
+    mostHops = hasCosts ? length.max() : Length.UNBOUNDED;
     lightest =
-        step.wanted.length().isUnbounded()
-            ? Double.POSITIVE_INFINITY
-            : Weights.HOP * step.wanted.length().max();
+        hasCosts || length.isUnbounded() ? Double.POSITIVE_INFINITY : Weights.HOP * length.max();
     limit = Weights.limit(lightest);
   }
 
@@ -103,8 +111,11 @@ final class TwoWaySearch {
     return false;
   }
 
-  /** Once finished. */
-  Corridor corridor(SearchStep step) {
+  /** Once finished. It is null if the search gave up. */
+  @Nullable Corridor corridor(SearchStep step) {
+    if (!isTracing) {
+      return null;
+    }
     var vertices = new IntOpenHashSet(forward.traced);
     vertices.addAll(backward.traced);
     return new Corridor(step, explorer, forward.ball, backward.ball, vertices, limit, slack());
@@ -115,7 +126,10 @@ final class TwoWaySearch {
     return Double.isInfinite(limit) ? limit : limit - lightest;
   }
 
-  /** Puts the nearest vertex of the side that has done less into its ball, or ends the growth. */
+  /**
+   * Puts the nearest vertex of the side that has done less into its ball, or ends the growth.
+   * Returns false to give up.
+   */
   private boolean pickNearest() {
     boolean hasBothEnds = !backward.ball.distances.isEmpty();
     forward.ball.radius = radiusOf(forward);
@@ -132,7 +146,8 @@ final class TwoWaySearch {
     next.ball.distances.put(nearest.vertex(), nearest.distance());
     next.queued.remove(nearest.vertex());
     open(next, nearest.vertex());
-    return true;
+    hops = nearest.hops();
+    return hops <= mostHops;
   }
 
   private static double radiusOf(Side side) {
@@ -168,7 +183,7 @@ final class TwoWaySearch {
     }
     if (!isInside && reached < side.queued.get(outer)) {
       side.queued.put(outer, reached);
-      side.queue.add(new Ball.Visit(reached, outer));
+      side.queue.add(new Ball.Visit(reached, outer, hops + 1));
       holdOneMore();
     }
   }

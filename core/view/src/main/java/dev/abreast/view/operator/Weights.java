@@ -38,6 +38,11 @@ final class Weights {
     return real == 0 ? FREE : Math.clamp(real, LEAST, MOST);
   }
 
+  /** The least weight of a path that costs this much. */
+  static double ofSum(Number cost) {
+    return cost.doubleValue() == 0 ? 0 : Math.max(cost.doubleValue(), LEAST);
+  }
+
   /** Given the weight of the lightest path, the best paths are well under this. */
   static double limit(double lightest) {
     return lightest >= MOST
