@@ -13,6 +13,13 @@ goes wrong between them, so the simulation joins the real graph, views, engine, 
 - **The true log, not acknowledgements.** The fault suite's checker rebuilds history from what clients
   saw, and knows one workload. Here the log is at hand, so the oracle can judge random queries.
 
+- **One kit with the fault suite.** At first each had its own checks, as did the live engine's tests. They now share one
+  checker, which takes either model and learns of commits from the log or from acknowledgements. One model was not possible:
+  the oracle copies the graph for each revision. We expected less code, and got slightly more, since the checks were never the
+  bulk. What we gained is that each rig now makes the others' checks too. Planting a bug for every moved check showed that
+  one, "a refused commit never applies", had never been reached.
+- **The server's own session.** A copy stood in for it at first. The real one needed only its clocks handed in.
+
 No other design was built.
 
 ## What it found

@@ -60,6 +60,7 @@ final class PretendCluster {
 
   void run() {
     bank.opening().forEach(this::commit);
+    retry();
     send(CONSOLE, new Request.Subscribe(1, watched));
     receive(CONSOLE, new Response.Subscribed(1));
     snapshot(1);
@@ -69,9 +70,7 @@ final class PretendCluster {
       if (step % 5 == 0) {
         push();
         read(step % 2 == 0 ? bank.counters() : bank.console(3, random));
-        List<Runnable> due = List.copyOf(delayed);
-        delayed.clear();
-        due.forEach(Runnable::run);
+        retry();
       }
     }
     if (has(Bug.REPEATS_A_PUSH_AFTER_A_RESUME)) {
@@ -84,6 +83,11 @@ final class PretendCluster {
     }
     idle();
     note(Event.Kind.SETTLED);
+  }
+
+  private void retry() {
+    delayed.forEach(Runnable::run);
+    delayed.clear();
   }
 
   /** Ten minutes in which a node's memory has bursts and one lasting step, and perhaps a leak. */
@@ -150,7 +154,7 @@ final class PretendCluster {
   }
 
   private void snapshot(long id) {
-    pushed = newest();
+    pushed = bug == Bug.SUBSCRIBES_TO_OLD_DATA ? newest() - 1 : newest();
     var members = evaluate(watched, pushed);
     receive(CONSOLE, new Response.Snapshot(id, pushed, time(pushed), NONE, NONE, "f", members));
   }
@@ -180,7 +184,9 @@ final class PretendCluster {
     }
     long base = has(Bug.GIVES_A_WRONG_BASE) ? pushed - 1 : pushed;
     pushed = newest();
-    receive(CONSOLE, new Response.Delta(1, pushed, base, time(pushed), first, NONE, null, changed));
+    long version = has(Bug.REPEATS_A_VERSION) ? 0 : NONE;
+    String fingerprint = version == NONE ? null : "f";
+    receive(CONSOLE, new Response.Delta(1, pushed, base, time(pushed), first, version, fingerprint, changed));
   }
 
   /** Tells of the writer's counter at every revision. */
