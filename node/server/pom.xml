@@ -62,6 +62,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>${argLine} -XX:+UseZGC -Xms64m</argLine>
+          <!-- HeapTest measures a heap that no other test has grown. -->
+          <reuseForks>false</reuseForks>
         </configuration>
       </plugin>
     </plugins>

@@ -186,7 +186,9 @@ final class PretendCluster {
     pushed = newest();
     long version = has(Bug.REPEATS_A_VERSION) ? 0 : NONE;
     String fingerprint = version == NONE ? null : "f";
-    receive(CONSOLE, new Response.Delta(1, pushed, base, time(pushed), first, version, fingerprint, changed));
+    receive(
+        CONSOLE,
+        new Response.Delta(1, pushed, base, time(pushed), first, version, fingerprint, changed));
   }
 
   /** Tells of the writer's counter at every revision. */
