@@ -15,5 +15,18 @@ those have moved. Views start over only if the new plan differs, and after its i
 
 With a common value as the trap, a view now takes 10 KB. One that opened on an empty graph takes 2 KB once the data has come.
 
-A plan is not made again because its measured cost is far off while the counts stand still. All views of a shape share a plan,
-so one whose parameter is an unusually common value runs the plan that suits the typical value.
+## A view that is unlike the others
+
+All views of a shape share a plan, so one whose customer is a hub ran the plan that suits the typical customer, and kept a row and a
+watch for each of the hub's tickets.
+
+| Option | Verdict |
+| --- | --- |
+| Look up each view's degrees before planning it | not built. Every first evaluation would pay, and only the first hop's source is known that early |
+| Run two plans side by side, and keep the one that ends first | not built. It doubles the cost of every large view, though few have a better plan |
+| **Let a lookup report a long walk, and plan again with that fan-out** | built |
+
+A lookup reports when one row has led to 4,096 elements, and again at each fourfold of that, whether in a first evaluation or later.
+The view starts over only if the new plan differs and needs no other index. Such plans are shared by the views that met the same
+fan-outs, up to 16 for a shape. `SurpriseTest` has hubs of 40,000 tickets at both ends of one pattern, and each view ends with
+fewer than 100 watches. A view that takes a shared part keeps its plan, though the part may change its own.

@@ -7,7 +7,9 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Plan;
+import dev.abreast.view.operator.Surprise;
 import dev.abreast.view.watch.Watches;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class PlannedView implements View {
 
   /** The work of the pipelines before this one. */
   private long earlierWork;
+
+  /** The fan-outs that this view has met, by which it may have a plan of its own. */
+  private Map<Object, Long> fanOuts = Map.of();
 
   private boolean isAlone;
   private boolean hasStoppedSharing;
@@ -93,6 +98,7 @@ final class PlannedView implements View {
   public void begin(
       @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
     if ((from == null && isOutdated()) || !isRightFor(to)) {
+      fanOuts = Map.of();
       restart(planner.plans(key, to));
     } else if (from == null && hasStoppedSharing && !isAlone) {
       restart(planning);
@@ -105,14 +111,18 @@ final class PlannedView implements View {
   @Override
   public boolean proceed(long budget) {
     try {
-      Pipeline.Target target = isAlone ? null : pipeline.target();
+      boolean shares = !plan().equals(planning.alone.plan());
+      Pipeline.Target target = shares ? pipeline.target() : null;
       if (!pipeline.proceed(budget)) {
+        Surprise surprise = pipeline.takeSurprise();
+        if (surprise != null && !shares) {
+          reconsider(surprise, requireNonNull(pipeline.target()));
+        }
         return false;
       }
       if (target != null && !pipeline.canShare()) {
         stopSharing();
-        restart(planning);
-        pipeline.begin(null, target.graph(), target.clockMillis(), NO_TOUCHES, Map.of());
+        startOver(planning, target);
         return false;
       }
     } catch (AbreastException failure) {
@@ -172,6 +182,24 @@ final class PlannedView implements View {
     if (watches != null) {
       planner.count(planning, -1);
     }
+  }
+
+  /** Plans again with what it has met. Each new start takes a surprise greater than the last. */
+  private void reconsider(Surprise surprise, Pipeline.Target target) {
+    if (surprise.fanOut() > fanOuts.getOrDefault(surprise.site(), 0L)) {
+      Map<Object, Long> known = new HashMap<>(fanOuts);
+      known.put(surprise.site(), surprise.fanOut());
+      fanOuts = Map.copyOf(known);
+      Planning better = planner.planFor(planning, fanOuts, target.graph());
+      if (better != null) {
+        startOver(better, target);
+      }
+    }
+  }
+
+  private void startOver(Planning next, Pipeline.Target target) {
+    restart(next);
+    pipeline.begin(null, target.graph(), target.clockMillis(), NO_TOUCHES, Map.of());
   }
 
   private void restart(Planning next) {

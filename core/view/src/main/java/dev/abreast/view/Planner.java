@@ -191,6 +191,27 @@ public final class Planner {
     return plans(((ShapeKey) key).shape, graph);
   }
 
+  /**
+   * A plan that suits a view with these fan-outs better than the one that it runs, if there is any
+   * that needs no other index.
+   */
+  @Nullable Planning planFor(Planning current, Map<Object, Long> fanOuts, Snapshot graph) {
+    Planning other =
+        current.variants.of(
+            fanOuts,
+            graph,
+            () ->
+                current.shape.planVariant(
+                    new Statistics(graph, samples, interest, setting.tuning()).with(fanOuts),
+                    limits.rows(),
+                    current.variants));
+    boolean isBetter =
+        other != null
+            && !other.alone.explanation().equals(current.alone.explanation())
+            && current.alone.plan().indexes().containsAll(other.alone.plan().indexes());
+    return isBetter ? other : null;
+  }
+
   /** Counts one view more or less that runs a planning. */
   void count(Planning planning, int change) {
     running.merge(planning, change, (users, more) -> users + more == 0 ? null : users + more);

@@ -17,6 +17,9 @@ final class Planning {
   /** It starts from the shared part, if there is one. */
   final Planned sharing;
 
+  /** The same for a plan and all that were made from it. */
+  final PlanVariants variants;
+
   volatile Statistics.Basis basis;
 
   private final LabelBasis labels;
@@ -29,8 +32,10 @@ final class Planning {
   /** Set once the views that run it should start over with a newer plan. */
   volatile boolean isOutdated;
 
-  Planning(Shape shape, Planned alone, Planned sharing, Statistics statistics) {
+  Planning(
+      Shape shape, Planned alone, Planned sharing, Statistics statistics, PlanVariants variants) {
     this.shape = shape;
+    this.variants = variants;
     this.alone = alone;
     this.sharing = sharing;
     this.basis = statistics.basis();

@@ -45,8 +45,7 @@ final class Shape {
 
   /** Makes new plans, and keeps them. */
   Planning plan(Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
-    Planned alone =
-        isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
+    Planned alone = planAlone(statistics, rowLimit);
     Sharing cut = split != null || isPart ? split : KeyedSplit.of(tree, statistics);
     Planned sharing = alone;
     if (cut != null) {
@@ -62,9 +61,19 @@ final class Shape {
                   + Plans.ofPart(cut.partFrom(null), statistics).explanation().indent(2)
                   + sharing.explanation());
     }
-    var made = new Planning(this, alone, sharing, statistics);
+    var made = new Planning(this, alone, sharing, statistics, new PlanVariants());
     planning = made;
     return made;
+  }
+
+  /** Makes a plan that shares nothing, for some views alone. */
+  Planning planVariant(Statistics statistics, int rowLimit, PlanVariants family) {
+    Planned alone = planAlone(statistics, rowLimit);
+    return new Planning(this, alone, alone, statistics, family);
+  }
+
+  private Planned planAlone(Statistics statistics, int rowLimit) {
+    return isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
   }
 
   /** Drops these plans, unless they have been replaced. A race costs only planning again. */

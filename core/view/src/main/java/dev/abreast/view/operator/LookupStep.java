@@ -45,6 +45,9 @@ public abstract class LookupStep extends StatefulStep {
 
   @Nullable Screen screen;
 
+  /** What the planner calls it, if it could have been planned otherwise. */
+  @Nullable Object site;
+
   /** All that it reads. */
   Load[] loads = {};
 
@@ -76,6 +79,11 @@ public abstract class LookupStep extends StatefulStep {
     tests = conditions;
     earlierMark = markBefore;
     mark = markAfter;
+  }
+
+  /** Has its {@link Surprise}s reported under this name. */
+  public final void reportAs(Object name) {
+    site = name;
   }
 
   /** Notes that a later step follows the edges of the vertices found. */

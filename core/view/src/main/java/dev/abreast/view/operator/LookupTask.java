@@ -42,6 +42,8 @@ final class LookupTask extends Task {
     @Nullable Walk walk;
 
     boolean isOpen;
+    long walked;
+    long surprisingAt;
 
     /** As {@link Lookup#keep} gave it. */
     int sourceChange;
@@ -50,6 +52,7 @@ final class LookupTask extends Task {
       super(run, slots, weight);
       this.source = source;
       this.index = index;
+      surprisingAt = (long) Surprise.GROWTH * run.pipeline.setting.tuning().hubEdges();
     }
   }
 
@@ -106,6 +109,7 @@ final class LookupTask extends Task {
     if (input.isOpen && rank(run, input, walk, shortlist, cutoff.screen)) {
       input.walk = null;
       input.isOpen = false;
+      input.walked = 0;
       ranked.add(waiting.removeFirst());
     }
     if (waiting.isEmpty()) {
@@ -206,7 +210,7 @@ final class LookupTask extends Task {
     boolean counts = admitsAll && step.isBlind() && walk.listed == null && lookup.canCount();
     walk.prefetches = step.prefetches() || !admitsAll;
     for (long end = run.sliceEnd(); run.work() < end; ) {
-      if (step.isDecided(run) || !advance(run, walk, input.source)) {
+      if (step.isDecided(run) || !advance(run, walk, input)) {
         walk.giveBack();
         return true;
       }
@@ -228,7 +232,7 @@ final class LookupTask extends Task {
     boolean admitsAll = lookup.admitsAll(walk, graph);
     walk.prefetches = screen.fetches || !admitsAll;
     for (long end = run.sliceEnd(); run.work() < end; ) {
-      if (!advance(run, walk, input.source)) {
+      if (!advance(run, walk, input)) {
         walk.giveBack();
         return true;
       }
@@ -240,10 +244,16 @@ final class LookupTask extends Task {
     return false;
   }
 
-  private boolean advance(Run run, Walk walk, Object source) {
+  private boolean advance(Run run, Walk walk, Input input) {
+    if (input.walked++ == input.surprisingAt && step.site != null) {
+      run.surprise = new Surprise(step.site, input.surprisingAt);
+      input.surprisingAt *= Surprise.GROWTH;
+    }
     walk.graph = run.graph();
     boolean moved =
-        walk.listed != null ? walk.listed.advance(walk) : lookup.advance(walk, source, run.graph());
+        walk.listed != null
+            ? walk.listed.advance(walk)
+            : lookup.advance(walk, input.source, run.graph());
     run.charge(walk.passed + (moved ? 1L : 0L));
     walk.passed = 0;
     return moved;

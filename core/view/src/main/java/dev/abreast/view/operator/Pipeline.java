@@ -131,9 +131,18 @@ public final class Pipeline {
   /** Where an advance goes. */
   public record Target(Snapshot graph, long clockMillis) {}
 
-  /** That of the advance in progress, if the plan has parts. */
+  /** That of the advance in progress, if there is one. */
   public @Nullable Target target() {
-    return run == null || plan.part == null ? null : new Target(run.graph(), run.clockMillis());
+    return run == null ? null : new Target(run.graph(), run.clockMillis());
+  }
+
+  /** The latest of the advance in progress that has not been taken, if any. */
+  public @Nullable Surprise takeSurprise() {
+    Surprise surprise = run == null ? null : run.surprise;
+    if (run != null) {
+      run.surprise = null;
+    }
+    return surprise;
   }
 
   /** Whether the advance that has just ended came as far as the result. */

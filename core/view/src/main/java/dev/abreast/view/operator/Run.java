@@ -35,6 +35,8 @@ final class Run extends Frame {
   /** Set by an operator whose state can't take it to the new revision. */
   boolean mustStartOver;
 
+  @Nullable Surprise surprise;
+
   Run(
       Pipeline pipeline,
       Snapshot before,

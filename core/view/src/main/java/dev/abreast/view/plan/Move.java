@@ -5,9 +5,20 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.graph.Direction;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One way to bind more of a pattern. */
 sealed interface Move {
+  /** Names the move alike in every plan of its query, if its fan-out depends on the arguments. */
+  default @Nullable Object site() {
+    return switch (this) {
+      case Seek seek -> List.of(seek.node.variable(), seek.property);
+      case Range range -> List.of(range.node.variable(), range.property);
+      case Follow follow -> List.of(follow.hop.edge(), follow.fromLeft);
+      case Scan _, EndOf _ -> null;
+    };
+  }
+
   /** Every vertex with the node's label. */
   record Scan(PatternVertex node) implements Move {}
 

@@ -271,11 +271,15 @@ final class MoveOrder {
       for (Anchor anchor : anchors) {
         if (unbound.contains(anchor.seek.node().variable())
             && anchor.needs.stream().noneMatch(unbound::contains)) {
-          options.add(start(anchor.seek, anchor.seek.node(), anchor.visits));
+          options.add(
+              start(
+                  anchor.seek,
+                  anchor.seek.node(),
+                  statistics.atLeastAsMet(anchor.seek, anchor.visits)));
         }
       }
       for (Move.Range range : ranges()) {
-        options.add(start(range, range.node(), visits(range)));
+        options.add(start(range, range.node(), statistics.atLeastAsMet(range, visits(range))));
       }
       for (PatternVertex node : match.nodes()) {
         if (unbound.contains(node.variable())) {
@@ -325,7 +329,9 @@ final class MoveOrder {
       boolean closes = !unbound.contains(far.variable());
       draft.charge(hop.types().size());
       var follow = new Move.Follow(near, hop, fromLeft, far, closes);
-      double degree = statistics.degree(near.label(), hop.types(), follow.directions());
+      double degree =
+          statistics.atLeastAsMet(
+              follow, statistics.degree(near.label(), hop.types(), follow.directions()));
       Hop.Length length = hop.length();
       double visits =
           hop.search() != null

@@ -36,6 +36,9 @@ final class Patterns {
   private final Filters filters;
   private final List<Used> used = new ArrayList<>();
 
+  /** That of the move being planned. */
+  private @Nullable Object site;
+
   /** The handle of an edge that the match has taken, or a list of them. */
   private record Used(List<String> types, Code handles) {}
 
@@ -58,6 +61,7 @@ final class Patterns {
   private void plan() {
     filters.append(null, "", testsOfBoundNodes());
     for (Move move : MoveOrder.of(match, flow.draft)) {
+      site = move.site();
       switch (move) {
         case Move.Scan(PatternVertex node) when isSpread(node) -> scanSpread(node);
         case Move.Range range when isSpread(range.node()) -> scanSpread(range.node());
@@ -96,7 +100,7 @@ final class Patterns {
   }
 
   private void find(PatternVertex node, SeekStep step, String text) {
-    putOnSpine(step);
+    place(step);
     var vertex = new Binding.Found(step, Kind.VERTEX, flow);
     Name searched = step.searchedLabel();
     if (searched == null) {
@@ -201,7 +205,7 @@ final class Patterns {
         move.closes()
             ? HopStep.between(handle(move.near()), edges(move), handle(move.far()))
             : HopStep.from(handle(move.near()), edges(move), label(move.far()));
-    putOnSpine(step);
+    place(step);
     List<Relay> relays = edges(move).relays(label(move.far()));
     boolean isRelayed =
         !move.closes() && flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays);
@@ -318,7 +322,10 @@ final class Patterns {
     return tests;
   }
 
-  private void putOnSpine(LookupStep step) {
+  private void place(LookupStep step) {
+    if (site != null) {
+      step.reportAs(site);
+    }
     if (flow.isOutermost()) {
       step.putOnSpine();
     }

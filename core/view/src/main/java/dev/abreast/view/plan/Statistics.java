@@ -39,6 +39,7 @@ public final class Statistics {
   private final Map<Counted, Long> counts = new HashMap<>();
   private final Set<Relay> relays = new HashSet<>();
   private final LabelBasis labels;
+  private Map<Object, Long> fanOuts = Map.of();
 
   private record Counted(@Nullable Name name, boolean isLabel) {
     long in(Snapshot graph) {
@@ -73,6 +74,18 @@ public final class Statistics {
     this.interest = interest;
     this.tuning = tuning;
     this.labels = new LabelBasis(graph.otherLabelsInUse());
+  }
+
+  /** Takes what one view has met at some {@linkplain Move#site sites}, and returns this. */
+  public Statistics with(Map<Object, Long> met) {
+    fanOuts = met;
+    return this;
+  }
+
+  /** A guess at a move's fan-out, or what the view has met there if that is more. */
+  double atLeastAsMet(Move move, double guess) {
+    Object site = fanOuts.isEmpty() ? null : move.site();
+    return site == null ? guess : Math.max(guess, fanOuts.getOrDefault(site, 0L));
   }
 
   public LabelBasis labels() {

@@ -1,0 +1,56 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.link;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A view whose arguments make the plan that suits most a very bad one. */
+final class SurpriseTest {
+  private static final int TICKETS = 200_000;
+  private static final int OF_THE_HUB = 40_000;
+
+  @AutoClose private final Warehouse warehouse = new Warehouse(1);
+
+  /** Customer 0 and agent 1 are hubs, so neither end suits every view. */
+  @BeforeEach
+  void fileTickets() {
+    List<Change> batch = new ArrayList<>();
+    for (int i = 0; i < TICKETS; i++) {
+      var ticket = new VertexId("Ticket", i);
+      var customer = new VertexId("Customer", i < OF_THE_HUB ? 0 : 1 + i / 10);
+      var agent = new VertexId("Agent", i >= TICKETS - OF_THE_HUB ? 1 : 2 + i / 10);
+      List.of(ticket, customer, agent).forEach(vertex -> batch.add(put(vertex, Map.of())));
+      batch.add(link(ticket, "FROM", customer));
+      batch.add(link(ticket, "FOR", agent));
+      if (batch.size() > 10_000 || i + 1 == TICKETS) {
+        warehouse.commit(batch.toArray(Change[]::new));
+        batch.clear();
+      }
+    }
+  }
+
+  @Test
+  void itLeavesAHubForTheOtherEnd() {
+    for (int[] ends : new int[][] {{0, 2}, {TICKETS / 10, 1}}) {
+      String query =
+          "MATCH (:Customer {id: %d})<-[:FROM]-(t:Ticket)-[:FOR]->(:Agent {id: %d}) RETURN count(t)"
+              .formatted(ends[0], ends[1]);
+      var watched = new Watched(warehouse.planner, warehouse.key(query), warehouse.graph);
+      watched.budget = 1000;
+
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(10L));
+      assertThat(watched.workWithParts()).as(query).isLessThan(OF_THE_HUB);
+      assertThat(watched.watchCount()).as(query).isLessThan(100);
+      watched.close();
+    }
+  }
+}
