@@ -18,6 +18,9 @@ final class Heap {
   /** The views themselves, the connections that watch them, and as much again for garbage. */
   private static final int BYTES_FOR_A_VIEW_BYTE = 3;
 
+  /** Garbage comes with the commits, not the views, so past this size of them it gets less room. */
+  private static final long MANY_VIEW_BYTES = 340L << 20;
+
   private static final long STEP_BYTES = 64L << 20;
 
   private final HotSpotDiagnosticMXBean jvm =
@@ -37,7 +40,8 @@ final class Heap {
 
   /** Suits the heap to views of this estimated size, a step at a time. One thread calls it. */
   void fit(long viewBytes) {
-    long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes);
+    long savedBytes = Math.max(0, viewBytes - MANY_VIEW_BYTES) / 4 * 3;
+    long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes - savedBytes);
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));
