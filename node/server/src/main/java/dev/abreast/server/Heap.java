@@ -41,7 +41,8 @@ final class Heap {
   /** Suits the heap to views of this estimated size, a step at a time. One thread calls it. */
   void fit(long viewBytes) {
     long savedBytes = Math.max(0, viewBytes - MANY_VIEW_BYTES) / 4 * 3;
-    long wanted = Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes - savedBytes);
+    long wanted =
+        Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes - savedBytes);
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));

@@ -26,9 +26,12 @@ final class Priorities {
   /** Such a thread still gets a tenth of a core that another wants whole, so none starves. */
   static final int NICE = 10;
 
-  /** Linux keeps 15 bytes of a name. The compiler is not here: warming up would take minutes. */
+  /**
+   * Linux keeps 15 bytes of a name. A lone core gives its workers only hot commits and costly
+   * views. The compiler is not here: warming up would take minutes.
+   */
   private static final List<String> BACKGROUND =
-      List.of("slow-lane", "background", "replica-check", "graph-memory", "G1 Conc");
+      List.of("worker", "slow-lane", "background", "replica-check", "graph-memory", "G1 Conc");
 
   private static final int PRIO_PROCESS = 0;
   private static final MethodHandle SET_PRIORITY =

@@ -59,16 +59,16 @@ final class Threads {
 
   /** A scheduled executor would swallow what the task throws. */
   void every(long millis, Runnable task) {
- every(named("timer"), millis, task);
- }
+    every(named("timer"), millis, task);
+  }
 
- /** The same on a thread that gives way to others, as do all that it starts. */
- void everyInBackground(long millis, Runnable task) {
- every(Priorities.lowered(named("timer")), millis, task);
- }
+  /** The same on a thread that gives way to others, as do all that it starts. */
+  void everyInBackground(long millis, Runnable task) {
+    every(Priorities.lowered(named("timer")), millis, task);
+  }
 
- private void every(ThreadFactory factory, long millis, Runnable task) {
- factory
+  private void every(ThreadFactory factory, long millis, Runnable task) {
+    factory
         .newThread(() -> {
           while (!closed) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
