@@ -129,6 +129,10 @@ public final class PeerNetwork implements Executor, AutoCloseable {
     loop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  boolean isCurrentThread() {
+    return loop.next().inEventLoop();
+  }
+
   PeerSecurity security() {
     return security;
   }

@@ -1,5 +1,7 @@
 package dev.abreast.replication.peer;
 
+import io.netty.channel.unix.UnixChannel;
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A link over a Netty channel. Senders add to a queue, which the network's thread writes out with
- * one flush for all that it finds. All other state belongs to that thread.
+ * one flush for all that it finds. While nothing waits, another thread writes a short message
+ * itself, which spares a wake-up. All other state belongs to the network's thread.
  */
 // A failed write or close shows as the channel's closing, so their futures say nothing more.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -45,6 +48,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private @Nullable Channel channel;
   private @Nullable Handshake handshake;
   private @Nullable Listener listener;
+
+  /** Null under TLS, and unless the link is open. The lock of this link guards it. */
+  private @Nullable SharedSocket shared;
 
   private SocketLink(
       PeerNetwork network,
@@ -88,20 +94,30 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
-  public void send(byte[]... parts) {
+  public synchronized void send(byte[]... parts) {
     if (closed) {
       return;
     }
     long length = length(parts);
-    if (length > MAX_MESSAGE_BYTES || queuedBytes.getAndAdd(length) > MAX_QUEUED_BYTES) {
+    if (length > MAX_MESSAGE_BYTES || queuedBytes.get() > MAX_QUEUED_BYTES) {
       // Nothing may follow a message that was dropped.
       closed = true;
       network.execute(() -> fail("too much was waiting to be sent to it"));
       return;
     }
-    unsent.add(parts);
-    if (!writeScheduled.getAndSet(true)) {
-      network.execute(this::writeUnsent);
+    byte[][] frame = frame(parts);
+    if (shared != null
+        && queuedBytes.get() == 0
+        && length(frame) <= SharedSocket.MAX_MESSAGE_BYTES
+        && !network.isCurrentThread()) {
+      frame = new byte[][] {shared.write(frame)};
+    }
+    if (length(frame) > 0) {
+      queuedBytes.addAndGet(length(frame));
+      unsent.add(frame);
+      if (!writeScheduled.getAndSet(true)) {
+        network.execute(this::writeUnsent);
+      }
     }
   }
 
@@ -211,7 +227,12 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             dialling,
             network.clusterId(),
             certificate,
-            message -> context.writeAndFlush(frame(message)));
+            message -> {
+              byte[][] frame = frame(message);
+              queuedBytes.addAndGet(length(frame));
+              write(frame);
+              context.flush();
+            });
   }
 
   private void receive(byte[] message) throws GeneralSecurityException {
@@ -222,6 +243,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       remoteClusterId = handshake.remoteClusterId();
       requireSameCluster();
       open = true;
+      share();
       listener = listenerOnOpen.apply(this);
       listener.onOpen(this);
       writeUnsent();
@@ -244,20 +266,40 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (!open || channel == null) {
       return;
     }
-    for (byte[][] parts = unsent.poll(); parts != null; parts = unsent.poll()) {
-      long length = length(parts);
-      channel.write(frame(parts)).addListener(_ -> queuedBytes.addAndGet(-length));
+    for (byte[][] frame = unsent.poll(); frame != null; frame = unsent.poll()) {
+      write(frame);
     }
     channel.flush();
   }
 
-  private ByteBuf frame(byte[]... parts) {
-    int length = (int) length(parts);
-    ByteBuf frame = Objects.requireNonNull(channel).alloc().ioBuffer(Integer.BYTES + length);
-    frame.writeInt(length);
-    for (byte[] part : parts) {
-      frame.writeBytes(part);
+  private void write(byte[][] frame) {
+    int length = (int) length(frame);
+    ByteBuf bytes = Objects.requireNonNull(channel).alloc().ioBuffer(length);
+    for (byte[] part : frame) {
+      bytes.writeBytes(part);
     }
+    channel.write(bytes).addListener(_ -> queuedBytes.addAndGet(-length));
+  }
+
+  private synchronized void share() {
+    if (channel instanceof UnixChannel unix && channel.pipeline().get(SslHandler.class) == null) {
+      shared = SharedSocket.of(unix.fd());
+      channel.closeFuture().addListener(_ -> unshare());
+    }
+  }
+
+  /** The other end sees the link close only once both descriptors have. */
+  private synchronized void unshare() {
+    if (shared != null) {
+      shared.close();
+      shared = null;
+    }
+  }
+
+  private static byte[][] frame(byte[]... parts) {
+    byte[][] frame = new byte[1 + parts.length][];
+    frame[0] = ByteBuffer.allocate(Integer.BYTES).putInt((int) length(parts)).array();
+    System.arraycopy(parts, 0, frame, 1, parts.length);
     return frame;
   }
 
