@@ -44,6 +44,9 @@ final class EncodedCommit {
   /** Whether it has a guard by query or a Cypher change. */
   boolean hasQueries;
 
+  /** False for a body in a block, whose guards have been left out. */
+  boolean hasGuards;
+
   int writerFrom;
   int writerTo;
   long seq;
@@ -123,6 +126,7 @@ final class EncodedCommit {
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
     stage = version == CommitFormat.STAGED_VERSION ? readStage() : null;
     readBody();
+    hasGuards = in.data[guardsAt] != 0;
   }
 
   private Stage readStage() {
@@ -152,6 +156,7 @@ final class EncodedCommit {
   void openBody(byte[] block, int offset) {
     in.wrap(block).seek(offset);
     hasRetryKey = false;
+    hasGuards = false;
     readBody();
   }
 

@@ -97,19 +97,37 @@ final class Prefetcher {
       if (kind == CommitFormat.PUT || kind == CommitFormat.DELETE) {
         addVertex(commit, in.readVarint(), ANY, NO_LIST);
       } else {
-        edges.read(in);
-        Names.Entry type = commit.find(edges.type, store.types);
-        addVertex(commit, edges.from, edges.to, listOf(type, OUT));
-        addVertex(commit, edges.to, edges.from, listOf(type, IN));
-        if (type != null && edges.isOneEdge() && !edges.hasEmptyKey()) {
-          addKeyedEdge(commit, type);
-        }
+        addEdges(commit);
       }
       if (kind == CommitFormat.PUT || kind == CommitFormat.LINK) {
         PropertyEditor.skip(in);
       }
     }
+    if (commit.hasGuards && !commit.hasQueries && resumeAt == commit.changesAt) {
+      addGuards(commit, in.seek(commit.guardsAt));
+    }
     in.seek(resumeAt);
+  }
+
+  private void addGuards(EncodedCommit commit, Bytes in) {
+    for (int i = Math.min(in.readVarint(), CHANGES_AT_ONCE); i > 0; i--) {
+      if ((in.readByte() & CommitFormat.OF_EDGES) == 0) {
+        addVertex(commit, in.readVarint(), ANY, NO_LIST);
+      } else {
+        addEdges(commit);
+      }
+      PropertyEditor.skip(in);
+    }
+  }
+
+  private void addEdges(EncodedCommit commit) {
+    edges.read(commit.in);
+    Names.Entry type = commit.find(edges.type, store.types);
+    addVertex(commit, edges.from, edges.to, listOf(type, OUT));
+    addVertex(commit, edges.to, edges.from, listOf(type, IN));
+    if (type != null && edges.isOneEdge() && !edges.hasEmptyKey()) {
+      addKeyedEdge(commit, type);
+    }
   }
 
   boolean isFull() {

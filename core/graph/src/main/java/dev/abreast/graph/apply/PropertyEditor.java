@@ -226,6 +226,12 @@ final class PropertyEditor {
     long mask = 0;
     Bytes in = before.first();
     while (in.at < before.end() || nextEdit < editCount) {
+      if (!replace) {
+        keepUpTo(nextEditNumber(), in);
+        if (nextEdit == editCount) {
+          break;
+        }
+      }
       int oldFrom = in.at;
       int header = oldFrom < before.end() ? in.readVarint() : NO_MORE;
       int number = Math.min(header >>> TAG_BITS, nextEditNumber());
@@ -249,6 +255,20 @@ final class PropertyEditor {
       }
     }
     return mask;
+  }
+
+  /** Copies the old properties below this number as one run. */
+  private void keepUpTo(int number, Bytes in) {
+    int from = in.at;
+    int to = number == NO_MORE ? before.end() : from;
+    for (; to < before.end(); to = in.at) {
+      int header = in.readVarint();
+      if (header >>> TAG_BITS >= number) {
+        break;
+      }
+      Values.skip(header & TAG_MASK, in);
+    }
+    result.write(in.seek(to).data, from, to);
   }
 
   /** Notes that the property from {@code from} to the result's end changed, and returns its bit. */

@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import java.util.Arrays;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.memory.Bytes;
@@ -48,6 +49,9 @@ public final class WriterNames {
 
   private int cell;
 
+  /** The cell of {@link #identity} while {@link #record} is a copy of it, or else 0. */
+  private int found;
+
   private static final class Tally {
     long count;
     long bytes;
@@ -77,7 +81,7 @@ public final class WriterNames {
   /** After loading: counts the names. */
   void recount() {
     for (int each = 1; each < entities.cells.limit(); each++) {
-      if (entities.read(each, Cells.NEWEST, record).isAlive()) {
+      if (read(each).isAlive()) {
         tally(1);
       }
     }
@@ -92,7 +96,7 @@ public final class WriterNames {
     }
     for (int i = 0; ageMillis > LIFE_MILLIS && i < commits * SWEPT_PER_COMMIT; i++) {
       nextToSweep = (nextToSweep + 1) % entities.cells.limit();
-      if (entities.read(nextToSweep, Cells.NEWEST, record).isAlive()
+      if (read(nextToSweep).isAlive()
           && idleMillis() > LIFE_MILLIS) {
         entities.release(nextToSweep, record);
       }
@@ -101,8 +105,14 @@ public final class WriterNames {
 
   /** The cell of the commit's writer, or 0. */
   int find(EncodedCommit commit, int guess) {
-    identity.clear().write(commit.in.data, commit.writerFrom, commit.writerTo);
-    return entities.findNewest(identity, guess, record);
+    byte[] bytes = commit.in.data;
+    // A writer's commits come in runs.
+    if (found == 0
+        || !Arrays.equals(identity.data, 0, identity.length, bytes, commit.writerFrom, commit.writerTo)) {
+      identity.clear().write(bytes, commit.writerFrom, commit.writerTo);
+      found = entities.findNewest(identity, guess, record);
+    }
+    return found;
   }
 
   /**
@@ -148,11 +158,16 @@ public final class WriterNames {
 
   /** Notes, within a step, that an outcome of the writer in this cell has been forgotten. */
   void forget(int writerCell, long seq) {
-    entities.read(writerCell, Cells.NEWEST, record);
+    read(writerCell);
     if (seq > forgottenSeq()) {
       set(FORGOTTEN_AT, seq);
       entities.write(writerCell, record);
     }
+  }
+
+  private Entity read(int writerCell) {
+    found = 0;
+    return entities.read(writerCell, Cells.NEWEST, record);
   }
 
   private boolean hasDecidedSeq() {
