@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import java.util.List;
 import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.apply.EncodedEdges.ANY;
@@ -73,6 +74,9 @@ final class Prefetcher {
   private final Descent[] descents = new Descent[MAX_DESCENTS];
   private int count;
 
+  @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from skipping the loads.
+  private int fetched;
+
   private final Bytes identity = new Bytes();
   private final EncodedEdges edges = new EncodedEdges();
   private final Entity record = new Entity();
@@ -86,6 +90,15 @@ final class Prefetcher {
 
   CacheWarmer warmer() {
     return warmer;
+  }
+
+  /** Fetches both ends of each commit, which another core has written. */
+  void fetch(List<byte[]> commits) {
+    int sum = 0;
+    for (byte[] commit : commits) {
+      sum += commit[0] + commit[commit.length - 1];
+    }
+    fetched = sum;
   }
 
   /** Notes the next {@link #CHANGES_AT_ONCE} of the changes that a commit is about to read. */
@@ -160,8 +173,8 @@ final class Prefetcher {
       warmer.load(store.memory);
       kept = 0;
       // A leaf may add descents to its far ends, which have fetched nothing yet.
-      for (int i = 0, fetched = count; i < count; i++) {
-        if (i >= fetched || advance(descents[i])) {
+      for (int i = 0, known = count; i < count; i++) {
+        if (i >= known || advance(descents[i])) {
           descents[kept++].take(descents[i]);
         }
       }

@@ -120,6 +120,7 @@ public final class Writer {
     }
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
+    prefetcher.fetch(commits);
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
       int count = 0;
       for (; hasRoom(count) && rest.hasNext(); count++) {
