@@ -1,6 +1,5 @@
 package dev.abreast.graph.apply;
 
-import java.util.List;
 import static dev.abreast.graph.Direction.IN;
 import static dev.abreast.graph.Direction.OUT;
 import static dev.abreast.graph.apply.EncodedEdges.ANY;
@@ -19,6 +18,7 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.version.Cells;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package dev.abreast.graph.apply;
 
-import java.util.Arrays;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.graph.version.UndoLog;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -96,8 +96,7 @@ public final class WriterNames {
     }
     for (int i = 0; ageMillis > LIFE_MILLIS && i < commits * SWEPT_PER_COMMIT; i++) {
       nextToSweep = (nextToSweep + 1) % entities.cells.limit();
-      if (read(nextToSweep).isAlive()
-          && idleMillis() > LIFE_MILLIS) {
+      if (read(nextToSweep).isAlive() && idleMillis() > LIFE_MILLIS) {
         entities.release(nextToSweep, record);
       }
     }
@@ -108,7 +107,8 @@ public final class WriterNames {
     byte[] bytes = commit.in.data;
     // A writer's commits come in runs.
     if (found == 0
-        || !Arrays.equals(identity.data, 0, identity.length, bytes, commit.writerFrom, commit.writerTo)) {
+        || !Arrays.equals(
+            identity.data, 0, identity.length, bytes, commit.writerFrom, commit.writerTo)) {
       identity.clear().write(bytes, commit.writerFrom, commit.writerTo);
       found = entities.findNewest(identity, guess, record);
     }

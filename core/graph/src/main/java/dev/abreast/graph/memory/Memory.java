@@ -1,6 +1,5 @@
 package dev.abreast.graph.memory;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.ref.Reference.reachabilityFence;
@@ -252,12 +251,14 @@ final class Memory {
   /** Appends {@code count} bytes to {@code out}. They must lie in pages allocated together. */
   public void read(long address, int count, Bytes out) {
     int start = out.extend(count);
-    MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, inProcess(address), out.data, start, count);
+    MemorySegment.copy(
+        ADDRESS_SPACE, inProcess(address), MemorySegment.ofArray(out.data), start, count);
     reachabilityFence(this);
   }
 
   public void write(long address, byte[] source, int from, int count) {
-    MemorySegment.copy(source, from, ADDRESS_SPACE, JAVA_BYTE, inProcess(address), count);
+    MemorySegment.copy(
+        MemorySegment.ofArray(source), from, ADDRESS_SPACE, inProcess(address), count);
     reachabilityFence(this);
   }
 

@@ -34,7 +34,9 @@ final class SharedSocket {
     socket = new Socket(descriptor);
   }
 
-  /** For the channel's thread. Null if it has been closed, or the process has no descriptor left. */
+  /**
+   * For the channel's thread. Null if it has been closed, or the process has no descriptor left.
+   */
   static @Nullable SharedSocket of(FileDescriptor channel) {
     try {
       int copy = channel.isOpen() ? (int) DUP.invokeExact(channel.intValue()) : -1;
