@@ -111,6 +111,7 @@ heap, so the limit was 986 MiB. A bystander timed its own commits. Each finding 
 | 20 refused commits that search such a hub by key | 37 s, as each undo dropped the hub's tree | the trees are undone too |
 | a stage of 120 MiB with a heap of 256 MiB | the voter died | `too_large` at 21 MiB: the log carries the smallest heap |
 | three ordered indexes on 2M vertices, a few with long strings | 820 MiB, and two voters died: split pages kept the widest key's padding | pages narrow when they split, and an index with no room is refused |
+| a second seed, with history full | two voters died outside the graph: malloc kept 300 MiB that was free, in 20 cores' arenas | two arenas, and 8 MiB more is reserved for each core |
 
 A cap for each log entry, like that on rewritten bytes, was not chosen for refused work. It would refuse the short commits behind a long one, and
 the next entry would run another. Accepted commits aren't charged: a delete has been paid for by writing the edges.

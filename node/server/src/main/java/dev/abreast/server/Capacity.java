@@ -23,6 +23,9 @@ public final class Capacity {
   /** The JVM's own code and threads, network buffers, and the outcomes of recent commits. */
   private static final long RESERVED_BYTES = 384L << 20;
 
+  /** Each core brings threads, with their stacks, buffers and compiler's scratch space. */
+  private static final long RESERVED_BYTES_PER_CORE = 8L << 20;
+
   private static final Pattern DATA_LIMIT = Pattern.compile("Max data size +(\\d{1,18}) ");
 
   private Pressure logged = Pressure.NONE;
@@ -70,7 +73,9 @@ public final class Capacity {
       memory = Math.min(memory, Long.parseLong(limit.group(1)));
     }
     long heap = Runtime.getRuntime().maxMemory();
-    long spare = memory - heap - heap / 8 - historyBytes - RESERVED_BYTES;
+    long reserved =
+        RESERVED_BYTES + RESERVED_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors();
+    long spare = memory - heap - heap / 8 - historyBytes - reserved;
     return Math.max(spare / 5 * 4, memory / 16);
   }
 
