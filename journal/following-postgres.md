@@ -46,6 +46,17 @@ two checks still shows.
 The catalog has no mark for `USING`. It rewrites the column's entry and the table's file, and `SET NOT NULL` or `VACUUM FULL` each do only one of those. So one
 alone is accepted and saved in the bookmark, and both between two checks stop the follower.
 
+## Commits in flight
+
+The follower first kept two commits in flight, on the guess that more would be smaller and no sooner. Timing its steps at 30,000 transactions a second, on a busy
+machine, gave these medians and p99s: 0.6 and 5 ms from PostgreSQL's commit to the follower, 0.7 and 5 for the check, 4 and 33 waiting for room, and 11 and 44 for
+the cluster's answer. So the wait was most of what the follower added. It now keeps up to 64 small commits in flight, and begins them 2 ms apart.
+
+Separate runs could not tell the two apart, since the machine's load moved the p99 from 53 to 500 ms. One run of 90 s that switched each second gave a median of
+99 ms and a p99 of 478 for two in flight, against 80 and 303.
+
+Resting the reading thread between bursts, to spare PostgreSQL's sender the cost of waking it, saved nothing: the sender used 64% of a core, against 57%.
+
 ## Wide decimals
 
 Rounding with a warning gave rows that PostgreSQL never had. Keeping just the wide values as text would mix types in a column, and `WHERE price > 5` would

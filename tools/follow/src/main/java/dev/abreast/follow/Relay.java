@@ -3,6 +3,7 @@ package dev.abreast.follow;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** Passes transactions from a slot to the graph. Those that wait together go in one commit. */
 final class Relay {
@@ -11,6 +12,9 @@ final class Relay {
 
   /** So does one of this many transactions, which may all have changed one row. */
   private static final int BATCH_TRANSACTIONS = 10_000;
+
+  /** Each batch costs PostgreSQL a check of its catalog, so batches begin this far apart. */
+  private static final long PACE_NANOS = 2_000_000;
 
   private static final long IDLE_MILLIS = 250;
 
@@ -66,6 +70,7 @@ final class Relay {
   }
 
   private void pass(boolean isIdle) throws SQLException {
+    long startNanos = System.nanoTime();
     watch.check();
     List<String> facts = watch.takeNewFacts();
     if (batch.size() > 0 || facts != null || readLsn - sentLsn > IDLE_LOG_BYTES) {
@@ -77,8 +82,9 @@ final class Relay {
       sentLsn = readLsn;
       batch = new Batch(this::settledGraph);
     }
-    // The next batch is what arrives during this wait.
+    // The next batch is what arrives during these waits.
     sender.awaitRoom();
+    LockSupport.parkNanos(startNanos + PACE_NANOS - System.nanoTime());
     stream.confirm(sender.acknowledgedLsn());
     if (isIdle && slot.endOfLog() - sentLsn > IDLE_LOG_BYTES) {
       slot.sendHeartbeat();

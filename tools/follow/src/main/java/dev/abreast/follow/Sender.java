@@ -24,15 +24,16 @@ final class Sender implements Consumer<Change> {
   /** By {@link #bytesOf}, which may be half the truth. */
   private static final int PART_BYTES = 4 << 20;
 
-  /** With more, commits would be smaller and no sooner. */
-  private static final int MOST_IN_FLIGHT = 2;
+  /** Small commits don't wait for each other's answers, unless the cluster stalls. */
+  private static final int MOST_IN_FLIGHT = 64;
 
-  private record Sent(CompletableFuture<?> answer, @Nullable Long lsn) {}
+  private record Sent(CompletableFuture<?> answer, long bytes, @Nullable Long lsn) {}
 
   private final Client client;
   private final String name;
   private final boolean inSteps;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private long bytesInFlight;
   private @Nullable Long sentLsn;
   private @Nullable Long acknowledgedLsn;
 
@@ -70,7 +71,8 @@ final class Sender implements Consumer<Change> {
   void finish(Change bookmark, long lsn) {
     accept(bookmark);
     send(parts == 0 ? null : new Stage(stage, parts, true));
-    inFlight.add(new Sent(inFlight.removeLast().answer(), lsn));
+    Sent last = inFlight.removeLast();
+    inFlight.add(new Sent(last.answer(), last.bytes(), lsn));
     sentLsn = lsn;
     parts = 0;
   }
@@ -78,6 +80,7 @@ final class Sender implements Consumer<Change> {
   /** Waits until another commit could go. It throws if one has failed. */
   void awaitRoom() {
     while (inFlight.size() >= MOST_IN_FLIGHT
+        || (inFlight.size() > 1 && bytesInFlight > PART_BYTES)
         || (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone())) {
       awaitOldest();
     }
@@ -102,7 +105,8 @@ final class Sender implements Consumer<Change> {
       awaitRoom();
     }
     List<Guard> guards = List.of(Bookmark.isAt(name, sentLsn));
-    inFlight.add(new Sent(client.commit(new Commit(guards, changes).asPart(part)), null));
+    inFlight.add(new Sent(client.commit(new Commit(guards, changes).asPart(part)), bytes, null));
+    bytesInFlight += bytes;
     changes = new ArrayList<>();
     bytes = 0;
   }
@@ -110,7 +114,7 @@ final class Sender implements Consumer<Change> {
   private void awaitOldest() {
     Sent oldest = inFlight.getFirst();
     oldest.answer().join();
-    inFlight.removeFirst();
+    bytesInFlight -= inFlight.removeFirst().bytes();
     if (oldest.lsn() != null) {
       acknowledgedLsn = oldest.lsn();
     }
