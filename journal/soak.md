@@ -1,0 +1,22 @@
+# The soak
+
+## The problem
+
+Each cache and table has a test of its own bound, but a node that runs for a year fills up through the one that nobody thought of. So `scripts/soak.mjs` gives a
+real cluster input that never repeats, and watches its memory from outside.
+
+## What it found
+
+- **The leader's heap grew by 17 MiB in 30 minutes**, against that of the other voters. JRaft pools the buffers of its appends: up to 256 for each thread, each as
+  large as the largest append that it has carried, up to 4 MiB. A smaller pool would still keep large buffers in every thread, so the pool is off, and each
+  append makes garbage of its own size. In the next run the leader's heap equalled the others'.
+- **One query failed with an internal error**, among 22,000 consoles. The planner sorted labels by their counts while commits changed those, and with thousands
+  of labels Java's sort noticed. It now reads each count once.
+
+## What counts as level
+
+The heap after a collection swings by 20 MiB, as the caches of queries and the table of unused names fill and empty, each with its own period. The first rule
+compared the low points of the run's middle and last thirds. It caught the leader, but also a replica whose low point rose by 3.0 MiB while its high point fell
+by 2.6. Means were no better: that replica's rose by 3.9. The rule is now that both points must rise, which on the same samples names only the leader.
+
+So the soak finds a leak of over 2 MiB of heap in ten minutes, which is about 4 bytes a commit or 280 a console. For resident memory the figure is 48 MiB.
