@@ -1,14 +1,33 @@
 package dev.abreast.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** Tables as databases and other tools write them. */
 class CsvFormsTest extends WithFiles {
+  @Test
+  void aZipMustBeWholeAndHoldOneFile() throws IOException {
+    Path archive = folder.resolve("trucks.zip");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+      zip.putNextEntry(new ZipEntry("trucks.csv"));
+      zip.putNextEntry(new ZipEntry("more/trucks.csv"));
+    }
+    vertices.add(new Import.Csv("Truck", List.of(archive), List.of()));
+    assertRefused("trucks.zip holds 2 files");
+
+    Files.write(archive, Arrays.copyOf(Files.readAllBytes(archive), 60));
+    assertThatIOException().isThrownBy(this::check).withMessageContaining("trucks.zip");
+  }
+
   @Test
   void aWordForNullLeavesAColumnOfNumbersOne() throws IOException {
     addVertices("A", "id,n,d:double,land\n1,7,NaN,NA\n2,\\N,NULL,\\N\n3,NA,1,\"\\N\"\n");
