@@ -78,3 +78,24 @@ What is left: taking finished views back in the middle of the first turn, which 
 15,000 consoles on three voters and 16 cores, at 30,000 commits/s, with one more member in every group that changes
 ten times a second. That is 182,000 pushes a second. In three runs of 25 s each change reached the last console in
 47 to 48 ms at the median, and 66 to 93 at worst. Other pushes had a p99 of 36.
+
+## Third pass
+
+With routing by predicate, freight's worst hot commit went from 131 ms to 245. We guessed that views were starting over when the
+hub closed, because a ranking's bound no longer held enough rows. They were not. Samples of every thread, laid out in steps of
+10 ms, showed eight workers using 1.3 cores for 150 ms. Each of 6,000 views took the lock of one shard of the watch index, that of the
+hub's key, and each then slept until the last had woken it. The same picture of the social workload showed no socket at work for
+the first 55 ms, since the coordinator opened every cut, and then took every view back, before it closed any.
+
+These are single runs of one voter with 10,000 freight consoles on eight cores of a shared machine, unless the row says otherwise.
+
+| change | result | |
+| --- | --- | --- |
+| spin for a shard's lock, and take views back between the reviews of groups (`5ef9af16`) | hot commits of 184 and 196 ms became 130 and 141 | kept |
+| give batches of over 1,900 views to threads of a low priority (the same commit) | with a hot commit every 2 s, `ack_ms` p99 went from 31 to 20, and the median hot commit from 114 to 128 | kept, since every writer feels the first |
+| give a ranking over two hops a sieve for each row only once it has been woken in vain (`c3c7f60f`) | those sieves were a fifth of a hot commit's view work, and a third of the node's objects | kept |
+| leave a hot commit's views in a queue, and open their groups' cuts only when their turn comes | not built. A push must say since when its group was out of date, and that is known only if the whole group is looked at in the batch that touched it | |
+| generational Shenandoah, for its short references and huge pages | view work on one thread fell from 22 µs a commit to 15. On a real node it did not fall, and the collector took 0.5 cores for 0.2 | dropped |
+| plain Shenandoah | the collector took 1.9 cores | dropped |
+
+A hot commit now allocates 45 MiB on such a node. What is left is flat: about 25 µs of view work and 20 of socket work for each group.

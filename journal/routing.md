@@ -23,6 +23,12 @@ Three things follow from that one mechanism.
 - A calculation that reads one element is done at its lookup, so a write that leaves `toInteger(p.x / 100)` alone wakes nobody.
 - A write to a vertex with few edges is reported along those edges, so a hop out of a hub needs no watch for each neighbour.
 
+A box holds two of a region's spans, and we chose those by a guess at their width. Counting sifts by plan showed that on the support
+desk 86% of them were of tickets that lay outside the whole region, nearly always for lack of a custom field. A box now also holds
+a hash of the properties that its whole region needs (`5ef9af16`). Sifts fell from 8.6 a commit to 3.7. The same commit keeps a view
+that many wait for on the coordinator even in a large batch, since sending it away woke all its dependents. Together they took one
+node's p99 from 168 ms to 45, in single runs.
+
 ## One coordinator or shards
 
 A large batch is routed by all cores at once, into one index with many locks, and advances go to as many workers as there are

@@ -1,12 +1,12 @@
 package dev.abreast.live;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.live.budget.Crew;
-import dev.abreast.live.budget.EncodedCache;
 import dev.abreast.live.budget.MemoryMeter;
+import dev.abreast.live.budget.ParallelLoop;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.budget.WorkMemory;
+import dev.abreast.live.push.EncodedCache;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
@@ -24,7 +24,7 @@ public final class Context {
   public final ClusterLink cluster;
   public final Planner planner;
   public final SlowLane slowLane;
-  public final Crew crew;
+  public final ParallelLoop parallelLoop;
   public final MemoryMeter memory;
   public final RequestMemory requests;
   public final EncodedCache encoded;
@@ -55,7 +55,7 @@ public final class Context {
                 Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()),
             options.pacing().tuning(),
             watches.interest);
-    crew = new Crew(host.workers(), host.workerThreads() - 1);
+    parallelLoop = new ParallelLoop(host.workers(), host.workerThreads() - 1);
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
     requests = new RequestMemory(options.memoryBytes() / 4);
     encoded = new EncodedCache(options.memoryBytes() / 8);

@@ -1,7 +1,7 @@
 package dev.abreast.live;
 
-import dev.abreast.live.console.Backlog;
 import dev.abreast.live.console.Holds;
+import dev.abreast.live.console.PushQueue;
 import dev.abreast.live.console.Subscription;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.model.Limits;
@@ -48,7 +48,7 @@ public final class Lane {
   /** A mailbox is posted again only once it has been emptied, or has failed. */
   private final Queue<List<Mailbox>> arrivals = new ConcurrentLinkedQueue<>();
 
-  private final Backlog<Subscription> backlog = new Backlog<>();
+  private final PushQueue<Subscription> pushes = new PushQueue<>();
   private final List<Subscription> turn = new ArrayList<>();
   private final AtomicBoolean turnAsked = new AtomicBoolean();
   private volatile boolean hasGroups;
@@ -134,11 +134,11 @@ public final class Lane {
     turnAsked.set(false);
     for (List<Mailbox> filled; (filled = arrivals.poll()) != null; ) {
       for (Mailbox mailbox : filled) {
-        backlog.add(mailbox.subscription, taskMillis - mailbox.waitingMillis(taskMillis));
+        pushes.add(mailbox.subscription, taskMillis - mailbox.waitingMillis(taskMillis));
       }
     }
-    holds.release(taskMillis, group -> backlog.add(group, taskMillis));
-    backlog.takeTurn(POST_SIZE, turn);
+    holds.release(taskMillis, group -> pushes.add(group, taskMillis));
+    pushes.takeTurn(POST_SIZE, turn);
     // Brings the consoles into the processor's cache first, many at a time.
     long read = 0;
     for (Subscription group : turn) {
@@ -147,7 +147,7 @@ public final class Lane {
     ReadAhead.keep(read);
     turn.forEach(Subscription::deliver);
     turn.clear();
-    if (!backlog.isEmpty()) {
+    if (!pushes.isEmpty()) {
       askForTurn();
     }
   }

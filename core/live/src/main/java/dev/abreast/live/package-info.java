@@ -7,8 +7,8 @@
  *   <li>The <b>coordinator</b> takes new revisions in batches, finds the views that they concern in
  *       the watch index, advances the cheap ones itself, and cuts groups.
  *   <li><b>Workers</b> and the <b>slow lane</b> borrow views from it: workers the many views of a
- *       large batch, the slow lane first evaluations and views that passed their budget. The
- *       coordinator never waits for either.
+ *       large batch (at a low priority if they are thousands), the slow lane first evaluations and
+ *       views that passed their budget. The coordinator never waits for either.
  *   <li>Each {@link dev.abreast.live.Lane} serves the consoles of one socket thread. It holds their
  *       cursors, and turns the newest cut of a group into a snapshot or a delta.
  * </ul>

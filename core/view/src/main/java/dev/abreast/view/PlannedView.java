@@ -2,6 +2,7 @@ package dev.abreast.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.view.operator.PendingChanges;
@@ -71,7 +72,7 @@ final class PlannedView implements View {
   }
 
   @Override
-  public List<WantedIndex> indexes() {
+  public List<IndexDefinition> indexes() {
     return plan().indexes();
   }
 

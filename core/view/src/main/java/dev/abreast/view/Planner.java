@@ -3,6 +3,7 @@ package dev.abreast.view;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
@@ -147,7 +148,7 @@ public final class Planner {
   }
 
   /** The indexes that a view of this key would start from. */
-  public List<WantedIndex> indexes(ViewKey key, Snapshot statistics) {
+  public List<IndexDefinition> indexes(ViewKey key, Snapshot statistics) {
     return plans(key, statistics).alone.plan().indexes();
   }
 
@@ -167,7 +168,7 @@ public final class Planner {
    *
    * @param adopt makes them {@linkplain View#isOutdated outdated}. Build the indexes first
    */
-  public record Replan(List<WantedIndex> indexes, Runnable adopt) {}
+  public record Replan(List<IndexDefinition> indexes, Runnable adopt) {}
 
   /** Plans up to so many running queries again, for which the graph is no longer what it was. */
   public List<Replan> review(Snapshot newest, int most) {

@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.Plan;
 import java.util.List;
@@ -24,7 +25,7 @@ public interface View {
   Plan plan();
 
   /** Indexes to build before the first advance. Without them the view scans, and is still exact. */
-  List<WantedIndex> indexes();
+  List<IndexDefinition> indexes();
 
   /**
    * Whether there is a better plan, which it takes when it next starts over. Any thread may ask.

@@ -3,6 +3,7 @@ package dev.abreast.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.watch.Batch;
 import dev.abreast.view.watch.Relay;
@@ -46,8 +47,8 @@ final class Watched implements Watches {
   }
 
   static void buildIndexes(View view, Graph graph) {
-    for (WantedIndex index : view.indexes()) {
-      while (!index.buildSlice(graph)) {}
+    for (IndexDefinition index : view.indexes()) {
+      while (!graph.buildIndex(index)) {}
     }
   }
 

@@ -4,6 +4,7 @@ import dev.abreast.live.Caller;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.push.Encodings;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -142,7 +143,10 @@ final class Cursor {
     long rows = 0;
     for (int slot = 0; slot < names.length && cut.revision() > revision; slot++) {
       Version held = versions == null ? null : versions[slot];
-      rows += cut.versions()[slot] == held ? 0 : cut.versions()[slot].rowsToEncode(held);
+      rows +=
+          cut.versions()[slot] == held
+              ? 0
+              : cut.versions()[slot].encodings.rowsToEncode(Version.encodingsOf(held));
     }
     return rows;
   }
@@ -194,7 +198,7 @@ final class Cursor {
     for (int slot = 0; slot < names.length; slot++) {
       if (bodies[slot].length > 0) {
         writer.member(names[slot], bodies[slot]);
-        bodies[slot] = Version.UNCHANGED;
+        bodies[slot] = Encodings.UNCHANGED;
       }
     }
     revision = cut.revision();
@@ -214,7 +218,7 @@ final class Cursor {
     for (int slot = 0; slot < names.length; slot++) {
       Version now = cut.versions()[slot];
       Version held = versions == null ? null : versions[slot];
-      bodies[slot] = now == held ? Version.UNCHANGED : member(roster, slot, now, held);
+      bodies[slot] = now == held ? Encodings.UNCHANGED : member(roster, slot, now, held);
       if (bodies[slot].length > 0) {
         bytes += bodies[slot].length + names[slot].length + 2;
         if (bytes + HEADER_BYTES > Limits.PUSH_BYTES) {
@@ -232,7 +236,7 @@ final class Cursor {
       Failure failure = now.result.failure();
       return failure != null && roster.panel(slot).isConfined()
           ? MemberJson.encode(Caller.withoutCause(failure))
-          : now.jsonFrom(held);
+          : now.encodings.from(Version.encodingsOf(held));
     } catch (RuntimeException e) {
       throw new AbreastException(Refusals.inMember(roster.panel(slot).name(), Refusals.of(e)));
     }

@@ -4,7 +4,6 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.model.AbreastException;
-import dev.abreast.view.WantedIndex;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,22 +18,22 @@ public final class IndexBuilder {
   private final Context context;
 
   /** The indexes to build, in turn, each with what waits for it. */
-  private final SequencedMap<WantedIndex, List<Runnable>> wanted = new LinkedHashMap<>();
+  private final SequencedMap<IndexDefinition, List<Runnable>> wanted = new LinkedHashMap<>();
 
   public IndexBuilder(Context context) {
     this.context = context;
   }
 
   /** Runs {@code next}, here or on the slow lane, once the newest revision has these indexes. */
-  public void ensure(List<WantedIndex> indexes, Call call, Runnable next) {
+  public void ensure(List<IndexDefinition> indexes, Call call, Runnable next) {
     if (indexes.isEmpty()) {
       next.run();
       return;
     }
-    WantedIndex index = indexes.getFirst();
+    IndexDefinition index = indexes.getFirst();
     Runnable rest = () -> call.step(() -> ensure(indexes.subList(1, indexes.size()), call, next));
     Snapshot newest = context.graph.pinNewest();
-    if (index.isIn(newest)) {
+    if (newest.indexes().has(index)) {
       rest.run();
     } else {
       add(index, rest);
@@ -44,11 +43,11 @@ public final class IndexBuilder {
   /** Drops the indexes that nothing uses, and starts those that are missed or worn. */
   public void tidy(long nowMillis) {
     for (IndexDefinition due : context.graph.tidyIndexes(nowMillis)) {
-      add(new WantedIndex(due), () -> {});
+      add(due, () -> {});
     }
   }
 
-  private synchronized void add(WantedIndex index, Runnable next) {
+  private synchronized void add(IndexDefinition index, Runnable next) {
     boolean idle = wanted.isEmpty();
     wanted.computeIfAbsent(index, _ -> new ArrayList<>()).add(next);
     if (idle) {
@@ -57,13 +56,13 @@ public final class IndexBuilder {
   }
 
   private boolean slice() {
-    WantedIndex index;
+    IndexDefinition index;
     synchronized (this) {
       index = wanted.firstEntry().getKey();
     }
     boolean built = build(index);
     synchronized (this) {
-      Map.Entry<WantedIndex, List<Runnable>> first = wanted.pollFirstEntry();
+      Map.Entry<IndexDefinition, List<Runnable>> first = wanted.pollFirstEntry();
       if (built) {
         first.getValue().forEach(context.slowLane::execute);
       } else {
@@ -74,9 +73,9 @@ public final class IndexBuilder {
   }
 
   /** An index that the graph refuses counts as built: its views scan instead, and stay exact. */
-  private boolean build(WantedIndex index) {
+  private boolean build(IndexDefinition index) {
     try {
-      return index.buildSlice(context.graph);
+      return context.graph.buildIndex(index);
     } catch (AbreastException refused) {
       return true;
     }

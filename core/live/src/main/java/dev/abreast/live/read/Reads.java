@@ -2,6 +2,7 @@ package dev.abreast.live.read;
 
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Caller;
 import dev.abreast.live.Context;
@@ -20,7 +21,6 @@ import dev.abreast.model.MemberResult;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.Result;
-import dev.abreast.view.WantedIndex;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +78,7 @@ public final class Reads {
     plan(
         query.members(),
         caller.get(),
-        index -> !index.isForRanges(),
+        IndexDefinition::isOfValues,
         call,
         roster -> {
           Runnable evaluate =
@@ -130,13 +130,13 @@ public final class Reads {
   private void plan(
       Map<String, Member> members,
       Caller caller,
-      Predicate<WantedIndex> isWorthIt,
+      Predicate<IndexDefinition> isWorthIt,
       Call call,
       Consumer<Roster> next) {
     Consumer<Roster> plan =
         roster -> {
           Snapshot newest = context.readableGraph().pinNewest();
-          List<WantedIndex> wanted =
+          List<IndexDefinition> wanted =
               roster.panels().stream()
                   .flatMap(panel -> context.planner.indexes(panel.key(), newest).stream())
                   .filter(isWorthIt)

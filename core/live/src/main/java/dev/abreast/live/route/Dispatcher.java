@@ -51,7 +51,7 @@ public final class Dispatcher {
       for (int start = 0; start < batch.size(); start += STRETCHES * stretch) {
         int first = start;
         int parts = Math.min(STRETCHES, Math.ceilDiv(batch.size() - start, stretch));
-        context.crew.share(
+        context.parallelLoop.run(
             parts,
             part -> {
               int from = first + part * stretch;

@@ -18,13 +18,13 @@ public final class Inboxes {
 
   public Inboxes(LiveOptions options) {
     limitEach = options.pacing().inboxChanges();
-    limitInAll = options.memoryBytes() / 16 / Touches.BYTES_EACH;
+    limitInAll = options.memoryBytes() / 16 / Inbox.BYTES_EACH;
   }
 
   /** Adds a change, or returns false if there is no room for it. */
   public boolean add(SharedView view, long key, long mask, long detail, long revision) {
     if (view.inbox == null) {
-      view.inbox = new Touches();
+      view.inbox = new Inbox();
     }
     int size = view.inbox.size();
     if (size >= limitEach || (size >= SMALL && inAll >= limitInAll)) {
@@ -36,36 +36,36 @@ public final class Inboxes {
   }
 
   /** Adds changes that are no more than one inbox may hold. */
-  public void addAll(SharedView view, Touches changes) {
-    Touches inbox = takeAll(view);
+  public void addAll(SharedView view, Inbox changes) {
+    Inbox inbox = takeAll(view);
     put(view, inbox == null ? changes : inbox.addBetween(changes, -1, Long.MAX_VALUE));
   }
 
   /** Takes out the changes up to a revision, if there are any. */
-  public @Nullable Touches takeUpTo(SharedView view, long revision) {
+  public @Nullable Inbox takeUpTo(SharedView view, long revision) {
     if (view.inbox != null && view.inbox.oldestRevision() > revision) {
       return null;
     }
-    Touches all = takeAll(view);
+    Inbox all = takeAll(view);
     if (all == null || all.newestRevision() <= revision) {
       return all;
     }
-    put(view, new Touches().addBetween(all, revision, Long.MAX_VALUE));
-    return new Touches().addBetween(all, -1, revision);
+    put(view, new Inbox().addBetween(all, revision, Long.MAX_VALUE));
+    return new Inbox().addBetween(all, -1, revision);
   }
 
   public void clear(SharedView view) {
     var _ = takeAll(view);
   }
 
-  private @Nullable Touches takeAll(SharedView view) {
-    Touches all = view.inbox;
+  private @Nullable Inbox takeAll(SharedView view) {
+    Inbox all = view.inbox;
     view.inbox = null;
     inAll -= all == null ? 0 : all.size();
     return all;
   }
 
-  private void put(SharedView view, Touches inbox) {
+  private void put(SharedView view, Inbox inbox) {
     view.inbox = inbox;
     inAll += inbox.size();
   }

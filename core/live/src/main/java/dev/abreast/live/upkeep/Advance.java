@@ -3,8 +3,8 @@ package dev.abreast.live.upkeep;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Inbox;
 import dev.abreast.live.route.Reconciler;
-import dev.abreast.live.route.Touches;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
@@ -43,7 +43,7 @@ public final class Advance {
   final @Nullable Snapshot from;
 
   private final Runner runner;
-  private final @Nullable Touches touches;
+  private final @Nullable Inbox touches;
   private final Map<ViewKey, Result> partsBefore;
   private final boolean stopsSharing;
   private final @Nullable Version before;
@@ -61,7 +61,7 @@ public final class Advance {
   long memoryBytes;
 
   /** Changes after {@link #to} that a new watch came too late for. See {@link Reconciler}. */
-  @Nullable Touches missed;
+  @Nullable Inbox missed;
 
   /** The revision up to which those have been looked for. */
   public long checkedThrough;
@@ -73,7 +73,7 @@ public final class Advance {
       SharedView shared,
       @Nullable Snapshot from,
       Snapshot to,
-      @Nullable Touches touches,
+      @Nullable Inbox touches,
       Map<ViewKey, Result> parts) {
     this.shared = shared;
     this.from = from;
@@ -112,7 +112,7 @@ public final class Advance {
   /** Adds to {@link #missed}, unless that holds {@code limit} changes already. */
   public void miss(Events events, int event, int limit) {
     if (missed == null) {
-      missed = new Touches();
+      missed = new Inbox();
     }
     if (missed.size() < limit) {
       missed.add(
@@ -147,11 +147,11 @@ public final class Advance {
     }
   }
 
-  /** Makes the JSON that consoles will most likely need, to spare their socket threads. */
+  /** Makes the bytes that consoles will most likely need, to spare their socket threads. */
   void encodeAhead() {
     if (version != null && failure == null && hasConsoles) {
       try {
-        var _ = version.jsonFrom(before);
+        var _ = version.encodings.from(Version.encodingsOf(before));
       } catch (AbreastException tooLarge) {
         failure = tooLarge.failure();
       }

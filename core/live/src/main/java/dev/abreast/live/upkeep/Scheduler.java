@@ -9,8 +9,8 @@ import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
+import dev.abreast.live.route.Inbox;
 import dev.abreast.live.route.Reconciler;
-import dev.abreast.live.route.Touches;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
@@ -65,14 +65,14 @@ final class Scheduler {
   private final Backlog backlog;
   private final Publisher publisher;
   private final Reconciler reconciler;
-  private final Courier toWorkers;
-  private final Courier toBulk;
-  private final Courier toSlowLane;
+  private final Offloader toWorkers;
+  private final Offloader toBulk;
+  private final Offloader toSlowLane;
   private final BiConsumer<SharedView, Failure> fail;
 
   private final Returns returns;
   private final Consumer<Advance> taker = this::takeBack;
-  private final Line line = new Line();
+  private final AdmissionQueue line = new AdmissionQueue();
   private long workInTurn;
   private long labelsVersion;
 
@@ -98,9 +98,9 @@ final class Scheduler {
     backlog = new Backlog(context.options, frontier);
     reconciler = new Reconciler(context, frontier, returns::add);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
-    toWorkers = new Courier(context, context.host.workers(), returns::add);
-    toBulk = new Courier(context, context.host.bulk(), returns::add);
-    toSlowLane = new Courier(context, context.slowLane, returns::add);
+    toWorkers = new Offloader(context, context.host.workers(), returns::add);
+    toBulk = new Offloader(context, context.host.bulk(), returns::add);
+    toSlowLane = new Offloader(context, context.slowLane, returns::add);
     cutter = new Cutter(context, frontier, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
@@ -165,14 +165,14 @@ final class Scheduler {
   void work() {
     long batchWork = (long) backlog.size() * WORK_TO_START;
     workInTurn = batchWork > pacing.batchWork() ? pacing.batchWork() : 0;
-    Courier courier = batchWork > BULK_BATCHES * pacing.batchWork() ? toBulk : toWorkers;
+    Offloader offloader = batchWork > BULK_BATCHES * pacing.batchWork() ? toBulk : toWorkers;
     do {
-      courier.startBatch(backlog.size());
+      offloader.startBatch(backlog.size());
       backlog.readAhead();
       for (SharedView view; (view = backlog.next()) != null; ) {
-        dispatch(view, courier);
+        dispatch(view, offloader);
       }
-      courier.flush();
+      offloader.flush();
       if (backlog.heavy() > 0) {
         workForHeavy();
       }
@@ -232,7 +232,7 @@ final class Scheduler {
     backlog.putBehind(view, frontier.revision());
   }
 
-  private void dispatch(SharedView view, Courier courier) {
+  private void dispatch(SharedView view, Offloader offloader) {
     if (view.dropped || view.away || view.isCurrent() || view.state() == ViewState.IN_LINE) {
       return;
     }
@@ -259,9 +259,9 @@ final class Scheduler {
     if (advance.from == null) {
       sendAway(advance, toSlowLane);
     } else if (busy || view.lastWork > budget || advance.touchCount() > budget) {
-      sendAway(advance, courier);
+      sendAway(advance, offloader);
     } else {
-      runHere(advance, budget, courier);
+      runHere(advance, budget, offloader);
     }
   }
 
@@ -313,7 +313,7 @@ final class Scheduler {
           view.state() == ViewState.FOLLOWING
               ? frontier.pinBetween(view.advancedTo, Math.min(view.knownThrough, target))
               : null;
-      Touches touches = backlog.inboxes.takeUpTo(view, target);
+      Inbox touches = backlog.inboxes.takeUpTo(view, target);
       if (view.state() == ViewState.ADMITTED) {
         view.moveTo(ViewState.FOLLOWING);
       }
@@ -338,14 +338,14 @@ final class Scheduler {
     return results;
   }
 
-  private void runHere(Advance advance, long budget, Courier courier) {
+  private void runHere(Advance advance, long budget, Offloader offloader) {
     if (advance.to.revision() < frontier.revision()) {
       advance.recordNewWatches();
     }
     boolean done = advance.run(budget);
     workInTurn += advance.work + WORK_TO_START;
     if (!done) {
-      sendAway(advance, courier);
+      sendAway(advance, offloader);
     } else if (reconciler.reconcile(advance)) {
       publisher.settle(advance, false);
     } else {
@@ -353,9 +353,9 @@ final class Scheduler {
     }
   }
 
-  private void sendAway(Advance advance, Courier courier) {
+  private void sendAway(Advance advance, Offloader offloader) {
     markAway(advance.shared);
-    courier.add(advance);
+    offloader.add(advance);
   }
 
   private void markAway(SharedView view) {

@@ -7,7 +7,7 @@ import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
-import dev.abreast.live.route.Touches;
+import dev.abreast.live.route.Inbox;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Member;
 import dev.abreast.view.Dependents;
@@ -76,7 +76,7 @@ public final class SharedView {
   boolean partsMoved;
 
   /** The changes that no advance has taken yet. */
-  public @Nullable Touches inbox;
+  public @Nullable Inbox inbox;
 
   private ViewState state = ViewState.UNEVALUATED;
 

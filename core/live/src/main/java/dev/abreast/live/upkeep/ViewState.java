@@ -4,7 +4,7 @@ package dev.abreast.live.upkeep;
 enum ViewState {
   /** It must be evaluated from nothing: it is new, or has lost track of the changes. */
   UNEVALUATED,
-  /** It is in {@link Line} for that. */
+  /** It is in {@link AdmissionQueue} for that. */
   IN_LINE,
   /** Its turn has come, at {@link SharedView#admittedAt}, and changes are kept from there on. */
   ADMITTED,

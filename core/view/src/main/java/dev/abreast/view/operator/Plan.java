@@ -1,6 +1,6 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.WantedIndex;
+import dev.abreast.graph.IndexDefinition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ public final class Plan {
   /** How many slots a frame has. The last is the screen's. */
   final int width;
 
-  private final List<WantedIndex> indexes;
+  private final List<IndexDefinition> indexes;
   private final long bytes;
 
   /**
@@ -88,7 +88,7 @@ public final class Plan {
     return bytes;
   }
 
-  public List<WantedIndex> indexes() {
+  public List<IndexDefinition> indexes() {
     return indexes;
   }
 }

@@ -10,7 +10,6 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.model.CompoundType;
-import dev.abreast.view.WantedIndex;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.watch.Relay;
@@ -192,12 +191,12 @@ public final class SeekStep extends LookupStep {
   }
 
   @Override
-  List<WantedIndex> indexes() {
+  List<IndexDefinition> indexes() {
     return ofValues != null
-        ? List.of(new WantedIndex(ofValues))
+        ? List.of(ofValues)
         : Stream.of(choice().filter(), choice().order())
             .filter(Objects::nonNull)
-            .map(index -> new WantedIndex(index.definition()))
+            .map(index -> index.definition())
             .toList();
   }
 

@@ -1,6 +1,6 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.WantedIndex;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.view.eval.Assignments.Assignment;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,7 +32,7 @@ public abstract class Step {
     return List.of();
   }
 
-  List<WantedIndex> indexes() {
+  List<IndexDefinition> indexes() {
     return List.of();
   }
 

@@ -117,8 +117,7 @@ public final class KeyedSplit {
     var rest = new Block(List.of(), List.of(ranking), query.columns(), query.order());
     Set<Variable> columns = Syntax.variables(Syntax.within(rest));
     BitSet parameters = Syntax.parameters(Syntax.within(shared));
-    if (shared.stream()
-            .anyMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice)
+    if (shared.stream().anyMatch(KeyedSplit::needsAllRows)
         || readsOwn(Syntax.within(shared))
         || !Collections.disjoint(columns, own)
         || parameters.get(ranking.limit().index())
@@ -137,6 +136,10 @@ public final class KeyedSplit {
         ranking);
   }
 
+  private static boolean needsAllRows(Clause clause) {
+    return clause instanceof Clause.Aggregate || clause instanceof Clause.Slice;
+  }
+
   private static boolean reduces(Clause clause) {
     return clause instanceof Clause.Aggregate
         || (clause instanceof Clause.Slice slice && slice.limit() != null);
@@ -145,8 +148,7 @@ public final class KeyedSplit {
   private @Nullable Sharing ofAggregation() {
     List<Clause> tail = cut.tail();
     int end = 0;
-    while (end < tail.size()
-        && !(tail.get(end) instanceof Clause.Aggregate || tail.get(end) instanceof Clause.Slice)) {
+    while (end < tail.size() && !needsAllRows(tail.get(end))) {
       end++;
     }
     if (end == tail.size()
@@ -156,32 +158,20 @@ public final class KeyedSplit {
     }
     List<Clause> shared = new ArrayList<>(tail.subList(0, end));
     List<Clause> rest = new ArrayList<>();
-    boolean pays = cut.isCommon();
+    List<Clause.Binding> later = List.of();
     if (shared.getLast() instanceof Clause.Let let) {
-      Set<Variable> entities = new HashSet<>(Set.of(cut.vertex()));
-      for (Clause clause : cut.head()) {
-        entities.addAll(
-            clause instanceof Clause.Match match ? CutVertices.entitiesOf(match) : Set.of());
-      }
-      List<Clause.Binding> later =
-          let.bindings().stream()
-              .filter(each -> isOwn(each.value()) && CutVertices.isSafe(each.value(), entities))
-              .toList();
-      shared.set(
-          end - 1,
-          new Clause.Let(
-              let.stage(), let.bindings().stream().filter(each -> !later.contains(each)).toList()));
+      later = ownBindings(let);
+      List<Clause.Binding> kept = new ArrayList<>(let.bindings());
+      kept.removeAll(later);
+      shared.set(end - 1, new Clause.Let(let.stage(), kept));
       rest.add(new Clause.Let(let.stage(), later));
-      later.forEach(each -> own.add(each.variable()));
-      // Even for one view: a write to such a property would otherwise redo every row of the total.
-      pays |=
-          later.stream()
-              .flatMap(each -> Syntax.within(each.value()))
-              .anyMatch(each ->
-                  each instanceof Expr.Property(_, String name) && !name.equals(Entities.ID));
     }
+    Set<Variable> unshared = new HashSet<>(own);
+    later.forEach(each -> unshared.add(each.variable()));
+    // Even for one view: a write to such a property would otherwise redo every row of the total.
+    boolean pays = cut.isCommon() || later.stream().anyMatch(KeyedSplit::readsProperty);
     List<Variable> columns = new ArrayList<>(total.keys());
-    columns.removeIf(key -> own.contains(key) || key.equals(cut.vertex()));
+    columns.removeIf(key -> unshared.contains(key) || key.equals(cut.vertex()));
     // With the vertex as a key, a part that matches nothing has no row.
     List<Variable> keys = Stream.concat(Stream.of(cut.vertex()), columns.stream()).toList();
     List<Aggregation> partial = new ArrayList<>();
@@ -202,7 +192,7 @@ public final class KeyedSplit {
     shared.add(new Clause.Aggregate(total.stage(), keys, partial, List.of()));
     rest.add(new Clause.Aggregate(total.stage(), total.keys(), whole, List.of()));
     rest.addAll(tail.subList(end + 1, tail.size()));
-    return !pays || readsOwn(Syntax.within(shared))
+    return !pays || Syntax.within(shared).anyMatch(unshared::contains)
         ? null
         : new Sharing(
             cut.head(),
@@ -211,6 +201,24 @@ public final class KeyedSplit {
             new Block(List.of(), rest, query.columns(), query.order()),
             Map.of(),
             false);
+  }
+
+  /** The bindings that each view can compute from its own row, with no error. */
+  private List<Clause.Binding> ownBindings(Clause.Let let) {
+    Set<Variable> entities = new HashSet<>(Set.of(cut.vertex()));
+    for (Clause clause : cut.head()) {
+      entities.addAll(
+          clause instanceof Clause.Match match ? CutVertices.entitiesOf(match) : Set.of());
+    }
+    return let.bindings().stream()
+        .filter(each -> isOwn(each.value()) && CutVertices.isSafe(each.value(), entities))
+        .toList();
+  }
+
+  private static boolean readsProperty(Clause.Binding binding) {
+    return Syntax.within(binding.value())
+        .anyMatch(
+            each -> each instanceof Expr.Property(_, String name) && !name.equals(Entities.ID));
   }
 
   /** The aggregate that gives one's value from its values for each vertex, if there is one. */

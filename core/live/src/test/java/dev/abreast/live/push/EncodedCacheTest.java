@@ -1,4 +1,4 @@
-package dev.abreast.live.budget;
+package dev.abreast.live.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -10,7 +10,7 @@ import java.util.List;
  * thousands with one time. Turns go alternately to the oldest pushes and to the oldest few, so
  * small commits pass a hot one, and it still gets half of the lane. The lane's thread owns it.
  */
-public final class Backlog<T> {
+public final class PushQueue<T> {
   /** More pushes than this with one time are not few. */
   private static final int FEW = 256;
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Shares a job of the coordinator's with whichever workers are free. The coordinator takes parts
  * too, and waits only for those that another thread has begun, so a busy pool costs it nothing.
  */
-public final class Crew {
+public final class ParallelLoop {
   private static final int MOST_SPINS = 2048;
   private static final long NAP_NANOS = 20_000;
 
@@ -41,14 +41,14 @@ public final class Crew {
     }
   }
 
-  /** Makes a crew of the caller and up to {@code size} workers. */
-  public Crew(Executor workers, int size) {
+  /** Makes a loop for the caller and up to {@code size} workers. */
+  public ParallelLoop(Executor workers, int size) {
     this.workers = workers;
     this.size = size;
   }
 
   /** Runs each part once, and throws what any threw. */
-  public void share(int parts, IntConsumer work) {
+  public void run(int parts, IntConsumer work) {
     var job = new Job(parts, work);
     for (int helpers = Math.min(size, parts / 2 - 1); helpers > 0; helpers--) {
       workers.execute(job);

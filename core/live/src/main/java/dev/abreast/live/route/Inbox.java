@@ -4,7 +4,7 @@ import dev.abreast.view.View;
 import java.util.Arrays;
 
 /** Changes that concern one view, each with its revision, in no particular order. */
-public final class Touches {
+public final class Inbox {
   static final int BYTES_EACH = 4 * Long.BYTES;
   private static final int STRIDE = 4;
   private static final int REVISION = 3;
@@ -40,7 +40,7 @@ public final class Touches {
   }
 
   /** Adds those of {@code source} whose revision is later than {@code after}, up to the other. */
-  Touches addBetween(Touches source, long after, long upTo) {
+  Inbox addBetween(Inbox source, long after, long upTo) {
     long[] from = source.entries;
     for (int at = 0; at < source.end; at += STRIDE) {
       if (from[at + REVISION] > after && from[at + REVISION] <= upTo) {

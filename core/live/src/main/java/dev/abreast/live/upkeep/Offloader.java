@@ -20,9 +20,9 @@ import java.util.function.Consumer;
  *
  * <p>Only the coordinator calls this.
  */
-final class Courier {
+final class Offloader {
   /** Later advances may pass those of a batch until they are this many times its size, less one. */
-  private static final int PATIENCE = 4;
+  private static final int MOST_PASSING = 4;
 
   private record Chunk(long rank, long serial, List<Advance> advances) {}
 
@@ -38,8 +38,10 @@ final class Courier {
   private long rank;
   private List<Advance> chunk = new ArrayList<>();
 
-  /** Makes a courier that calls {@code handBack} from any thread, at least once for each chunk. */
-  Courier(Context context, Executor pool, Consumer<List<Advance>> handBack) {
+  /**
+   * Makes an offloader that calls {@code handBack} from any thread, at least once for each chunk.
+   */
+  Offloader(Context context, Executor pool, Consumer<List<Advance>> handBack) {
     this.context = context;
     this.pacing = context.options.pacing();
     this.pool = pool;
@@ -48,7 +50,7 @@ final class Courier {
 
   /** Tells about how many advances come next. Without this call, chunks keep their order. */
   void startBatch(int size) {
-    rank = added + (long) PATIENCE * size;
+    rank = added + (long) MOST_PASSING * size;
   }
 
   void add(Advance advance) {

@@ -10,7 +10,7 @@ import java.util.SequencedMap;
  * The views that wait to be evaluated from nothing. Clients take turns, a group's worth at a time,
  * so one that asks for thousands holds up nobody else. Coordinator only.
  */
-final class Line {
+final class AdmissionQueue {
   private static final int VIEWS_A_TURN = 16;
 
   private final SequencedMap<Account, ArrayDeque<SharedView>> byClient = new LinkedHashMap<>();

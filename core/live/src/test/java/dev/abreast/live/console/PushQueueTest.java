@@ -7,21 +7,21 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class BacklogTest {
-  private final Backlog<String> backlog = new Backlog<>();
+final class PushQueueTest {
+  private final PushQueue<String> pushes = new PushQueue<>();
   private final List<String> sent = new ArrayList<>();
 
   @Test
   void aSmallCommitsPushesPassAHotOnes() {
-    Collections.nCopies(5000, "hot").forEach(push -> backlog.add(push, 1));
-    backlog.add("small", 2);
-    Collections.nCopies(5000, "hot").forEach(push -> backlog.add(push, 1));
+    Collections.nCopies(5000, "hot").forEach(push -> pushes.add(push, 1));
+    pushes.add("small", 2);
+    Collections.nCopies(5000, "hot").forEach(push -> pushes.add(push, 1));
 
     takeTurn();
     takeTurn();
     assertThat(sent).contains("small");
 
-    while (!backlog.isEmpty()) {
+    while (!pushes.isEmpty()) {
       takeTurn();
     }
     assertThat(sent).hasSize(10_001);
@@ -29,10 +29,10 @@ final class BacklogTest {
 
   @Test
   void aHotCommitGetsHalfOfALaneThatSmallOnesWouldFill() {
-    Collections.nCopies(5000, "hot").forEach(push -> backlog.add(push, 0));
+    Collections.nCopies(5000, "hot").forEach(push -> pushes.add(push, 0));
     for (long millis = 1; millis <= 100; millis++) {
       for (int i = 0; i < 40; i++) {
-        backlog.add("small", millis);
+        pushes.add("small", millis);
       }
       takeTurn();
     }
@@ -42,7 +42,7 @@ final class BacklogTest {
 
   private void takeTurn() {
     var turn = new ArrayList<String>();
-    backlog.takeTurn(32, turn);
+    pushes.takeTurn(32, turn);
     assertThat(turn).isNotEmpty();
     sent.addAll(turn);
   }
