@@ -1,5 +1,6 @@
 package dev.abreast.replication.peer;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +48,40 @@ class PeerNetworkTest {
     assertThat(events.take()).isEqualTo(new byte[] {1, 2, 3});
     assertThat(events.take()).isEqualTo(large);
     assertThat(events.take()).isEqualTo(new byte[0]);
+  }
+
+  @Test
+  void shortMessagesStayWholeAndInOrderWhileTheSocketIsFull() throws Exception {
+    Link link = dial(SECRET, "a", echo(SECRET, "a"));
+    link.send();
+    assertThat(events.take()).isEqualTo(new byte[0]);
+    var mayRead = new CompletableFuture<Void>();
+    networks.getFirst().execute(mayRead::join);
+
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      sent.add(new byte[random.nextInt(SharedSocket.MAX_MESSAGE_BYTES)]);
+      random.nextBytes(sent.getLast());
+      link.send(sent.getLast());
+      if (i == 400) {
+        mayRead.complete(null);
+      }
+    }
+
+    for (byte[] message : sent) {
+      assertThat(events.take()).isEqualTo(message);
+    }
+  }
+
+  @Test
+  void theOtherEndSeesAnOpenLinkCloseWithItsNetwork() throws Exception {
+    dial(SECRET, "a", echo(SECRET, "a")).send();
+    assertThat(events.take()).isEqualTo(new byte[0]);
+
+    networks.getFirst().close();
+
+    assertThat(events.take()).isEqualTo("it closed the link");
   }
 
   @Test
