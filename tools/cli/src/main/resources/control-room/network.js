@@ -19,6 +19,7 @@ export function networkPanels(client) {
    */
   let followed;
   let redraw = () => {};
+  let shown = "";
 
   const showMap = networkMap(({ id, name, open }) => {
     const commit = { do: [{ put: /** @type {const} */ (["Depot", id]), set: { open: !open } }] };
@@ -49,6 +50,9 @@ export function networkPanels(client) {
    * @param {Set<number>} full the depots that are over capacity
    */
   function show(depots, routes, full) {
+    const network = JSON.stringify([depots, routes, [...full].sort(), followed]);
+    if (network === shown) return;
+    shown = network;
     redraw = () => show(depots, routes, full);
     const names = new Map(depots.map(({ id, name }) => [id, name]));
     /** @param {number[]} stops */
@@ -81,6 +85,7 @@ export function networkPanels(client) {
     show,
     clear() {
       followed = undefined;
+      shown = "";
     },
   };
 }

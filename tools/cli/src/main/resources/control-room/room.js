@@ -40,8 +40,15 @@ export function startRoom(client, onState) {
   const showTables = tables();
   /** @type {Group | undefined} */
   let group;
+  let frame = 0;
   let pushes = 0;
   let disagreements = 0;
+
+  /** A slow device skips states, where drawing each would leave it ever further behind. */
+  function showSoon() {
+    cancelAnimationFrame(frame);
+    frame = requestAnimationFrame(() => group?.state && show(group.state));
+  }
 
   /** @param {GroupState} state */
   function show(state) {
@@ -62,6 +69,7 @@ export function startRoom(client, onState) {
 
   /** @param {{ message: string }} failure */
   function stop({ message }) {
+    cancelAnimationFrame(frame);
     notify(`The panels have stopped: ${message}`);
     onState("stopped");
   }
@@ -73,7 +81,7 @@ export function startRoom(client, onState) {
     loads.clear();
     network.clear();
     onState("updating");
-    group = client.watch(deskGroup(Number(desks.value)), show, stop);
+    group = client.watch(deskGroup(Number(desks.value)), showSoon, stop);
   }
 
   desks.append(...Array.from({ length: DESKS }, (_, id) => new Option(`${id + 1}`, `${id}`)));
