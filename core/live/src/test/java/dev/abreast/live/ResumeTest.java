@@ -54,6 +54,18 @@ final class ResumeTest {
   }
 
   @Test
+  void aResumeThatHasWaitedASecondGetsASnapshotAtHalfTheWork() {
+    node.commit(truck(2, 61));
+    node.slowLane.paused = true;
+    screen.resume(1, held);
+    node.pass(1_200);
+    node.slowLane.paused = false;
+    node.settle();
+
+    assertThat(screen.read().getLast()).isInstanceOf(Response.Snapshot.class);
+  }
+
+  @Test
   void aLongLeapLeavesTheLaneAndGoesWholeIfThatIsShorter() {
     node.commit(trucks(3000, 1));
     screen.subscribe(1, Map.of("trucks", new Member("MATCH (t:Truck) RETURN t.id, t.fuel")));

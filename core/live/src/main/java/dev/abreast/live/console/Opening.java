@@ -23,6 +23,9 @@ final class Opening {
   /** While more groups than this are starting, a resume gets a snapshot, at half the work. */
   private static final int MOST_STARTING_TO_RECALL = 64;
 
+  /** So does a resume that has already waited this long, since its node is short of time. */
+  private static final long LATE_MILLIS = 1000;
+
   /** A member that takes more to recall is sent whole. */
   private static final long RECALL_WORK = 1_000_000;
 
@@ -33,6 +36,7 @@ final class Opening {
   private final Account client;
   private final Call call;
   private final Consumer<Cursor> opened;
+  private final long startMillis;
 
   /** Makes an opening that calls {@code opened} on any thread, unless the call ends first. */
   Opening(
@@ -50,6 +54,7 @@ final class Opening {
     this.client = client;
     this.call = call;
     this.opened = opened;
+    startMillis = context.nowMillis();
   }
 
   void start() {
@@ -85,6 +90,10 @@ final class Opening {
 
   /** Whatever stops this, such as a revision that has left history, means a snapshot. */
   private void recall(Roster roster, Consumer<@Nullable Version @Nullable []> finish) {
+    if (context.nowMillis() - startMillis > LATE_MILLIS) {
+      finish.accept(null);
+      return;
+    }
     var attempt = new Call(_ -> finish.accept(null), () -> {});
     attempt.step(() -> {
       Snapshot held = context.graph.pin(request.after());
