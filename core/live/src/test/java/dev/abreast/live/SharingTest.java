@@ -1,5 +1,6 @@
 package dev.abreast.live;
 
+import dev.abreast.protocol.Response;
 import static dev.abreast.live.Freight.load;
 import static dev.abreast.live.Freight.loads;
 import static dev.abreast.live.Freight.truck;
@@ -85,6 +86,31 @@ final class SharingTest {
       node.commit(load(1001, 7, 3));
 
       assertThat(screen.rows(1, "m")).containsExactly(List.of(0L, 7L));
+    }
+  }
+
+  @Test
+  void aGroupThatComesJustAsItsMembersPartIsRefusedIsRefusedToo() {
+    var parity = Map.of("m", new Member("MATCH ()-[r]->() RETURN count(r) % 2"));
+    try (var node = new TestNode()) {
+      List<Screen> screens = List.of(node.connect(), node.connect());
+      node.coordinator.paused = true;
+      screens.getFirst().subscribe(1, parity);
+      node.settle();
+      node.coordinator.paused = false;
+      node.slowLane.paused = true;
+      node.settle();
+      node.coordinator.paused = true;
+      node.slowLane.paused = false;
+      screens.getLast().subscribe(1, parity);
+      node.settle();
+      node.engine.context.memory.charge(0, TestNode.OPTIONS.memoryBytes());
+      node.coordinator.paused = false;
+      node.settle();
+
+      for (Screen screen : screens) {
+        assertThat(screen.read()).extracting(Object::getClass).containsExactly(Response.Subscribed.class, Response.Refused.class);
+      }
     }
   }
 

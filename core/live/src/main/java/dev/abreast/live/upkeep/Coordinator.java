@@ -228,6 +228,10 @@ public final class Coordinator {
     if (failure.code() == ErrorCode.TOO_EXPENSIVE) {
       Refusals.logTooExpensive(view.member, failure);
     }
+    endGroupsAndDrop(view, failure);
+  }
+
+  private void endGroupsAndDrop(SharedView view, Failure failure) {
     for (Group group : List.copyOf(view.groups)) {
       String name = group.closed ? null : group.nameOf(view);
       if (name != null) {
@@ -238,7 +242,8 @@ public final class Coordinator {
         scheduler.cutter.renew(group);
       }
     }
-    List.copyOf(view.dependents()).forEach(this::drop);
+    // A group joins its members' parts only at its next cut, so a part may not list it yet.
+    List.copyOf(view.dependents()).forEach(dependent -> endGroupsAndDrop(dependent, failure));
     drop(view);
   }
 
