@@ -91,6 +91,23 @@ still interpreted, and the optimizing compiler has about 20 s of work on each. S
 We had expected most from the AOT cache. It would also need a training run in every build. The first second
 is still bad: nothing short of a rehearsal at startup would compile the path of a commit before one comes.
 
+## Five cold nodes on two cores
+
+The audit sometimes ended before a restarted node had answered a subscription. Profiles of the first 30 s showed no lock and no
+queue gone wrong: the node was ready before it had ever parsed a query. Its one slow-lane thread had 0.9 s of cold work to do, and
+got under a tenth of a core. Three restarts of all five nodes under the audit's light load, one run each, on a busy machine:
+
+| | `subscribe` to `subscribed`, p90 | worst |
+| --- | --- | --- |
+| as it was | 9.0 s | 11.5 s |
+| ten times the thresholds for the optimizing compiler | 8.0 s | 9.8 s |
+| no optimizing compiler | 4.5 s | 6.1 s |
+| **a rehearsal with six consoles, while the node waits for its peers** | 3.5 s | 5.9 s |
+| that, and the higher thresholds | 3.2 s | 5.1 s |
+
+We first blamed the compiler, which takes over a third of a starting node's CPU. Its settings would also slow a warm node, so they stay.
+The audit's one costly member is left out above. A resume evaluated it twice, so a resume that is already late now gets a snapshot.
+
 ## A stall that was none of these
 
 Every run had one second in which a percent of the pushes came 200 ms late. We suspected a re-run of a shared

@@ -95,6 +95,9 @@ public final class Node implements AutoCloseable {
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     WarmUp warmUp = new WarmUp(replication, engine, traffic, WarmUp.LARGE_GRAPH, WarmUp.ROUNDS);
     traffic.warmsUpWhile(warmUp::holdsNodeBack);
+    if (!config.voters().equals(List.of(config.advertise()))) {
+      Thread.ofPlatform().name("warm-up").daemon().start(warmUp::loadCode);
+    }
     threads.everyInBackground(WarmUp.TIMER_MILLIS, warmUp::runIfDue);
     Capacity capacity = new Capacity();
     threads.every(Capacity.WATCH_MILLIS, () -> capacity.watch(replication.graph()));

@@ -86,7 +86,7 @@ final class WarmUp {
         played -> played < rounds && System.nanoTime() - start < LONGEST.toNanos() && !isNeeded();
     try {
       if (goesOn.test(0)) {
-        int played = rehearse(engine.context.options, goesOn);
+        int played = rehearse(engine.context.options, Rehearsal.Size.CROWD, goesOn);
         LOG.info(
             "Warmed up in {} ms, with {} rounds of {}",
             Duration.ofNanos(System.nanoTime() - start).toMillis(),
@@ -97,6 +97,19 @@ final class WarmUp {
       LOG.warn("Could not finish warming up, so the first consoles may be late: {}", e.toString());
     }
     isDone = true;
+  }
+
+  /**
+   * Loads the code that a first group needs, while the node waits for its peers. That is half a
+   * second of one thread's work, for which consoles would otherwise wait, and much longer on a busy
+   * machine.
+   */
+  void loadCode() {
+    try {
+      rehearse(engine.context.options, Rehearsal.Size.HANDFUL, played -> played == 0);
+    } catch (IOException | InterruptedException e) {
+      LOG.warn("Could not warm up, so the first consoles may be late: {}", e.toString());
+    }
   }
 
   private boolean isGraphLarge() {
@@ -110,7 +123,7 @@ final class WarmUp {
   }
 
   /** Plays against a scratch node, on a port of loopback that takes only a token made here. */
-  static int rehearse(LiveOptions limits, IntPredicate goesOn)
+  static int rehearse(LiveOptions limits, Rehearsal.Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
     var threads = new Threads(Runtime.getRuntime().availableProcessors());
     var traffic = new Traffic(SCRATCH_CONNECTIONS, SCRATCH_CONNECTIONS, new PrometheusRegistry());
@@ -132,7 +145,7 @@ final class WarmUp {
     try (var port = new ClientPort(backend, threads.socketThreads())) {
       InetSocketAddress address = port.listen(new Address("127.0.0.1", 0), null, List.of());
       String token = tokens.mint(Role.WRITE, "warm-up", Duration.ofHours(1), Map.of());
-      return Rehearsal.play(address, token, goesOn);
+      return Rehearsal.play(address, token, size, goesOn);
     } finally {
       cluster.close();
       threads.close();

@@ -1,5 +1,6 @@
 package dev.abreast.server;
 
+import dev.abreast.server.warm.Rehearsal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
@@ -31,7 +32,8 @@ class WarmUpTest {
 
   @Test
   void aNodeRefusesNothingOfTheScript() throws Exception {
-    assertThat(WarmUp.rehearse(LIMITS, played -> played < 2)).isEqualTo(2);
+    assertThat(WarmUp.rehearse(LIMITS, Rehearsal.Size.HANDFUL, played -> played < 1)).isOne();
+    assertThat(WarmUp.rehearse(LIMITS, Rehearsal.Size.CROWD, played -> played < 2)).isEqualTo(2);
   }
 
   @Test

@@ -10,17 +10,25 @@ import java.util.stream.Stream;
 
 /** Plays the script against a scratch node, in rounds of a crowd that comes, watches and goes. */
 public final class Rehearsal {
-  private static final int WAVES = 5;
-  private static final int CONSOLES_IN_WAVE = 40;
-  private static final int BATCHES_IN_WAVE = 16;
+  /** How large the graph and each round are. */
+  public record Size(int users, int waves, int consolesInWave, int batchesInWave) {
+    /** For the optimizing compiler. */
+    public static final Size CROWD = new Size(1000, 5, 40, 16);
+
+    /** Just enough to load the code. */
+    public static final Size HANDFUL = new Size(10, 1, 6, 0);
+  }
+
   private static final int MOST_IN_BATCH = 64;
 
+  private final Size size;
   private final Script script;
   private final Extras extras;
   private final Channel writer;
 
-  private Rehearsal(Script script, Extras extras) throws IOException, InterruptedException {
-    this.script = script;
+  private Rehearsal(Size size, Extras extras) throws IOException, InterruptedException {
+    this.size = size;
+    script = new Script(size.users());
     this.extras = extras;
     List<String> load = script.load();
     writer = extras.connect(load.getFirst());
@@ -36,10 +44,10 @@ public final class Rehearsal {
    * @param token may write
    * @param goesOn is asked before each round, with the number so far
    */
-  public static int play(InetSocketAddress node, String token, IntPredicate goesOn)
+  public static int play(InetSocketAddress node, String token, Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
     try (var extras = new Extras(node, token)) {
-      var rehearsal = new Rehearsal(new Script(), extras);
+      var rehearsal = new Rehearsal(size, extras);
       int rounds = 0;
       while (goesOn.test(rounds)) {
         rehearsal.playRound(rounds++);
@@ -50,17 +58,17 @@ public final class Rehearsal {
 
   private void playRound(int round) throws IOException, InterruptedException {
     List<Channel> consoles = new ArrayList<>();
-    for (int wave = 0; wave < WAVES; wave++) {
-      for (int i = 0; i < CONSOLES_IN_WAVE; i++) {
+    for (int wave = 0; wave < size.waves(); wave++) {
+      for (int i = 0; i < size.consolesInWave(); i++) {
         consoles.add(extras.connect(script.subscribe(round, i % 4 == 0 ? 1 : 0)));
       }
       consoles.add(extras.connect(script.query(round)));
       // The wave arrives among commits, whose answers are counted with its own.
-      for (int batch = 0; batch < BATCHES_IN_WAVE; batch++) {
-        int size = MOST_IN_BATCH >> (batch % 4);
-        commit(Stream.generate(script::nextCommit).limit(size).toList());
+      for (int batch = 0; batch < size.batchesInWave(); batch++) {
+        int commits = MOST_IN_BATCH >> (batch % 4);
+        commit(Stream.generate(script::nextCommit).limit(commits).toList());
       }
-      extras.await(CONSOLES_IN_WAVE + 1);
+      extras.await(size.consolesInWave() + 1);
     }
     commit(List.of(script.hotCommit(false)));
     commit(List.of(script.hotCommit(true)));

@@ -16,10 +16,6 @@ import java.util.stream.IntStream;
  * branch that it has not seen taken. One thread uses it.
  */
 final class Script {
-  private static final int USERS = 1000;
-  private static final int ITEMS = 12 * USERS;
-  private static final int BOXES = 3 * USERS;
-  private static final int TEAMS = 400;
   private static final int ZONES = 100;
   private static final int KINDS = 6;
   private static final int MEMBERS = 6;
@@ -28,10 +24,18 @@ final class Script {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<String> queries;
+  private final int users;
+  private final int items;
+  private final int boxes;
+  private final int teams;
   private long commits;
   private int groups;
 
-  Script() throws IOException {
+  Script(int users) throws IOException {
+    this.users = users;
+    items = 12 * users;
+    boxes = 3 * users;
+    teams = 2 * users / 5;
     try (InputStream file = requireNonNull(Script.class.getResourceAsStream("queries.cypher"))) {
       queries = new String(file.readAllBytes(), UTF_8).lines().toList();
     }
@@ -43,25 +47,25 @@ final class Script {
     for (int kind = 0; kind < KINDS; kind++) {
       changes.add(put("Kind", kind, "'name':'kind " + kind + "'"));
     }
-    for (int team = 0; team < TEAMS; team++) {
+    for (int team = 0; team < teams; team++) {
       String rest = "','open':true,'limit':" + 15 * VALUES + ",'zone':" + team % ZONES;
       changes.add(put("Team", team, "'name':'team " + team + rest));
     }
-    IntStream.range(0, USERS)
+    IntStream.range(0, users)
         .forEach(user -> changes.add(put("User", user, "'name':'User " + user + "','score':0")));
-    for (int link = 0; link < 6 * TEAMS; link++) {
-      String far = link < TEAMS ? vertex("Team", 0) : any("Team", TEAMS);
-      changes.add(link(vertex("Team", link % TEAMS), "NEAR", far, "'cost':" + value()));
+    for (int link = 0; link < 6 * teams; link++) {
+      String far = link < teams ? vertex("Team", 0) : any("Team", teams);
+      changes.add(link(vertex("Team", link % teams), "NEAR", far, "'cost':" + value()));
     }
-    for (int box = 0; box < BOXES; box++) {
+    for (int box = 0; box < boxes; box++) {
       String vertex = vertex("Box", box);
       changes.add(put("Box", box, "'name':'box " + box + "'," + position()));
-      changes.add(link(vertex, "AT", any("Team", TEAMS), ""));
-      changes.add(link(any("User", USERS), "KEEPS", vertex, ""));
-      changes.add(link(any("User", USERS), "KNOWS", any("User", USERS), ""));
-      changes.add(link(any("User", USERS), "JOINED", any("Team", TEAMS), ""));
+      changes.add(link(vertex, "AT", any("Team", teams), ""));
+      changes.add(link(any("User", users), "KEEPS", vertex, ""));
+      changes.add(link(any("User", users), "KNOWS", any("User", users), ""));
+      changes.add(link(any("User", users), "JOINED", any("Team", teams), ""));
     }
-    IntStream.range(0, ITEMS).forEach(item -> changes.add(newItem(item)));
+    IntStream.range(0, items).forEach(item -> changes.add(newItem(item)));
     List<String> load = new ArrayList<>();
     for (int at = 0; at < changes.size(); at += CHANGES_IN_LOAD) {
       int end = Math.min(changes.size(), at + CHANGES_IN_LOAD);
@@ -81,11 +85,11 @@ final class Script {
   }
 
   private String members(int round) {
-    int me = groups++ % USERS;
+    int me = groups++ % users;
     String params =
         json(
             "{'me':%s,'team':%d,'zone':%d,'kind':%d,'low':%d,'skip':%d}"
-                .formatted(id("User", me), me % TEAMS, me % ZONES, me % KINDS, value(), me % 3));
+                .formatted(id("User", me), me % teams, me % ZONES, me % KINDS, value(), me % 3));
     var members = new StringJoiner(",", "{", "}");
     for (int member = 0; member < MEMBERS; member++) {
       String text =
@@ -93,7 +97,7 @@ final class Script {
               .get(random.nextInt(queries.size()))
               .replace("@", "round" + round)
               .replace("#", Integer.toString(value()))
-              .replace("i.note", "i.note" + random.nextInt(USERS));
+              .replace("i.note", "i.note" + random.nextInt(users));
       members.add("\"m" + member + "\":{\"query\":\"" + text + "\",\"params\":" + params + "}");
     }
     return members.toString();
@@ -101,21 +105,21 @@ final class Script {
 
   /** One small commit. */
   String nextCommit() {
-    int number = random.nextInt(ITEMS);
+    int number = random.nextInt(items);
     String item = vertex("Item", number);
     String exists = "{'exists':" + item + "}";
     return switch (random.nextInt(12)) {
-      case 0, 1, 2 -> commit("", put("Box", random.nextInt(BOXES), position()));
+      case 0, 1, 2 -> commit("", put("Box", random.nextInt(boxes), position()));
       case 3, 4, 5 -> commit("", "{'put':" + item + ",'if_exists':true,'set':{" + sizes() + "}}");
-      case 6 -> commit("", "{'put':" + any("User", USERS) + ",'add':{'score':1}}");
+      case 6 -> commit("", "{'put':" + any("User", users) + ",'add':{'score':1}}");
       case 7 ->
           commit(
-              exists + ",{'exists':" + any("Team", TEAMS) + ",'with':{'open':true}}",
-              unlink(item, "IN", "null") + "," + link(item, "IN", any("Box", BOXES), "'at':1"));
+              exists + ",{'exists':" + any("Team", teams) + ",'with':{'open':true}}",
+              unlink(item, "IN", "null") + "," + link(item, "IN", any("Box", boxes), "'at':1"));
       case 8 ->
           commit(
               "{'exists':[null,'OWNS'," + item + "]}",
-              unlink("null", "OWNS", item) + "," + link(any("User", USERS), "OWNS", item, ""));
+              unlink("null", "OWNS", item) + "," + link(any("User", users), "OWNS", item, ""));
       case 9 -> commit(exists, "{'delete':" + item + "}");
       default -> commit("{'absent':[" + item + ",'IN',null]}", newItem(number));
     };
@@ -131,9 +135,9 @@ final class Script {
     return String.join(
         ",",
         put("Item", number, "'name':'item " + number + "','limit':" + value() + "," + sizes()),
-        link(any("User", USERS), "OWNS", item, ""),
-        link(item, "IN", any("Box", BOXES), ""),
-        link(item, "FOR", any("Team", TEAMS), ""),
+        link(any("User", users), "OWNS", item, ""),
+        link(item, "IN", any("Box", boxes), ""),
+        link(item, "FOR", any("Team", teams), ""),
         link(item, "IS", any("Kind", KINDS), "'grade':" + number % 3));
   }
 
