@@ -10,7 +10,7 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ public final class Cursor {
         return false;
       }
     }
-    vertex = Node.high(walk.key());
+    vertex = TreeNode.high(walk.key());
     return true;
   }
 

@@ -1,12 +1,12 @@
 package dev.abreast.live;
 
-import dev.abreast.protocol.Response;
 import static dev.abreast.live.Freight.load;
 import static dev.abreast.live.Freight.loads;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,9 @@ final class SharingTest {
       node.settle();
 
       for (Screen screen : screens) {
-        assertThat(screen.read()).extracting(Object::getClass).containsExactly(Response.Subscribed.class, Response.Refused.class);
+        assertThat(screen.read())
+            .extracting(Object::getClass)
+            .containsExactly(Response.Subscribed.class, Response.Refused.class);
       }
     }
   }

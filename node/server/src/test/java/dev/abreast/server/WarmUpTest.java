@@ -1,6 +1,5 @@
 package dev.abreast.server;
 
-import dev.abreast.server.warm.Rehearsal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
@@ -8,6 +7,7 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.server.port.Traffic;
+import dev.abreast.server.warm.Rehearsal;
 import dev.abreast.server.warm.ScratchCluster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.charset.StandardCharsets;

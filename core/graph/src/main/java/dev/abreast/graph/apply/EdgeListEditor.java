@@ -7,8 +7,8 @@ import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 
 /** Changes one entry in one of a vertex's {@link EdgeLists}: seek it, change it, and save. */
@@ -20,10 +20,10 @@ final class EdgeListEditor {
   private final TreeEditor tree;
   private final Entity record = new Entity();
   private final EdgeLists lists = new EdgeLists(record);
-  private final Node leafInRecord = new Node();
+  private final TreeNode leafInRecord = new TreeNode();
   private final Bytes list = new Bytes();
 
-  private Node leaf = leafInRecord;
+  private TreeNode leaf = leafInRecord;
   private int vertex;
   private int code;
   private int root;
@@ -39,7 +39,7 @@ final class EdgeListEditor {
   boolean seek(int vertex, int type, Direction direction, int farEnd, int edgeCell) {
     this.vertex = vertex;
     code = EdgeLists.code(type, direction);
-    key = Node.key(farEnd, edgeCell);
+    key = TreeNode.key(farEnd, edgeCell);
     store.entities.read(vertex, Cells.NEWEST, record);
     if (lists.rewind(record).seek(code)) {
       root = lists.root;

@@ -13,8 +13,8 @@ import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.store.LogicalSize;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.ErrorCode;
@@ -88,9 +88,9 @@ final class EdgeRemover {
     store.entities.read(vertex, Cells.NEWEST, vertexRecord);
     for (lists.rewind(vertexRecord); lists.next(); ) {
       // A loop is in two of the vertex's lists, and counts once.
-      long loopsFrom = Node.key(vertex, 0);
+      long loopsFrom = TreeNode.key(vertex, 0);
       spendOnEntries(0, loopsFrom - 1);
-      spendOnEntries(lists.isOutgoing() ? loopsFrom : Node.key(vertex + 1, 0), TreeWalk.END);
+      spendOnEntries(lists.isOutgoing() ? loopsFrom : TreeNode.key(vertex + 1, 0), TreeWalk.END);
     }
     for (lists.rewind(vertexRecord); lists.next(); ) {
       removeList(vertex);
@@ -123,7 +123,7 @@ final class EdgeRemover {
       if (startsLeaf && walk.keysAhead() > 0) {
         finder.snapshot.prefetchVertices(walk, Integer.SIZE);
       }
-      int farEnd = Node.high(walk.key());
+      int farEnd = TreeNode.high(walk.key());
       if (farEnd == vertex && !isOutgoing) {
         continue;
       }

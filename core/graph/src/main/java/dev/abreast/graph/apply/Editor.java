@@ -18,8 +18,8 @@ import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.LogicalSize;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -165,7 +165,7 @@ final class Editor {
     int vertex = deleted != 0 ? deleted : store.entities.add(identity);
     record.start(identity).writeByte(Properties.NO_PROPERTIES);
     commit.handles[place] = vertex;
-    members.add(label.members, Node.key(vertex, 0));
+    members.add(label.members, TreeNode.key(vertex, 0));
     store.labels.count(label, 1);
     store.size.add(LogicalSize.ofVertex(identity.length));
     store.touches.key(Keys.vertexId(label.name, commit.id(place)), vertex);
@@ -186,7 +186,7 @@ final class Editor {
     store.size.add(-LogicalSize.ofVertex(record.identityLength()));
     store.entities.delete(vertex, record);
     commit.handles[place] = NONE;
-    members.remove(label.members, Node.key(vertex, 0));
+    members.remove(label.members, TreeNode.key(vertex, 0));
     store.labels.count(label, -1);
     store.touches.key(Keys.vertexId(label.name, commit.id(place)), vertex);
   }

@@ -15,7 +15,7 @@ import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +81,7 @@ final class Prefetcher {
   private final EncodedEdges edges = new EncodedEdges();
   private final Entity record = new Entity();
   private final EdgeLists lists = new EdgeLists(record);
-  private final Node node = new Node();
+  private final TreeNode node = new TreeNode();
 
   Prefetcher(Store store) {
     this.store = store;
@@ -256,7 +256,7 @@ final class Prefetcher {
       return descent.near != 0;
     }
     if (descent.node != 0) {
-      if (descent.far != ANY && !Node.isInner(store.parts.firstByte(descent.node))) {
+      if (descent.far != ANY && !TreeNode.isInner(store.parts.firstByte(descent.node))) {
         return false;
       }
       node.read(store.parts, descent.node, Cells.NEWEST);
@@ -275,12 +275,12 @@ final class Prefetcher {
     if (node.isInner()) {
       // A vertex that is yet to be made will probably get the highest handle.
       int far = descent.far == 0 ? Integer.MAX_VALUE : Math.max(descent.far, 0);
-      descent.node = node.child(node.childIndex(Node.key(far, 0)));
+      descent.node = node.child(node.childIndex(TreeNode.key(far, 0)));
       return true;
     }
     for (int i = 0; descent.far == ANY && i < Math.min(node.count(), MAX_FAR_ENDS); i++) {
       int reverse = EdgeLists.reverse(descent.list);
-      addDescent(descent.commit, Node.high(node.key(i)), descent.near, reverse);
+      addDescent(descent.commit, TreeNode.high(node.key(i)), descent.near, reverse);
     }
     return false;
   }

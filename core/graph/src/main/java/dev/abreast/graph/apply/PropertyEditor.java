@@ -16,7 +16,7 @@ import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -183,7 +183,7 @@ final class PropertyEditor {
       }
       if (name != null) {
         store.propertyNames.reserve(name);
-        edits[editCount++] = Node.key(name.number, editAt);
+        edits[editCount++] = TreeNode.key(name.number, editAt);
       }
     }
     if (editCount > 1) {
@@ -198,8 +198,8 @@ final class PropertyEditor {
       old.copyFromTree(0, Integer.MAX_VALUE, fromTree);
     }
     for (int i = 0; i < editCount && !replace; i++) {
-      int number = Node.high(edits[i]);
-      if (i == 0 || number != Node.high(edits[i - 1])) {
+      int number = TreeNode.high(edits[i]);
+      if (i == 0 || number != TreeNode.high(edits[i - 1])) {
         old.copyFromTree(number, number, fromTree);
       }
     }
@@ -287,7 +287,7 @@ final class PropertyEditor {
   }
 
   private int nextEditNumber() {
-    return nextEdit < editCount ? Node.high(edits[nextEdit]) : NO_MORE;
+    return nextEdit < editCount ? TreeNode.high(edits[nextEdit]) : NO_MORE;
   }
 
   /** Applies the next edit to the last property of the result, which starts at {@code from}. */

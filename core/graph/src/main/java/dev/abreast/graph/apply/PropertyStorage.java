@@ -3,8 +3,8 @@ package dev.abreast.graph.apply;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
-import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 
 /** Puts {@link Properties} in a field, a cell or a tree. Each field it returns is overwritten. */
@@ -55,8 +55,8 @@ final class PropertyStorage {
 
   /** Makes {@code [from, to)} a property of a tree, or removes the property if that is empty. */
   void set(int root, int number, byte[] property, int from, int to) {
-    long key = Node.key(number, 0);
-    Node leaf = tree.seek(root, key);
+    long key = TreeNode.key(number, 0);
+    TreeNode leaf = tree.seek(root, key);
     int index = leaf.search(key);
     if (!leaf.holds(index, key)) {
       leaf.insert(index, key);

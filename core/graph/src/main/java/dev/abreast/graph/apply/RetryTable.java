@@ -13,7 +13,7 @@ import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.UndoLog;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
@@ -226,7 +226,7 @@ public final class RetryTable {
     long position = outcomes.head();
     // Release 0.2.0 indexes a checkpoint's outcomes by this hash.
     int keyHash = store.level == FeatureLevel.ONE ? commit.keyHash() : 0;
-    outcomes.append(Node.key(keyHash, currentWriter));
+    outcomes.append(TreeNode.key(keyHash, currentWriter));
     outcomes.append(commit.seq);
     outcomes.append((commit.contentHash & ~AGE_MASK) | (ageMillis & AGE_MASK));
     switch (outcome) {
@@ -247,7 +247,7 @@ public final class RetryTable {
         int length = Math.min(message.length, (1 << LENGTH_BITS) - 1);
         outcomes.append((failure.revision() << LENGTH_BITS) | length);
         ErrorCode code = CODES.contains(failure.code()) ? failure.code() : ErrorCode.INTERNAL;
-        outcomes.append(Node.key(failure.index(), CODES.indexOf(code)));
+        outcomes.append(TreeNode.key(failure.index(), CODES.indexOf(code)));
         outcomes.append(message, 0, length);
       }
     }
@@ -287,7 +287,8 @@ public final class RetryTable {
           revision, timeMillis, StoredJson.decodeResults(text.data, from, text.at));
     }
     String message = new String(text.data, 0, text.length, UTF_8);
-    return new Failure(CODES.get((int) detail), message, Node.high(detail), revision, Failure.NONE);
+    return new Failure(
+        CODES.get((int) detail), message, TreeNode.high(detail), revision, Failure.NONE);
   }
 
   private void forgetOldest() {

@@ -4,7 +4,7 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -82,7 +82,7 @@ final class Build {
         fetched = members.keysAhead();
         graph.prefetchVertices(members, Integer.SIZE);
       }
-      if (index.file(graph, Node.high(members.key()), entry)) {
+      if (index.file(graph, TreeNode.high(members.key()), entry)) {
         starts.add(keys.write(entry.key).length);
         vertices.add(entry.vertex);
       }

@@ -9,8 +9,8 @@ import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.Node;
 import dev.abreast.graph.tree.TreeEditor;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -86,8 +86,8 @@ public final class EdgesByKey {
     int root = roots.get(list);
     if (root != 0) {
       int last = from == to ? EMPTY_KEY : place(KeyedHash.of(utf8, from, to));
-      long first = Node.key(from == to ? PACKED : last, 0);
-      walk.open(cells, root, Cells.NEWEST, first, Node.key(last, Integer.MAX_VALUE));
+      long first = TreeNode.key(from == to ? PACKED : last, 0);
+      walk.open(cells, root, Cells.NEWEST, first, TreeNode.key(last, Integer.MAX_VALUE));
     }
     return root != 0;
   }
@@ -99,7 +99,7 @@ public final class EdgesByKey {
 
   public long edge() {
     int low = (int) walk.key();
-    return Node.high(walk.key()) == PACKED
+    return TreeNode.high(walk.key()) == PACKED
         ? Edges.inList(vertex, type, direction == Direction.OUT, low, 0)
         : Edges.ofCell(low);
   }
@@ -175,7 +175,7 @@ public final class EdgesByKey {
       cells.endStep(true);
     }
     int root = 0;
-    Cursor edges = new Cursor().openList(newest, Node.high(list), (int) list);
+    Cursor edges = new Cursor().openList(newest, TreeNode.high(list), (int) list);
     while (edges.next()) {
       root = root != 0 ? root : cells.allocate();
       ends.read(edges.edge(), newest);
@@ -190,8 +190,8 @@ public final class EdgesByKey {
   /** The entry of the edge in {@link #ends}. */
   private long entry(int farEnd) {
     return ends.cell == 0
-        ? Node.key(PACKED, farEnd)
-        : Node.key(ends.keyBytes() == 0 ? EMPTY_KEY : place(ends.keyHash()), ends.cell);
+        ? TreeNode.key(PACKED, farEnd)
+        : TreeNode.key(ends.keyBytes() == 0 ? EMPTY_KEY : place(ends.keyHash()), ends.cell);
   }
 
   private static int place(int keyHash) {
@@ -199,6 +199,6 @@ public final class EdgesByKey {
   }
 
   private static long list(int vertex, int type, Direction direction) {
-    return Node.key(vertex, EdgeLists.code(type, direction));
+    return TreeNode.key(vertex, EdgeLists.code(type, direction));
   }
 }

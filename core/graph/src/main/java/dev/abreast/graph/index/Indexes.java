@@ -10,7 +10,7 @@ import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -232,7 +232,7 @@ public final class Indexes {
                 oldValue(second, vertex, before, after),
                 vertex,
                 from);
-        moves.append(Node.key(index.position, vertex));
+        moves.append(TreeNode.key(index.position, vertex));
         moves.append((had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0) | from.key.length);
         moves.append(from.key.data, 0, from.key.length);
       }
@@ -250,7 +250,7 @@ public final class Indexes {
       moves.read(at, (int) details, from.key.clear());
       at += PagedLog.padded((int) details);
       from.vertex = (int) subject;
-      move(all.get(Node.high(subject)), from.vertex, details);
+      move(all.get(TreeNode.high(subject)), from.vertex, details);
     }
     stepStart = moves.head();
     moves.dropBefore(stepStart);

@@ -1,6 +1,6 @@
 package dev.abreast.graph.layout;
 
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 
@@ -22,7 +22,7 @@ final class PropertyTree {
   /** Goes to before the properties numbered from {@code first} up to and with {@code last}. */
   PropertyTree open(int root, long position, int first, int last) {
     this.position = position;
-    walk.open(parts, root, position, Node.key(first, 0), Node.key(last, 0));
+    walk.open(parts, root, position, TreeNode.key(first, 0), TreeNode.key(last, 0));
     return this;
   }
 
@@ -31,7 +31,7 @@ final class PropertyTree {
   }
 
   int number() {
-    return Node.high(walk.key());
+    return TreeNode.high(walk.key());
   }
 
   /** For the writer: the current property's length. */

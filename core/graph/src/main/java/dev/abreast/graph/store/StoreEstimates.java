@@ -6,7 +6,7 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Names;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ record StoreEstimates(StoreSnapshot at) implements Estimates {
         known == null
             ? TreeWalk.END
             : Scratch.ofThread().walk.sample(at.store.parts, known.members, at.position, seed);
-    return key == TreeWalk.END ? Snapshot.NONE : Node.high(key);
+    return key == TreeWalk.END ? Snapshot.NONE : TreeNode.high(key);
   }
 
   @Override
@@ -34,7 +34,7 @@ record StoreEstimates(StoreSnapshot at) implements Estimates {
       if (lists.code == EdgeLists.code(known == null ? lists.type() : known.number, direction)) {
         degree +=
             lists.root == 0
-                ? scratch.vertex.bytes.data[lists.treeAt] & Node.MAX_COUNT
+                ? scratch.vertex.bytes.data[lists.treeAt] & TreeNode.MAX_COUNT
                 : scratch.walk.estimateSize(at.store.parts, lists.root, at.position);
       }
     }

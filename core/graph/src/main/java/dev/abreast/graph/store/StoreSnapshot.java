@@ -20,7 +20,7 @@ import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.Edge;
@@ -272,7 +272,12 @@ public final class StoreSnapshot implements Snapshot {
   @Override
   public Cursor edgesBetween(int from, @Nullable Name type, int to, Cursor cursor) {
     return openEdges(
-        from, type, Direction.OUT, Node.key(to, 0), Node.key(to, Integer.MAX_VALUE), cursor);
+        from,
+        type,
+        Direction.OUT,
+        TreeNode.key(to, 0),
+        TreeNode.key(to, Integer.MAX_VALUE),
+        cursor);
   }
 
   private Cursor openEdges(
@@ -425,7 +430,7 @@ public final class StoreSnapshot implements Snapshot {
     if (!lists.seek(EdgeLists.code(ends.type, Direction.OUT))) {
       return false;
     }
-    long key = Node.key(ends.to, ends.cell);
+    long key = TreeNode.key(ends.to, ends.cell);
     lists.open(scratch.walk, store.parts, position, key, key);
     return scratch.walk.next();
   }

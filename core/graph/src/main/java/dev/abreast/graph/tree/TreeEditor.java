@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Changes B-trees whose {@link Node}s are cells. A tree's root keeps its cell for life, so a change
- * usually rewrites one leaf and nothing else. Nodes are freed when empty, and never merged.
+ * Changes B-trees whose {@link TreeNode}s are cells. A tree's root keeps its cell for life, so a
+ * change usually rewrites one leaf and nothing else. Nodes are freed when empty, and never merged.
  */
 public final class TreeEditor {
   /** Small, because each change copies its leaf into history. */
@@ -17,14 +17,14 @@ public final class TreeEditor {
 
   /** One node on the way from the root to a leaf. */
   private static final class Level {
-    final Node node = new Node();
+    final TreeNode node = new TreeNode();
     int cell;
     int childIndex;
   }
 
   private final Cells cells;
   private final List<Level> path = new ArrayList<>();
-  private final Node right = new Node();
+  private final TreeNode right = new TreeNode();
   private int leafDepth;
   private long soughtKey;
   private boolean isLastLeaf;
@@ -41,7 +41,7 @@ public final class TreeEditor {
   }
 
   public void add(int root, long key) {
-    Node leaf = seek(root, key);
+    TreeNode leaf = seek(root, key);
     int index = leaf.search(key);
     if (!leaf.holds(index, key)) {
       leaf.insert(index, key);
@@ -51,7 +51,7 @@ public final class TreeEditor {
 
   /** Returns whether that took the tree's last entry. */
   public boolean remove(int root, long key) {
-    Node leaf = seek(root, key);
+    TreeNode leaf = seek(root, key);
     int index = leaf.search(key);
     if (!leaf.holds(index, key)) {
       return false;
@@ -62,8 +62,8 @@ public final class TreeEditor {
 
   /** Frees all the nodes of a tree, but no cell that a field of theirs names. */
   public void free(int root) {
-    if (Node.isInner(cells.firstByte(root))) {
-      Node inner = new Node().read(cells, root, Cells.NEWEST);
+    if (TreeNode.isInner(cells.firstByte(root))) {
+      TreeNode inner = new TreeNode().read(cells, root, Cells.NEWEST);
       for (int i = 0; i < inner.count(); i++) {
         free(inner.child(i));
       }
@@ -72,7 +72,7 @@ public final class TreeEditor {
   }
 
   /** A copy of the leaf that {@code key} belongs in. Change one entry, then call {@link #save}. */
-  public Node seek(int root, long key) {
+  public TreeNode seek(int root, long key) {
     soughtKey = key;
     isLastLeaf = true;
     int cell = root;
@@ -82,7 +82,7 @@ public final class TreeEditor {
       }
       Level level = path.get(leafDepth);
       level.cell = cell;
-      Node node = level.node.read(cells, cell, Cells.NEWEST);
+      TreeNode node = level.node.read(cells, cell, Cells.NEWEST);
       if (!node.isInner()) {
         return node;
       }
@@ -122,7 +122,7 @@ public final class TreeEditor {
     return false;
   }
 
-  private void fixRoot(Node root) {
+  private void fixRoot(TreeNode root) {
     if (isFull(root)) {
       int rightCell = split(root);
       int leftCell = cells.allocate();
@@ -137,13 +137,13 @@ public final class TreeEditor {
     }
   }
 
-  private static boolean isFull(Node node) {
-    return node.count() == Node.MAX_COUNT
+  private static boolean isFull(TreeNode node) {
+    return node.count() == TreeNode.MAX_COUNT
         || node.bytes.length > (node.isInner() ? MAX_INNER_BYTES : MAX_LEAF_BYTES);
   }
 
   /** Moves the upper part of {@code node} to {@link #right}, and returns that one's new cell. */
-  private int split(Node node) {
+  private int split(TreeNode node) {
     int count = node.count();
     // Keys that arrive in ascending order leave full nodes behind them.
     boolean appended = isLastLeaf && (node.isInner() || node.key(count - 1) == soughtKey);

@@ -18,7 +18,7 @@ public final class TreeWalk {
 
   private static final int MOST_TRIES = 8;
 
-  private final Node leaf = new Node().clearToLeaf();
+  private final TreeNode leaf = new TreeNode().clearToLeaf();
   private @Nullable Cells cells;
   private int root;
   private long position;

@@ -4,7 +4,7 @@ import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.store.Store;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 
 /** What each revision in history touched. A touch is two longs, a subject and a value. */
 public final class ChangeLog {
@@ -34,7 +34,7 @@ public final class ChangeLog {
   }
 
   public void vertex(int vertex, int label, long mask) {
-    log.append(VERTEX | Node.key(label, vertex));
+    log.append(VERTEX | TreeNode.key(label, vertex));
     log.append(mask);
   }
 
@@ -73,7 +73,7 @@ public final class ChangeLog {
         long subject = log.get(position);
         long value = log.get(position + Long.BYTES);
         store.horizon.checkRevision(after);
-        int label = Node.high(subject & ~VERTEX);
+        int label = TreeNode.high(subject & ~VERTEX);
         if (subject >= 0) {
           visitor.edge(subject, value, revision);
         } else if (label == READY_KEY) {

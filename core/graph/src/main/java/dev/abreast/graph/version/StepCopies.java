@@ -3,7 +3,7 @@ package dev.abreast.graph.version;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Memory;
 import dev.abreast.graph.memory.PagedLog;
-import dev.abreast.graph.tree.Node;
+import dev.abreast.graph.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /** Old values of cells that no reader needs, kept only so that the step can be taken back. */
@@ -25,8 +25,8 @@ final class StepCopies {
 
   /** Copies the value at {@code address}, unless the cell has a copy. */
   void save(int table, int cell, long address, int length) {
-    if (copied.add(Node.key(table, cell))) {
-      log.append(Node.key(table, cell));
+    if (copied.add(TreeNode.key(table, cell))) {
+      log.append(TreeNode.key(table, cell));
       log.append(length);
       memory.read(address, length, value.clear());
       log.append(value.data, 0, length);
@@ -36,7 +36,7 @@ final class StepCopies {
   void forEach(UndoLog.OldValues visitor) {
     for (long at = first; at < log.head(); at += VALUE_AT + PagedLog.padded(value.length)) {
       log.read(at + VALUE_AT, (int) log.get(at + LENGTH_AT), value.clear());
-      visitor.accept(Node.high(log.get(at)), (int) log.get(at), value);
+      visitor.accept(TreeNode.high(log.get(at)), (int) log.get(at), value);
     }
   }
 

@@ -11,7 +11,7 @@ import dev.abreast.graph.version.Cells;
  * cell, a {@linkplain Properties field}, or nothing. A leaf uses the smallest layout that its
  * entries have needed, so a plain edge takes four bytes.
  */
-public final class Node {
+public final class TreeNode {
   public static final int MAX_COUNT = 63;
 
   /** A leaf whose keys have nothing in their low half, which is left out. */
@@ -36,21 +36,21 @@ public final class Node {
   }
 
   /** Reads a node. An empty cell is an empty leaf. */
-  public Node read(Cells cells, int cell, long position) {
+  public TreeNode read(Cells cells, int cell, long position) {
     return cells.read(cell, position, bytes).length > 0 ? this : clearToLeaf();
   }
 
-  public Node copy(Bytes source, int from, int to) {
+  public TreeNode copy(Bytes source, int from, int to) {
     bytes.clear().write(source.data, from, to);
     return this;
   }
 
-  public Node clearToLeaf() {
+  public TreeNode clearToLeaf() {
     bytes.clear().writeByte(NARROW << LAYOUT_SHIFT);
     return this;
   }
 
-  Node clearToInner() {
+  TreeNode clearToInner() {
     bytes.clear().writeByte(INNER << LAYOUT_SHIFT);
     return this;
   }
