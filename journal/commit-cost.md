@@ -11,7 +11,7 @@ So we switched settings on a running cluster, and compare only neighbouring runs
 
 ## Where the cores go
 
-Cores of all four nodes, from `/proc` for each thread and from async-profiler for the parts, at ca7e5888. Freight made about 890 log entries, 83,000 pushes and 60,000 wake-ups a second.
+Cores of all four nodes, from `/proc` for each thread and from async-profiler for the parts, at ca7e5888 with the direct writes below. Freight made about 890 log entries, 83,000 pushes and 60,000 wake-ups a second.
 
 | Threads | Freight | Payments | Of which, on freight |
 | --- | ---: | ---: | --- |
@@ -30,7 +30,7 @@ decoding a commit takes 11 µs here, against 2 when timed alone.
 | Option | Cores | Latency | |
 | --- | --- | --- | --- |
 | Entries 1.5 ms apart, not 1 | 0.7 to 0.8 fewer | mean commit 0.3 ms later, median push 0.6; the same p99 | Not taken |
-| Entries 2 ms apart | 1.2 to 1.4 fewer | mean commit 0.8 ms later; the same p99 | Not taken |
+| Entries 2 ms apart | 1.2 to 1.3 fewer | mean commit 0.8 ms later; the same p99 | Not taken |
 | 4, 3 or 2 socket threads a node, not 6 | 0.2 to 0.5 fewer in those threads | with 2, the median push was 1 ms later than with 4, and groups beside a hot commit waited 220 ms, not 120 | Not taken |
 | Raft's threads write short messages themselves (e6a7b266) | 0.04 fewer | mean commit 0.04 and 0.1 ms sooner | Taken |
 | `alive` after 1.5 s of silence | about 0.25 fewer, by arithmetic | none | Not built |
