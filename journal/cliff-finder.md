@@ -28,3 +28,15 @@ time and memory. The price is a run for each member. Costs that appear only betw
 
 On the engine of 0.2.0, those 40 seeds made 0.7 to 91 advances for each changed result. The hand-written `payments` found a cliff on
 its first run: at 1M edges, its list of a shop's disputes held over 6 MB for each console, with no row in it.
+
+## Paths, points, times and labels
+
+These came later, and only to seeds from 200 on, so that the seeds already measured keep their files. Seeds 1, 7, 104 and 199 were
+compared byte for byte. The first run of seeds 200 to 215, at 100,000 edges, found two faults.
+
+- `datetime({timezone: 'UTC'})` was refused. The library of zones leaves that name out, and no other test had used it.
+- A shortest path whose steps test an edge's property made 80 to 860 advances for each change, since any write to that property
+  woke it. Its sieve now runs the test.
+
+It also showed costs that are still there: "due today in a zone" makes 17 to 52 advances for each change, a cheapest route 9 to 21,
+a shortest path along follows about 40, and what open items reach 3 to 190. None took over 33 µs a commit.

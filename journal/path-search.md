@@ -14,9 +14,8 @@ That choice forced three rules, since the answer must not depend on it.
 
 - Costs are added exactly. Sums of floats differ with the order of adding.
 - Ties go by the ids of the edges from left to right, which either direction can work out.
-- A bad cost counts as 0, and fails the query only on the chosen path. Failing on any bad edge that the search meets would
-  depend on the direction, and failing on any in the graph would make each view read all of it. The price is that a negative
-  edge far from the path goes unnoticed.
+- A missing cost counts as 0, and fails the query only on the chosen path. Failing on any bad edge that the search meets would
+  depend on the direction. A negative cost was first treated alike, which could give a wrong route; see [negative costs](negative-costs.md).
 
 A match uses no edge twice, which a breadth-first search knows nothing of. It matters for a cycle back to the start, for
 lower bounds, and for the second-best path. All three are met by searching on from a fixed prefix without its edges.
@@ -29,11 +28,11 @@ lower bounds, and for the second-best path. All three are met by searching on fr
 | Keep each distance as a lower bound, and search again only when a change reaches the path | Chosen for paths. A dearer or lost edge off the path costs one look-up, and needs no repair at all. |
 | Keep a tree, and grow again what a lost edge cuts off | Chosen for all that one vertex reaches, where every vertex is part of the answer. |
 | Keep exact distances for paths too | Not built. Each dearer edge in the tree would need a repair that changes no answer. |
-| Search from both ends, or share a tree between views | Not built. The first would about halve the memory on a grid. |
+| Search from both ends | Built later, for two known ends, because of the figures below. See [many routes](many-routes.md). |
 
 Short bounded chains keep the old operator, for which a change costs only the paths that it is on.
 
-## Measured
+## Measured, with every search from one end
 
 One node, a grid of 99,856 depots with costs from 1 to 100, routes of 27 edges on average that avoid closed depots, and
 1,000 changes of cost a second. Each row is one run of 15 s after 10 s of warming up, on 24 cores of a machine that had other
