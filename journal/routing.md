@@ -62,3 +62,11 @@ to 1.6 advances and 47 µs.
 - A bound at first also narrowed the watches of a visit. To a visit, a deleted vertex is all nulls, which rank first in a
   descending order. The random test against the naive evaluator found it.
 - Copies of hubs kept edge handles beyond history, where a handle can come to stand for another edge.
+
+## Catching up with new watches
+
+A view that makes a watch on another thread is given the events that were routed meanwhile. The coordinator looked those up for
+each view, from its target revision to the node's. With 10,000 overlapping clock windows, far more than a node can keep up with,
+that took turns of ten seconds, and an unrelated console waited 9.8 s. Now only events that were routed before the watch entered the
+index are looked up, a turn has a budget for it, and the rest go to a shared scan on the slow lane. The changes that advances
+carry count towards the inboxes' limit too. The unrelated console's p99 in the same overload was 0.9 s, in one run on a busy machine.

@@ -38,6 +38,9 @@ public final class Context {
    */
   public volatile Graph graph;
 
+  /** The end of the newest batch whose routing has begun. Later ones find every watch there is. */
+  public volatile long routingThrough;
+
   /** The graph that takes over once it is no older than {@link #graph}. */
   private volatile @Nullable Graph successor;
 

@@ -40,6 +40,34 @@ final class NewWatchesTest {
     }
   }
 
+  @Test
+  void theCoordinatorLeavesALongCatchingUpToTheSlowLane() {
+    var pacing = new LiveOptions.Pacing(1, 40, 5_000, 16, 1 << 12);
+    try (var node = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
+      node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));
+      Screen screen = node.connect();
+      String query = "MATCH (:Driver {id: 0})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN l.kg";
+      screen.subscribe(1, Map.of("m", new Member(query)));
+      screen.subscribe(2, Map.of("m", new Member(query.replace("id: 0", "id: 1"))));
+      node.commit("{'put':['Driver',1]}", truck(2, 0), load(2, 5, 2));
+      node.commit("{'link':[['Driver',1],'DRIVES',['Truck',2]]}");
+
+      node.workers.paused = true;
+      node.commit("{'link':[['Driver',0],'DRIVES',['Truck',1]]}");
+      for (int kg = 11; kg <= 200; kg++) {
+        node.commit(load(1, kg, 1));
+      }
+      node.workers.paused = false;
+      node.slowLane.paused = true;
+      node.settle();
+      assertThat(node.engine.stats().viewsAway()).isOne();
+
+      node.slowLane.paused = false;
+      node.settle();
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(200L));
+    }
+  }
+
   private static String driver(String name) {
     return "{'put':['Driver',0],'set':{'name':'%s'}}".formatted(name);
   }

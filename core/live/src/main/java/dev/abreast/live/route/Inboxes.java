@@ -1,6 +1,7 @@
 package dev.abreast.live.route;
 
 import dev.abreast.live.LiveOptions;
+import dev.abreast.live.upkeep.Advance;
 import dev.abreast.live.upkeep.SharedView;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inboxes {
   /** An inbox this small is kept even when the node's total is spent. */
-  private static final int SMALL = 256;
+  static final int SMALL = 256;
 
   private final int limitEach;
   private final long limitInAll;
+
+  /** Those in inboxes, and those that advances have taken to other threads. */
   private long inAll;
 
   public Inboxes(LiveOptions options) {
@@ -27,7 +30,7 @@ public final class Inboxes {
       view.inbox = new Inbox();
     }
     int size = view.inbox.size();
-    if (size >= limitEach || (size >= SMALL && inAll >= limitInAll)) {
+    if (!hasRoomBeyond(size)) {
       return false;
     }
     view.inbox.add(key, mask, detail, revision);
@@ -35,10 +38,25 @@ public final class Inboxes {
     return true;
   }
 
-  /** Adds changes that are no more than one inbox may hold. */
-  public void addAll(SharedView view, Inbox changes) {
+  /** Adds changes, and returns whether the view had room for them. */
+  public boolean addAll(SharedView view, Inbox changes) {
     Inbox inbox = takeAll(view);
-    put(view, inbox == null ? changes : inbox.addBetween(changes, -1, Long.MAX_VALUE));
+    Inbox all = inbox == null ? changes : inbox.addBetween(changes, -1, Long.MAX_VALUE);
+    put(view, all);
+    return hasRoomBeyond(all.size() - 1);
+  }
+
+  /** Counts the changes of an advance that goes to another thread. */
+  public void lend(Advance advance) {
+    inAll += advance.touchCount();
+  }
+
+  public void takeBack(Advance advance) {
+    inAll -= advance.touchCount();
+  }
+
+  private boolean hasRoomBeyond(int size) {
+    return size < limitEach && (size < SMALL || inAll < limitInAll);
   }
 
   /** Takes out the changes up to a revision, if there are any. */

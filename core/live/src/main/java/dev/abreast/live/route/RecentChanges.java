@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentChanges {
   private static final int ENTRIES_A_BUCKET = 16;
+  private static final int WORK_TO_SIFT = 4;
   private static final int ENTRY_BYTES = (Events.STRIDE + 1) * Long.BYTES;
 
   /** A crowd of new views asks about the same few events, so these are opened once. */
@@ -78,14 +79,17 @@ public final class RecentChanges {
     }
   }
 
-  /** Whether it has all events after one revision, where another is the last that was routed. */
-  boolean reachBackTo(long revision, long routed) {
-    return revision >= routed
-        || (completeAfter <= revision && index.interest.widenings() == widenings);
+  /** Whether it has all events after a revision. */
+  boolean reachBackTo(long revision) {
+    return completeAfter <= revision && index.interest.widenings() == widenings;
   }
 
-  /** Gives an advance the events that its new watches came too late for. */
-  void match(Advance advance, LongArrayList watches, Snapshot graph, int limit) {
+  /**
+   * Gives an advance the events that its new watches came too late for, and returns the work. If
+   * that passes the budget, it has stopped short.
+   */
+  long match(Advance advance, LongArrayList watches, Snapshot graph, int limit, long budget) {
+    long work = 0;
     long overwritten = Math.max(0, newest - capacity);
     for (int i = 0; i < watches.size(); i += WatchIndex.STRIDE) {
       long key = watches.getLong(i);
@@ -94,13 +98,20 @@ public final class RecentChanges {
       while (entry > overwritten && ring.after(positionOf(entry)) > advance.checkedThrough) {
         int at = positionOf(entry);
         if (ring.key(at) == key
-            && (ring.mask(at) & watches.getLong(i + 1)) != 0
-            && (sieve == Watches.NO_SIEVE || index.passes(open(entry, graph), sieve))) {
-          advance.miss(ring, at, limit);
+            && ring.after(at) <= advance.lateThrough()
+            && (ring.mask(at) & watches.getLong(i + 1)) != 0) {
+          work += WORK_TO_SIFT;
+          if (sieve == Watches.NO_SIEVE || index.passes(open(entry, graph), sieve)) {
+            advance.miss(ring, at, limit);
+          }
+        }
+        if (++work > budget) {
+          return work;
         }
         entry = links[at];
       }
     }
+    return work;
   }
 
   private Event open(long entry, Snapshot graph) {

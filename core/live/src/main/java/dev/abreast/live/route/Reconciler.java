@@ -13,13 +13,21 @@ import java.util.function.Consumer;
 /**
  * Finds the changes that an advance's new watches came too late for. Coordinator only.
  *
- * <p>Nearly always {@link RecentChanges} has them. Advances that are older than that share a {@link
- * HistoryScan} on the slow lane, one scan at a time: if each had its own, a node that fell behind
- * would spend ever more on scans, and never catch up.
+ * <p>Nearly always {@link RecentChanges} has them. Advances that are older than that, or that would
+ * take long to match, share a {@link HistoryScan} on the slow lane, one scan at a time: if each had
+ * its own, a node that fell behind would spend ever more on scans, and never catch up.
  */
 public final class Reconciler {
+  /** So many advances that use up their work fit into one turn. */
+  private static final int ADVANCES_A_TURN = 16;
+
   public final RecentChanges recent;
   private final Context context;
+  private final long workEach;
+
+  /** What matching may still cost in this turn, which all pushes wait for. */
+  private long workLeft;
+
   private final Frontier frontier;
   private final Consumer<List<Advance>> handBack;
   private final int limit;
@@ -32,38 +40,47 @@ public final class Reconciler {
     this.handBack = handBack;
     recent = new RecentChanges(context.watches, context.options);
     limit = context.options.pacing().inboxChanges();
+    workEach = context.options.pacing().batchWork();
+    workLeft = ADVANCES_A_TURN * workEach;
   }
 
   /**
-   * Completes {@link Advance#missed} up to the node's revision. If it returns false, the advance
-   * has gone for a scan and will be handed back again.
+   * Completes {@link Advance#missed}. If it returns false, the advance has gone for a scan and will
+   * be handed back again.
    */
   public boolean reconcile(Advance advance) {
     LongArrayList watches = advance.newWatches();
     if (watches != null && !watches.isEmpty() && advance.failure == null && !advance.lostTrack) {
       if (!advance.to.isSameGraph(frontier.newest)) {
         advance.lostTrack = true;
-      } else if (!recent.reachBackTo(advance.checkedThrough, frontier.revision())) {
+      } else if (advance.checkedThrough < advance.lateThrough() && !match(advance, watches)) {
         toScan.add(advance);
         return false;
-      } else {
-        match(advance, watches);
       }
     }
     advance.forgetNewWatches();
     return true;
   }
 
-  private void match(Advance advance, LongArrayList watches) {
+  /** Returns false if it takes a scan. */
+  private boolean match(Advance advance, LongArrayList watches) {
+    if (!recent.reachBackTo(advance.checkedThrough)) {
+      return false;
+    }
+    long budget = Math.min(workEach, workLeft);
     try {
-      recent.match(advance, watches, frontier.newest, limit);
+      long work = recent.match(advance, watches, frontier.newest, limit, budget);
+      workLeft = Math.max(0, workLeft - work);
+      return work <= budget;
     } catch (AbreastException compacted) {
       advance.lostTrack = true;
+      return true;
     }
   }
 
-  /** Starts a scan if one is needed and none runs. */
+  /** Ends a turn, and starts a scan if one is needed and none runs. */
   public void flush() {
+    workLeft = ADVANCES_A_TURN * workEach;
     if (!toScan.isEmpty() && scanning.compareAndSet(false, true)) {
       List<Advance> advances = toScan;
       toScan = new ArrayList<>();

@@ -89,7 +89,7 @@ public final class Advance {
     thresholdMillis = shared.thresholdMillis;
   }
 
-  int touchCount() {
+  public int touchCount() {
     return touches == null ? 0 : touches.size();
   }
 
@@ -105,12 +105,20 @@ public final class Advance {
     return runner.newWatches;
   }
 
+  /** The last revision that those watches may have come too late for. */
+  public long lateThrough() {
+    return runner.lateThrough;
+  }
+
   public void forgetNewWatches() {
     runner.forgetNewWatches();
   }
 
-  /** Adds to {@link #missed}, unless that holds {@code limit} changes already. */
+  /** Adds to {@link #missed}, or gives up if that holds {@code limit} changes already. */
   public void miss(Events events, int event, int limit) {
+    if (lostTrack) {
+      return;
+    }
     if (missed == null) {
       missed = new Inbox();
     }
@@ -119,6 +127,7 @@ public final class Advance {
           events.key(event), events.mask(event), events.detail(event), events.before(event) + 1);
     } else {
       lostTrack = true;
+      missed = null;
     }
   }
 

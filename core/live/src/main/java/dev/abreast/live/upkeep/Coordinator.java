@@ -159,6 +159,7 @@ public final class Coordinator {
     frontier.graph = graph;
     frontier.previous = frontier.newest;
     frontier.newest = newest;
+    context.routingThrough = newest.revision();
     context.counters.batches.increment();
     if (replaced || !(views.isEmpty() || scheduler.dispatcher.route(after, newest))) {
       context.counters.resyncs.add(context.counters.groups.get());

@@ -5,6 +5,7 @@ import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cutter;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Frontier;
+import dev.abreast.live.route.Inbox;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.ViewKey;
@@ -122,10 +123,9 @@ final class Publisher {
 
   private void takeMissed(Advance advance) {
     SharedView view = advance.shared;
-    if (advance.lostTrack) {
+    Inbox missed = view.state() == ViewState.FOLLOWING ? advance.missed : null;
+    if (advance.lostTrack || (missed != null && !backlog.inboxes.addAll(view, missed))) {
       backlog.loseTrack(view);
-    } else if (advance.missed != null && view.state() == ViewState.FOLLOWING) {
-      backlog.inboxes.addAll(view, advance.missed);
     }
   }
 

@@ -47,6 +47,9 @@ final class Runner implements Watches {
   /** How much of that list is in the index. */
   private int indexed;
 
+  /** The last revision that may have been routed before all of that was. */
+  long lateThrough;
+
   Runner(Context context, ViewKey key, Member member, int id, Account client) {
     this.client = client;
     this.member = member;
@@ -119,6 +122,7 @@ final class Runner implements Watches {
     if (newWatches != null && indexed < newWatches.size()) {
       context.watches.addAll(newWatches, indexed, id);
       indexed = newWatches.size();
+      lateThrough = context.routingThrough;
     }
   }
 

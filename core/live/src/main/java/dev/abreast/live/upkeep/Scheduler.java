@@ -211,6 +211,7 @@ final class Scheduler {
       return;
     }
     advance.shared.away = false;
+    backlog.inboxes.takeBack(advance);
     context.counters.viewsAway.decrementAndGet();
     if (advance.shared.dropped) {
       discard(advance.shared);
@@ -349,17 +350,19 @@ final class Scheduler {
     } else if (reconciler.reconcile(advance)) {
       publisher.settle(advance, false);
     } else {
-      markAway(advance.shared);
+      markAway(advance);
     }
   }
 
   private void sendAway(Advance advance, Offloader offloader) {
-    markAway(advance.shared);
+    markAway(advance);
     offloader.add(advance);
   }
 
-  private void markAway(SharedView view) {
+  private void markAway(Advance advance) {
+    SharedView view = advance.shared;
     view.away = true;
+    backlog.inboxes.lend(advance);
     context.counters.viewsAway.incrementAndGet();
     publisher.leaveFastPath(view);
   }
