@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.client.Environment;
-import dev.abreast.kit.history.Event;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.peer.Address;
@@ -95,8 +94,6 @@ final class ClientMachine implements Environment {
       }
       byte[] json = Arrays.copyOfRange(frame, Long.BYTES, frame.length);
       long writtenMillis = ByteBuffer.wrap(frame).getLong();
-      cluster.note(
-          Event.Kind.BACKLOG, user.number, Long.toString(cluster.nowMillis() - writtenMillis));
       listener.onMessage(json);
       user.afterMessage(ResponseJson.decode(json, 0, json.length), writtenMillis);
     }

@@ -79,7 +79,8 @@ final class Cluster implements Recorder, AutoCloseable {
 
   /** Whether any sound request may get this failure. */
   boolean excuses(ErrorCode code) {
-    return code.isTransient() || (settings.isTight() && code == ErrorCode.TOO_EXPENSIVE);
+    return code.isTransient()
+        || (settings.isTight() && (code == ErrorCode.TOO_EXPENSIVE || code == ErrorCode.TOO_LARGE));
   }
 
   /** A node is about to send these bytes to the log, for a client's commit. */

@@ -6,6 +6,7 @@ import dev.abreast.kit.check.CommitChecker;
 import dev.abreast.kit.check.GroupChecker;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.kit.check.Seen;
+import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.Tap;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
@@ -44,6 +45,8 @@ final class User {
     this.cluster = cluster;
     this.number = number;
     name = "u" + number;
+    // Its socket may stall, so Watched judges old data, by the time at which a node wrote.
+    cluster.note(Event.Kind.STALLS, number, "");
     machine = new ClientMachine(cluster, this);
     client =
         Client.builder(known.stream().map(SimulatedNode::url).toList())

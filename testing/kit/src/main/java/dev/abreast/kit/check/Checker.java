@@ -247,8 +247,6 @@ public final class Checker implements Consumer<Event> {
         case Response.Refused _, Response.Unsubscribed _ -> {
           attempt.excusedAtMillis = NEVER;
           client.endedIds.add(response.id());
-          // A node ends a connection's groups one by one, and that makes none of them look live.
-          return;
         }
         case Response.Push push -> {
           attempt.group.onPush(push, seen);

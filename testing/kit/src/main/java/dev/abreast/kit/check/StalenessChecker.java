@@ -3,7 +3,6 @@ package dev.abreast.kit.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.model.Member;
-import dev.abreast.oracle.RandomQueries;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.LongStream;
 
@@ -88,7 +87,6 @@ final class StalenessChecker {
 
   private boolean isTrue(GroupChecker.State held, String name, long at) {
     Member member = requireNonNull(held.members().get(name));
-    return RandomQueries.readsClock(member)
-        || replay.model.result(member, at).equals(held.results().get(name));
+    return replay.model.result(member, at).equals(held.results().get(name));
   }
 }
