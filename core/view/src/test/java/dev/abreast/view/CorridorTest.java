@@ -85,6 +85,19 @@ class CorridorTest {
   }
 
   @Test
+  void ifTheCheapestPathHasTooManyRoadsTheBestOtherMayLieAnywhere() {
+    try (Roads roads = new Roads(2, 0)) {
+      for (int id = 10; id < 15; id++) {
+        roads.commit(Roads.setClosed(id, false));
+      }
+      roads.commit(road(10, 11, 1L), road(11, 12, 1L), road(12, 13, 1L), road(10, 13, 50L));
+      roads.commit(road(10, 14, 5L), road(14, 13, 5L));
+      assertThat(roads.read(between(ROUTE.replace(")+", "){1,2}"), 10, 13)).rows())
+          .containsExactly(List.of(List.of(10L, 14L, 13L)));
+    }
+  }
+
+  @Test
   void aDearerRoadOffTheRouteWakesNothing() {
     try (Roads roads = new Roads(10, 0)) {
       Watched watched = roads.watch(between(ROUTE, 40, 49));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.cypher.value.Costs;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Member;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,18 @@ class NegativeCostTest {
       long second = roads.watch(route("WHERE stop.id <> 8 COST r.km * 3")).view.work();
       assertThat(first).isGreaterThan(4 * SIDE * SIDE);
       assertThat(second).isLessThan(SIDE * SIDE);
+    }
+  }
+
+  @Test
+  void aViewThatHasHeardOfNoNegativeCostNeverScansAgain() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Watched watched = roads.watch(between(ROUTE, 0, 2));
+      roads.planner.tidy(roads.graph.pinNewest(), Duration.ofDays(1).toMillis());
+      long before = watched.view.work();
+      roads.commit(road(0, 1, 50L), road(0, SIDE, 50L));
+      watched.catchUp();
+      assertThat(watched.view.work() - before).isBetween(20L, 4L * SIDE * SIDE);
     }
   }
 

@@ -33,14 +33,20 @@ final class CostCheck {
   private @Nullable LongIterator suspects;
   private @Nullable EdgeScan scan;
 
-  CostCheck(Run run, NegativeTerms terms, Explorer explorer) {
+  /** Whether there were no suspects, and its watches have told of none since. */
+  private boolean isClear;
+
+  /** The check before it, for the same row, may spare it the census. */
+  CostCheck(Run run, NegativeTerms terms, Explorer explorer, @Nullable CostCheck old) {
     this.explorer = explorer;
     this.edges = terms.edges;
     suspectsAll = terms.suspectsAll(run);
     bound = suspectsAll || terms.ofStep == null ? null : terms.ofStep.bind(terms, run);
     edgeMask = explorer.edgeMask | terms.mask(true, run.graph());
     vertexMask = suspectsAll ? explorer.vertexMask : terms.mask(false, run.graph());
-    if (bound != null) {
+    if (old != null && old.isClear && watchesAs(old)) {
+      isClear = true;
+    } else if (bound != null) {
       census = run.pipeline.setting.censuses().of(terms, bound);
     } else if (suspectsAll) {
       scan = new EdgeScan(edges, run.graph());
@@ -107,9 +113,11 @@ final class CostCheck {
     }
   }
 
-  /** Whether a touch may come from one of its watches. */
-  boolean isConcernedBy(long key) {
-    return isWatching() && (edges.isTypeKey(key) || key == Keys.label(null));
+  /** Must hear of every touch, and says whether it may come from one of its watches. */
+  boolean hear(long key) {
+    boolean isOwn = isWatching() && (edges.isTypeKey(key) || key == Keys.label(null));
+    isClear &= !isOwn;
+    return isOwn;
   }
 
   /** Takes in some of the run's touches. If it returns false, the search must run again. */
@@ -133,7 +141,10 @@ final class CostCheck {
 
   private void ask(Run run, Census asked) {
     switch (asked.suspects(run)) {
-      case Census.Known(var known) -> suspects = known.iterator();
+      case Census.Known(var known) -> {
+        suspects = known.iterator();
+        isClear = known.isEmpty();
+      }
       case Census.Other.TOO_MANY -> scan = new EdgeScan(edges, run.graph());
       case Census.Other.NOT_YET -> {
         return;

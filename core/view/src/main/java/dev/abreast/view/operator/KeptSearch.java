@@ -27,6 +27,7 @@ final class KeptSearch {
 
   Collection<Found> found = List.of();
   long expiryMillis = Long.MAX_VALUE;
+  @Nullable CostCheck costs;
 
   /** Those of its search, and then those of each repair. */
   private final List<long[]> reads = new ArrayList<>(1);
@@ -38,7 +39,6 @@ final class KeptSearch {
 
   private @Nullable Distances distances;
   private @Nullable Corridor corridor;
-  private @Nullable CostCheck costs;
 
   KeptSearch(int number) {
     this.number = number;
@@ -52,10 +52,10 @@ final class KeptSearch {
         + (corridor == null ? 0 : corridor.bytes());
   }
 
-  /** Whether a touch concerns one of the watches that it holds apart from its reads. */
-  boolean isConcernedBy(long key, long detail, Snapshot graph) {
-    return (corridor != null && corridor.isNear(key, detail, graph))
-        || (costs != null && costs.isConcernedBy(key));
+  /** Must hear of every touch, and says whether it concerns a watch that is not among its reads. */
+  boolean hear(long key, long detail, Snapshot graph) {
+    return (costs != null && costs.hear(key))
+        || (corridor != null && corridor.isNear(key, detail, graph));
   }
 
   boolean hasOwnWatches() {

@@ -79,7 +79,7 @@ final class PathSearch {
   private @Nullable Trail lastTaken;
 
   /** The target is {@link Snapshot#NONE} if every vertex is. */
-  PathSearch(Run run, SearchStep step, int source, int target) {
+  PathSearch(Run run, SearchStep step, int source, int target, @Nullable CostCheck oldCosts) {
     this.run = run;
     this.step = step;
     this.root = new Trail(source);
@@ -93,7 +93,7 @@ final class PathSearch {
     this.explorer = new Explorer(step, run);
     this.distances = new Distances(step, explorer, root, target, needsOnlyEnds());
     SearchStep.Cost cost = step.rules.cost();
-    this.costs = cost == null ? null : new CostCheck(run, cost.terms(), explorer);
+    this.costs = cost == null ? null : new CostCheck(run, cost.terms(), explorer, oldCosts);
     if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
       jobs.push(this::takeNext);
       jobs.push(

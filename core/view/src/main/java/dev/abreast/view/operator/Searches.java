@@ -123,7 +123,7 @@ final class Searches extends Operator {
 
   private void noteOwnTouches(Run run, KeptSearch entry) {
     for (int i = 0; i < run.touches.size(); i++) {
-      if (entry.isConcernedBy(run.touches.key(i), run.touches.detail(i), run.graph())) {
+      if (entry.hear(run.touches.key(i), run.touches.detail(i), run.graph())) {
         touchesOf(run, entry).add(i);
       }
     }
@@ -239,7 +239,7 @@ final class Searches extends Operator {
               ? (Integer) requireNonNull(step.target.scalar().eval(run))
               : Snapshot.NONE;
       searched = entry;
-      search = new PathSearch(run, step, source, target);
+      search = new PathSearch(run, step, source, target, entry.costs);
     }
 
     private void conclude(Run run, KeptSearch entry, PathSearch done) {
