@@ -50,16 +50,13 @@ public final class Subscription {
   private @Nullable Modifies modifies;
   private @Nullable Syncs syncs;
   private @Nullable Notices notices;
-  private Holds.@Nullable Hold hold;
+  private @Nullable Throttle throttle;
   private @Nullable Rebinding rebinding;
 
   /** The caller and definitions by which the cursor's roster is known to be current. */
   private @Nullable Caller checkedCaller;
 
   private long checkedDefinitions;
-
-  /** The least gap between pushes that the console asked for. */
-  private long everyMillis;
 
   private long reservedBytes;
   private long pushedMillis;
@@ -89,7 +86,8 @@ public final class Subscription {
       fail(Refusals.outOfMemory());
       return;
     }
-    everyMillis = request.everyMillis();
+    throttle =
+        request.everyMillis() > 0 ? new Throttle(request.everyMillis(), this, lane.holds) : null;
     opening = new Call(failure -> onLane(() -> fail(Refusals.unlessCompacted(failure))), () -> {});
     new Opening(
             context,
@@ -122,7 +120,7 @@ public final class Subscription {
     syncs = syncs == null ? new Syncs() : syncs;
     if (syncs.add(min) && mailbox != null) {
       coordinator.want(mailbox, min);
-      if (hold != null) {
+      if (throttle != null && throttle.hasHeldBack()) {
         deliver();
       }
     }
@@ -210,9 +208,25 @@ public final class Subscription {
     Failure failure = from.failure();
     if (failure != null) {
       fail(failure);
-    } else if (gapEndMillis(at) > lane.nowMillis()) {
-      holdUntil(gapEndMillis(at));
-    } else if (!console.isWritable()) {
+    } else if (!isHeldBack(at)) {
+      sendNext(at, from);
+    }
+    if (modifies != null && !ended) {
+      modifies.poll(at);
+    }
+  }
+
+  /** The first push, and one that a sync or a modify asks for, may go at once. */
+  private boolean isHeldBack(Cursor at) {
+    return throttle != null
+        && !starting
+        && syncs == null
+        && !at.isOwedPush()
+        && throttle.holdsBack(pushedMillis, lane.nowMillis());
+  }
+
+  private void sendNext(Cursor at, Mailbox from) {
+    if (!console.isWritable()) {
       console.block(this);
     } else if (longPush == null) {
       takeCut(at, from);
@@ -222,31 +236,6 @@ public final class Subscription {
       longPush = null;
       send(cut, bodies, at, from);
       deliver();
-    }
-    if (modifies != null && !ended) {
-      modifies.poll(at);
-    }
-  }
-
-  /**
-   * When the next push may go. The first, and one that a sync or a modify asks for, may at once.
-   */
-  private long gapEndMillis(Cursor at) {
-    boolean waits = everyMillis > 0 && !starting && syncs == null && !at.isOwedPush();
-    return waits ? pushedMillis + everyMillis : Long.MIN_VALUE;
-  }
-
-  private void holdUntil(long millis) {
-    if (hold == null || hold.untilMillis() != millis) {
-      dropHold();
-      hold = lane.holds.add(this, millis);
-    }
-  }
-
-  private void dropHold() {
-    if (hold != null) {
-      lane.holds.remove(hold);
-      hold = null;
     }
   }
 
@@ -259,7 +248,7 @@ public final class Subscription {
       encodeAside(cut, at, from);
       return;
     }
-    if (everyMillis == 0) {
+    if (throttle == null) {
       lane.sampleFreshness(from);
     }
     try {
@@ -371,8 +360,8 @@ public final class Subscription {
       sinceMillis = Math.min(sinceMillis, longPush.dueSinceMillis);
     }
     long waitingMillis = Math.max(from.waitingMillis(nowMillis), nowMillis - sinceMillis);
-    if (everyMillis > 0 && !starting) {
-      waitingMillis = Math.min(waitingMillis, nowMillis - pushedMillis - everyMillis);
+    if (throttle != null && !starting) {
+      waitingMillis = Math.min(waitingMillis, nowMillis - pushedMillis - throttle.gapMillis);
     }
     return Math.max(from.behindMillis(nowMillis), waitingMillis);
   }
@@ -412,7 +401,9 @@ public final class Subscription {
     context.counters.groups.decrementAndGet();
     context.counters.groupsStarting.addAndGet(starting ? -1 : 0);
     noteBehind(false);
-    dropHold();
+    if (throttle != null) {
+      throttle.release();
+    }
     dropBinding();
     release(reservedBytes);
     if (opening != null) {
