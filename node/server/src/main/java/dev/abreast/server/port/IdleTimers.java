@@ -37,6 +37,7 @@ final class IdleTimers {
   private long[] silentAtNanos = new long[16];
   private long[] calmUntilNanos = new long[16];
   private long seenEpoch;
+  private long scheduledNanos;
   private int slots;
   private int phase;
   private boolean sweeping;
@@ -78,7 +79,9 @@ final class IdleTimers {
 
   private void sweep() {
     long now = thread.nanoTime();
-    phase = (phase + 1) % SWEEPS_A_CALL;
+    // A late sweep also takes the shares of those that it has missed.
+    int shares = Math.clamp((now - scheduledNanos) / SWEEP_NANOS, 1, SWEEPS_A_CALL);
+    phase = (phase + shares) % SWEEPS_A_CALL;
     if (epoch.getAsLong() != seenEpoch) {
       seenEpoch = epoch.getAsLong();
       Arrays.fill(calmUntilNanos, now);
@@ -86,7 +89,9 @@ final class IdleTimers {
     thread.lagNews().check();
     boolean visitAll = thread.lane().isSweepLate();
     for (int slot = 0; slot < slots; slot++) {
-      boolean due = slot % SWEEPS_A_CALL == phase && (visitAll || now - calmUntilNanos[slot] >= 0);
+      boolean due =
+          Math.floorMod(phase - slot, SWEEPS_A_CALL) < shares
+              && (visitAll || now - calmUntilNanos[slot] >= 0);
       boolean silent = now - silentAtNanos[slot] >= 0;
       Listener listener = listeners[slot];
       if (listener != null && (silent || due)) {
@@ -103,6 +108,7 @@ final class IdleTimers {
   private void sweepLater() {
     sweeping = freeSlots.size() < slots;
     if (sweeping) {
+      scheduledNanos = thread.nanoTime();
       thread.schedule(SWEEP_NANOS, this::sweep);
     }
   }

@@ -1,0 +1,86 @@
+package dev.abreast.server.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.live.Host;
+import dev.abreast.live.Lane;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The test is the socket thread, and its clock. */
+class IdleTimersTest implements SessionThread {
+  @AutoClose private final Graph graph = new Graph();
+  private final Executor never = _ -> {};
+  private final Host host = new Host(never, never, 1, never, 1, () -> 0, () -> 0);
+  private final Lane lane =
+      new LiveEngine(graph, LiveOptions.forHeap(1L << 30), host, null).lane(never);
+  private Runnable sweep;
+  private long nanos;
+
+  @ParameterizedTest(name = "a sweep every {0} ms")
+  @ValueSource(ints = {20, 100, 400, 800})
+  void everyBusyConnectionIsVisitedEach800MillisHoweverLateTheSweepsAre(int gapMillis) {
+    var timers = new IdleTimers(this, () -> 0);
+    int[] visits = new int[100];
+    for (int i = 0; i < visits.length; i++) {
+      int slot = i;
+      timers.add(_ -> {
+        visits[slot]++;
+        return 0;
+      });
+    }
+
+    for (int millis = 0; millis < 1600; millis += gapMillis) {
+      nanos += MILLISECONDS.toNanos(gapMillis);
+      IntStream.range(0, visits.length).forEach(timers::spoke);
+      sweep.run();
+    }
+
+    assertThat(visits).containsOnly(2);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    sweep = task;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public Lane lane() {
+    return lane;
+  }
+
+  @Override
+  public LagNews lagNews() {
+    return new LagNews(() -> 0);
+  }
+
+  @Override
+  public long nanoTime() {
+    return nanos;
+  }
+
+  @Override
+  public long unixMillis() {
+    return NANOSECONDS.toMillis(nanos);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return new SplittableRandom(1);
+  }
+}
