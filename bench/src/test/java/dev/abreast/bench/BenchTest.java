@@ -170,7 +170,7 @@ class BenchTest {
                 target(cluster),
                 new WorkloadFolder(folder),
                 new Share(share, SHARES),
-                new HostOptions(1, 2, 0, 500, false));
+                new HostOptions(1, 2, 0, 500, false, 1));
         var _ =
             threads.submit(() -> {
               host.run(hosts.address());

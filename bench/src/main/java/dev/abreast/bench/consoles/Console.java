@@ -30,6 +30,7 @@ final class Console implements Link.Owner {
   private final Auditor auditor;
   private final Consumer<Sample> samples;
   private final GroupState state;
+  private final boolean isTimed;
   private long leastFirstRevision;
   private long finalRevision = Protocol.NONE;
   private long subscribedNanos;
@@ -38,6 +39,7 @@ final class Console implements Link.Owner {
   private boolean subscribed;
   private boolean throttled;
   private boolean auditNext;
+  private boolean hasMoved;
 
   Console(
       int number,
@@ -46,7 +48,9 @@ final class Console implements Link.Owner {
       Naming.Login login,
       LinkOwner linkOwner,
       Auditor auditor,
+      boolean isTimed,
       Consumer<Sample> samples) {
+    this.isTimed = isTimed;
     this.number = number;
     this.group = group;
     this.login = login;
@@ -130,6 +134,7 @@ final class Console implements Link.Owner {
   public void onDown(long nanos) {
     subscribed = false;
     throttled = false;
+    hasMoved = true;
     if (!state.isEmpty()) {
       samples.accept(new Sample.Dropped(number, nanos, link.lastProblem()));
     }
@@ -169,16 +174,20 @@ final class Console implements Link.Owner {
     long previous = state.revision();
     Map<String, HeldMember> before = auditNext && !isFirst ? state.copy() : null;
     state.apply(push);
-    samples.accept(
-        isFirst
-            ? new Sample.Joined(number, readNanos, readNanos - subscribedNanos)
-            : new Sample.Pushed(
-                number,
-                readNanos,
-                push.first(),
-                push.revision(),
-                bytes,
-                push instanceof Response.Snapshot));
+    // The push that ends an outage is always reported.
+    if (isTimed || isFirst || hasMoved) {
+      samples.accept(
+          isFirst
+              ? new Sample.Joined(number, readNanos, readNanos - subscribedNanos)
+              : new Sample.Pushed(
+                  number,
+                  readNanos,
+                  push.first(),
+                  push.revision(),
+                  bytes,
+                  push instanceof Response.Snapshot));
+    }
+    hasMoved = false;
     if (auditNext) {
       auditNext = false;
       auditNow();

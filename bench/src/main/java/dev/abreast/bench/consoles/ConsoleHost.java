@@ -88,7 +88,13 @@ public final class ConsoleHost {
       boolean late = i >= groups.size() - options.late();
       consoleThreads
           .get(i % count)
-          .add(numberOf(i), i + share.number() - 1, groups.get(i), logins.get(i), late);
+          .add(
+              numberOf(i),
+              i + share.number() - 1,
+              groups.get(i),
+              logins.get(i),
+              late,
+              i % options.timeOneIn() == 0);
     }
   }
 

@@ -71,8 +71,10 @@ final class ConsoleThread {
    *
    * @param place picks the console's first node
    */
-  void add(int number, int place, Group group, Naming.Login login, boolean isLate) {
-    Console console = new Console(number, place, group, login, linkOwner, auditor, samples::add);
+  void add(
+      int number, int place, Group group, Naming.Login login, boolean isLate, boolean isTimed) {
+    Console console =
+        new Console(number, place, group, login, linkOwner, auditor, isTimed, samples::add);
     consoles.add(console);
     (isLate ? late : unstarted).add(console);
   }

@@ -8,13 +8,19 @@ package dev.abreast.bench.consoles;
  * @param late the consoles that connect only during the traffic, ten a second
  * @param checksPerSecond the pushes compared with reads
  * @param followsHints whether consoles also use the nodes that they are told of
+ * @param timeOneIn only one console in this many reports its pushes
  */
 public record HostOptions(
-    int threads, int connecting, int late, double checksPerSecond, boolean followsHints) {
+    int threads,
+    int connecting,
+    int late,
+    double checksPerSecond,
+    boolean followsHints,
+    int timeOneIn) {
   public HostOptions {
-    if (threads < 1 || connecting < 1) {
+    if (threads < 1 || timeOneIn < 1 || connecting < 1) {
       throw new IllegalArgumentException(
-          "the threads and the consoles connecting must be positive");
+          "the threads, the consoles connecting and --time-one-in must be positive");
     }
     if (late < 0 || !(checksPerSecond >= 0)) {
       throw new IllegalArgumentException("the late consoles and the checks can't be negative");

@@ -113,6 +113,16 @@ class ScorerTest {
     assertThat(clock.offsetNanos()).isEqualTo(offset + ms(2));
   }
 
+  @Test
+  void takesABacklogOfMessagesForNoShiftOfTheClock() {
+    RemoteClock clock = new RemoteClock();
+    for (long second = 0; second <= 10; second++) {
+      clock.observe(ms(1000 * second), ms(1000 * second + 2 + 500 * second));
+    }
+
+    assertThat(clock.offsetNanos()).isBetween(ms(2), ms(7));
+  }
+
   private void commit(long revision, long dueMillis, boolean hot) {
     ledger.onSent(1);
     ledger.onAccepted(commits++, ms(dueMillis), hot, revision, ms(dueMillis + 1));

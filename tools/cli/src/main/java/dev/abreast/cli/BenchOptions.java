@@ -72,6 +72,12 @@ final class BenchOptions {
           "Spread consoles over the nodes that --url's tell of, as the client libraries do.")
   private boolean followsHints;
 
+  @Option(
+      names = "--time-one-in",
+      paramLabel = "N",
+      description = "Time the pushes of only one console in N. All are still checked (default: 1).")
+  private int timeOneIn = 1;
+
   static int defaultThreads() {
     return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   }
@@ -125,7 +131,7 @@ final class BenchOptions {
   }
 
   HostOptions host() {
-    return new HostOptions(threads, connecting, late, checks, followsHints);
+    return new HostOptions(threads, connecting, late, checks, followsHints, timeOneIn);
   }
 
   /** One of {@code shares} console hosts on this machine, which split these options' amounts. */
@@ -140,6 +146,7 @@ final class BenchOptions {
             "--url=" + target.urls().stream().map(URI::toString).collect(joining(",")),
             "--workload=" + folder().path(),
             "--threads=" + threads,
+            "--time-one-in=" + timeOneIn,
             "--connecting=" + Math.ceilDiv(connecting, shares),
             "--late=" + Math.ceilDiv(late, shares),
             "--checks=" + checks / shares);
