@@ -38,6 +38,10 @@ Both collectors let garbage fill what they are allowed. ZGC has a soft limit tha
 runs, so a node sets it to 512 MiB and three times its views' estimate. The hard limit stays far above, and
 takes a burst without a stall.
 
+That rule starved nodes whose views are small and whose commits are many. With payments' 170 MiB of views, only 150 MiB of garbage fitted between
+collections, and the collector ran all the time, on 0.7 cores. Garbage comes with the commits, so the limit now rises quickly to 1.75 GiB,
+and more slowly than before beyond that.
+
 ## The heap's growth
 
 Acknowledgements still stopped for 100 to 400 ms a few times a run. We suspected the disk. A flight recording of flushes, locks,

@@ -15,11 +15,15 @@ final class Heap {
 
   private static final long LEAST_BYTES = 512L << 20;
 
-  /** The views themselves, the connections that watch them, and as much again for garbage. */
-  private static final int BYTES_FOR_A_VIEW_BYTE = 3;
+  /** Garbage comes with the commits, not the views, so a node with a few is soon given this. */
+  private static final long BUSY_BYTES = 1792L << 20;
 
-  /** Garbage comes with the commits, not the views, so past this size of them it gets less room. */
-  private static final long MANY_VIEW_BYTES = 340L << 20;
+  private static final int BYTES_FOR_A_FIRST_VIEW_BYTE = 6;
+
+  /** Beyond that: the views themselves, the connections that watch them, and some garbage. */
+  private static final double BYTES_FOR_A_VIEW_BYTE = 2.25;
+
+  private static final long BASE_BYTES = 768L << 20;
 
   private static final long STEP_BYTES = 64L << 20;
 
@@ -40,9 +44,9 @@ final class Heap {
 
   /** Suits the heap to views of this estimated size, a step at a time. One thread calls it. */
   void fit(long viewBytes) {
-    long savedBytes = Math.max(0, viewBytes - MANY_VIEW_BYTES) / 4 * 3;
-    long wanted =
-        Math.min(limitBytes, LEAST_BYTES + BYTES_FOR_A_VIEW_BYTE * viewBytes - savedBytes);
+    long ofFew = LEAST_BYTES + BYTES_FOR_A_FIRST_VIEW_BYTE * viewBytes;
+    long ofMany = Math.max(BUSY_BYTES, BASE_BYTES + (long) (BYTES_FOR_A_VIEW_BYTE * viewBytes));
+    long wanted = Math.min(limitBytes, Math.min(ofFew, ofMany));
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));

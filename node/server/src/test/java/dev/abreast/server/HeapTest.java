@@ -17,7 +17,7 @@ class HeapTest {
 
     fitFully(heap, 100 * MIB);
     long prepared = heldBytes();
-    assertThat(prepared).isBetween(945 * MIB, 965 * MIB);
+    assertThat(prepared).isBetween(1245 * MIB, 1265 * MIB);
 
     byte[] large = new byte[(int) (300 * MIB)];
     assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
