@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Consoles that subscribe, modify, sync, read, stall and reconnect, as a seed decides. */
 final class RandomClients {
+  static final long FIRST_SEED_WITH_PATHS = 10_000;
+
   private static final int CONSOLES = 6;
 
   private static final class Client {
@@ -44,6 +46,9 @@ final class RandomClients {
       queries.add(generator.next());
     }
     Stream.generate(generator::nextOfPanels).limit(queries.size()).forEach(queries::add);
+    if (seed >= FIRST_SEED_WITH_PATHS) {
+      Stream.generate(generator::nextOfPaths).limit(queries.size()).forEach(queries::add);
+    }
     String withPart =
         "MATCH (a)-[r]->() WITH a, count(r) AS n WHERE n > $least RETURN a.id AS id, n";
     LongStream.range(0, 3).forEach(n -> queries.add(new Member(withPart, Map.of("least", n))));

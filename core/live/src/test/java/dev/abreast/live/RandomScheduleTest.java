@@ -24,6 +24,10 @@ final class RandomScheduleTest {
         .limit(Long.getLong("seeds", 120));
   }
 
+  static LongStream seedsWithPaths() {
+    return LongStream.range(0, 16).map(n -> RandomClients.FIRST_SEED_WITH_PATHS + n);
+  }
+
   static LiveOptions tinyBudgets(Random random) {
     var pacing =
         new LiveOptions.Pacing(
@@ -48,6 +52,12 @@ final class RandomScheduleTest {
   @MethodSource("seeds")
   void soTheyDoWhereWorkersEndWithinTheTurnThatCalledThem(long seed) {
     run(seed, true);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seedsWithPaths")
+  void soTheyDoWithSearchesForPaths(long seed) {
+    run(seed, seed % 2 == 0);
   }
 
   private static void run(long seed, boolean quickWorkers) {
