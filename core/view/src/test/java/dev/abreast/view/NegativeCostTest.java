@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The route is in one corner of the grid, and the road that goes wrong is in the opposite one. */
@@ -135,6 +136,28 @@ class NegativeCostTest {
       assertThat(Watched.read(roads.planner, key, roads.graph.pinNewest()).failure()).isNull();
       assertThat(Watched.read(roads.planner, key, broken).failure()).isNotNull();
       assertThat(Watched.read(roads.planner, key, sound).failure()).isNull();
+    }
+  }
+
+  /** Following each change through each of the hub's edges would take 900 million steps. */
+  @Test
+  @Timeout(120)
+  void manyChangesToAHubCostOneScan() {
+    int count = 30_000;
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member member = route("COST r.km + coalesce(stop.delay, 0)");
+      for (int id = FAR + 1; id <= FAR + count; id++) {
+        roads.commit(Roads.setClosed(id, false), road(id, FAR, 5L));
+      }
+      Watched watched = roads.watch(member);
+      Snapshot sound = roads.graph.pinNewest();
+      for (long delay = count; delay >= -20; delay--) {
+        roads.commit(Warehouse.put(depot(FAR), Map.of("delay", delay)));
+      }
+      assertFails(roads, watched, member, true);
+      assertThat(Watched.read(roads.planner, roads.planner.key(member), sound).failure()).isNull();
+      roads.commit(Warehouse.put(depot(FAR), Map.of("delay", 1L)));
+      assertFails(roads, watched, member, false);
     }
   }
 }

@@ -23,6 +23,14 @@ final class Census {
   /** Past this many it gives up, and is soon dropped. */
   private static final int MOST_SUSPECTS = Scale.of(1 << 16, 6);
 
+  /**
+   * Following changes is not sliced, and holds the lock. So it scans anew rather than visit more
+   * edges around the changed vertices than this, and a few for each.
+   */
+  private static final int MOST_AROUND = Scale.of(1 << 16, 8);
+
+  private static final int FEW_AROUND = Scale.of(32, 1);
+
   private static final long KEPT_REVISIONS = Scale.of(1 << 20, 4);
   private static final long STILL = Long.MAX_VALUE;
 
@@ -40,6 +48,7 @@ final class Census {
   enum Other implements Answer {
     /** A slice of work was done. Ask again. */
     NOT_YET,
+    /** Too many edges are suspects, or have changed since the asker's revision. It must scan. */
     TOO_MANY
   }
 
@@ -50,6 +59,9 @@ final class Census {
   private Long2LongOpenHashMap suspectUntil = new Long2LongOpenHashMap(0);
 
   private long oldest;
+
+  /** It serves no revision before this one, at which it last gave up following the changes. */
+  private long floor;
 
   /** Null if it has to start again. Both are the revision of the scan until that has ended. */
   private @Nullable Snapshot newest;
@@ -73,18 +85,25 @@ final class Census {
       return Other.TOO_MANY;
     }
     if (newest == null || !newest.isSameGraph(graph) || !newest.isReadable()) {
-      suspectUntil = new Long2LongOpenHashMap(0);
-      oldest = graph.revision();
-      newest = graph;
-      scan = new EdgeScan(terms.edges, graph);
+      startOver(graph, 0);
+    }
+    if (graph.revision() < floor) {
+      return Other.TOO_MANY;
     }
     try {
       if (scan != null) {
         scanSome(run, scan);
+      }
+      if (scan != null || hasTooMany) {
         return Other.NOT_YET;
       }
-      reachBackTo(graph);
-      follow(graph);
+      if (!reachBackTo(graph)) {
+        return Other.TOO_MANY;
+      }
+      if (!follow(graph)) {
+        startOver(graph, graph.revision());
+        return Other.NOT_YET;
+      }
     } catch (AbreastException failure) {
       newest = null;
       if (failure.failure().code() != ErrorCode.COMPACTED || !graph.isReadable()) {
@@ -105,7 +124,7 @@ final class Census {
   /** Moves on to a revision, and forgets the suspects of those long before it. */
   synchronized void tidy(Snapshot graph) {
     try {
-      follow(graph);
+      newest = follow(graph) ? newest : null;
     } catch (AbreastException compacted) {
       newest = null;
     }
@@ -113,6 +132,14 @@ final class Census {
       oldest = Math.max(oldest, newest.revision() - KEPT_REVISIONS);
       suspectUntil.values().removeIf(until -> until < oldest);
     }
+  }
+
+  private void startOver(Snapshot graph, long leastServed) {
+    suspectUntil = new Long2LongOpenHashMap(0);
+    floor = leastServed;
+    oldest = graph.revision();
+    newest = graph;
+    scan = new EdgeScan(terms.edges, graph);
   }
 
   private void scanSome(Run run, EdgeScan unfinished) {
@@ -126,70 +153,82 @@ final class Census {
     hasTooMany = suspectUntil.size() > MOST_SUSPECTS;
   }
 
-  private void follow(Snapshot graph) {
+  /** If it returns false, the changes were too many, and it has to start over. */
+  private boolean follow(Snapshot graph) {
     Snapshot last = newest;
     if (last == null
         || scan != null
         || !last.isSameGraph(graph)
         || last.revision() >= graph.revision()) {
-      return;
+      return true;
     }
-    forEachChanged(
-        last.revision(),
-        graph,
+    Changed note =
         (edge, revision) -> {
           if (isSuspect(edge, graph.at(revision))) {
             suspectUntil.put(edge, STILL);
           } else {
             suspectUntil.replace(edge, STILL, revision - 1);
           }
-        });
+        };
+    if (!forEachChanged(last.revision(), graph, note)) {
+      return false;
+    }
     newest = graph;
     hasTooMany = suspectUntil.size() > MOST_SUSPECTS;
+    return true;
   }
 
-  private void reachBackTo(Snapshot graph) {
-    if (graph.revision() < oldest) {
-      forEachChanged(
-          graph.revision(),
-          graph.at(oldest),
-          (edge, revision) -> {
-            if (isSuspect(edge, graph.at(revision - 1))) {
-              suspectUntil.mergeLong(edge, revision - 1, Math::max);
-            }
-          });
-      oldest = graph.revision();
+  /** If it returns false, the changes were too many, and it serves the revisions that it did. */
+  private boolean reachBackTo(Snapshot graph) {
+    Changed note =
+        (edge, revision) -> {
+          if (isSuspect(edge, graph.at(revision - 1))) {
+            suspectUntil.mergeLong(edge, revision - 1, Math::max);
+          }
+        };
+    if (graph.revision() < oldest && !forEachChanged(graph.revision(), graph.at(oldest), note)) {
+      floor = graph.revision() + 1;
+      return false;
     }
+    oldest = Math.min(oldest, graph.revision());
+    return true;
   }
 
-  /** Visits each edge that may have become or ceased to be a suspect, with that revision. */
-  private void forEachChanged(long after, Snapshot upTo, Changed visitor) {
+  /**
+   * Visits each edge that may have become or ceased to be a suspect, with that revision. It returns
+   * false if they were too many, as when a hub changes, and it has left some out.
+   */
+  private boolean forEachChanged(long after, Snapshot upTo, Changed visitor) {
     long edgeMask = Keys.EXISTENCE | terms.mask(true, upTo);
     long vertexMask = terms.mask(false, upTo);
-    upTo.changes(
-        after,
+    var changes =
         new ChangeVisitor() {
+          long left = MOST_AROUND;
+
           @Override
           public void vertex(int vertex, Name label, long mask, long revision) {
-            if ((mask & vertexMask) != 0) {
+            if (left > 0 && (mask & vertexMask) != 0) {
+              left += FEW_AROUND;
               var _ =
                   terms.edges.anyAround(
                       vertex,
                       upTo.at(revision),
                       edge -> {
                         visitor.accept(edge, revision);
-                        return false;
+                        return --left == 0;
                       });
             }
           }
 
           @Override
           public void edge(long edge, long mask, long revision) {
-            if ((mask & edgeMask) != 0 && terms.edges.hasTypeOf(edge, upTo)) {
+            if (left > 0 && (mask & edgeMask) != 0 && terms.edges.hasTypeOf(edge, upTo)) {
               visitor.accept(edge, revision);
             }
           }
-        });
+        };
+    upTo.changes(after, changes);
+    return changes.left > 0;
   }
 
   private boolean isSuspect(long edge, Snapshot graph) {
