@@ -34,7 +34,7 @@ public final class RequestMemory {
     return bytes;
   }
 
-  private static long weighValue(@Nullable Object value) {
+  public static long weighValue(@Nullable Object value) {
     long inside = 0;
     if (value instanceof String text) {
       inside = 2L * text.length();

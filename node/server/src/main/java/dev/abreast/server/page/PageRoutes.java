@@ -16,6 +16,11 @@ import dev.abreast.server.port.Reply;
 import dev.abreast.server.port.Route;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import dev.abreast.live.Context;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.model.AbreastException;
+import java.util.Map;
 import java.util.function.Function;
 
 /** Serves the node's page, the graph's names, and notices. */
@@ -51,19 +56,30 @@ public record PageRoutes(Backend backend) {
     Request.Query query =
         RequestJson.decodeQuery(body.bytes(), backend.replication().clusterId(), body.charge());
     backend.requireVerified();
+    Context context = backend.engine().context;
+    Map<String, String> texts = Proofreader.textsOf(query.members(), context.graph.definitions());
+    long bytes = RequestMemory.weighValue(texts);
+    if (!context.requests.reserve(bytes)) {
+      throw new AbreastException(Refusals.outOfMemory());
+    }
     boolean mustBeLatest = query.freshness() instanceof Freshness.Latest;
-    return (mustBeLatest ? backend.awaitLatest() : CompletableFuture.completedFuture(true))
-        .thenCompose(_ ->
-            study(graph ->
-                new Notice.Answer(
-                    Proofreader.check(query.members(), graph.definitions(), graph.pinNewest()))));
+    CompletableFuture<Reply> reply =
+        (mustBeLatest ? backend.awaitLatest() : CompletableFuture.completedFuture(true))
+            .thenCompose(_ ->
+                study(graph -> new Notice.Answer(Proofreader.check(texts, graph.pinNewest()))));
+    // A client that leaves cancels the copy, while the texts still wait.
+    return reply.whenComplete((_, _) -> context.requests.release(bytes)).copy();
   }
 
-  /** Reads the graph where one-off queries do. */
+  /** Reads the graph where one-off queries do, taking turns with the long ones. */
   private CompletableFuture<Reply> study(Function<Graph, Object> answer) {
-    var context = backend.engine().context;
+    Context context = backend.engine().context;
     return CompletableFuture.supplyAsync(
         () -> Reply.json(Status.JSON.writeValueAsBytes(answer.apply(context.readableGraph()))),
-        context.slowLane);
+        task ->
+            context.slowLane.grind(() -> {
+              task.run();
+              return true;
+            }));
   }
 }

@@ -24,11 +24,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
+import java.util.HashSet;
+import dev.abreast.model.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the names in some queries against those of a graph. */
 final class Proofreader {
   static final int MOST_NOTICES = 20;
+
+  /** Parsing takes a thread until it ends, and the result is kept until the last member's has. */
+  static final int MOST_CHARS = 64 << 10;
 
   // These two bound the search for the nearest name.
   private static final int MOST_COMPARED = 2000;
@@ -37,6 +42,7 @@ final class Proofreader {
   private final Survey survey;
   private final Snapshot graph;
   private final Map<String, Survey.Sample> samples = new HashMap<>();
+  private final Set<List<Object>> told = new HashSet<>();
 
   private Proofreader(Snapshot graph) {
     this.survey = new Survey(graph);
@@ -44,13 +50,27 @@ final class Proofreader {
   }
 
   /**
+   * The members' texts, by their names.
+   *
+   * @throws AbreastException {@code too_large} if they are too long to check
+   */
+  static Map<String, String> textsOf(Map<String, Member> members, Definitions definitions) {
+    Map<String, String> texts = new LinkedHashMap<>();
+    members.forEach((name, member) -> texts.put(name, textOf(member, definitions)));
+    if (texts.values().stream().mapToLong(String::length).sum() > MOST_CHARS) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE, "notices are for at most " + MOST_CHARS + " characters of queries");
+    }
+    return texts;
+  }
+
+  /**
    * The first notices about some members. They may be Cypher writes too, and a name that one of
    * them writes counts as known. A faulty member has none, since running it says what is wrong.
    */
-  static List<Notice> check(Map<String, Member> members, Definitions definitions, Snapshot graph) {
+  static List<Notice> check(Map<String, String> texts, Snapshot graph) {
     Map<String, Mentions> mentions = new LinkedHashMap<>();
-    members.forEach((name, member) ->
-        mentionsIn(textOf(member, definitions)).ifPresent(found -> mentions.put(name, found)));
+    texts.forEach((name, text) -> mentionsIn(text).ifPresent(found -> mentions.put(name, found)));
     Set<String> written =
         mentions.values().stream().flatMap(each -> each.written().stream()).collect(toSet());
     var reader = new Proofreader(graph);
@@ -59,7 +79,6 @@ final class Proofreader {
             member.getValue().read().stream()
                 .filter(mention -> !written.contains(mention.name()))
                 .flatMap(mention -> reader.notice(member.getKey(), mention).stream()))
-        .distinct()
         .limit(MOST_NOTICES)
         .toList();
   }
@@ -86,7 +105,7 @@ final class Proofreader {
   private Optional<Notice> notice(String member, Mention mention) {
     String name = mention.name();
     String holder = lacking(mention);
-    if (holder == null) {
+    if (holder == null || !told.add(List.of(member, mention.kind(), name, holder))) {
       return Optional.empty();
     }
     String kind = mention.kind().name().toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package dev.abreast.server.page;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
@@ -137,12 +138,19 @@ class NamesOfAGraphTest {
         .containsExactly(400, 0, 1, 2);
   }
 
+  @Test
+  void queriesThatAreTooLongTogetherAreRefused() {
+    String half = "MATCH (t:Truk) RETURN '" + "x".repeat(Proofreader.MOST_CHARS / 2) + "'";
+    assertThat(notices(half)).hasSize(1);
+    assertThatThrownBy(() -> notices(half, half)).hasMessageContaining("at most 65536 characters");
+  }
+
   private List<Notice> notices(String... queries) {
     Map<String, Member> members = new LinkedHashMap<>();
     for (String query : queries) {
       members.put("m" + members.size(), new Member(query));
     }
-    return Proofreader.check(members, graph.definitions(), graph.pinNewest());
+    return Proofreader.check(Proofreader.textsOf(members, graph.definitions()), graph.pinNewest());
   }
 
   private void put(int count, IntFunction<VertexId> vertex, IntFunction<String> property) {
