@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -41,7 +43,8 @@ final class WarmUp {
   /** Enough for the code of each connection to reach the optimizing compiler. */
   static final int ROUNDS = 30;
 
-  private static final Duration LONGEST = Duration.ofSeconds(15);
+  /** No round starts after this, and the node is ready even if one has not ended. */
+  static final Duration LONGEST = Duration.ofSeconds(15);
   private static final int SCRATCH_CONNECTIONS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -50,11 +53,14 @@ final class WarmUp {
   private final Traffic traffic;
   private final long largeGraph;
   private final int rounds;
+  private final LongSupplier nanoTime;
+  private volatile @Nullable Long startNanos;
   private volatile boolean hasBeenReady;
   private volatile boolean isDone;
 
   /** Makes a warm-up of this many rounds, for a graph of this many vertices and edges. */
-  WarmUp(Replication replication, LiveEngine engine, Traffic traffic, long largeGraph, int rounds) {
+  WarmUp(Replication replication, LiveEngine engine, Traffic traffic, long largeGraph, int rounds, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.largeGraph = largeGraph;
     this.rounds = rounds;
     this.replication = replication;
@@ -64,7 +70,7 @@ final class WarmUp {
 
   /** Whether the node is not ready for this reason. Any thread may ask. */
   boolean holdsNodeBack() {
-    if (isDone || hasBeenReady) {
+    if (isDone || hasBeenReady || isOverdue()) {
       return false;
     }
     // In this order, since a node that is ready has its graph.
@@ -81,19 +87,20 @@ final class WarmUp {
     if (isDone || !(holdsNodeBack() || isGraphLarge())) {
       return;
     }
-    long start = System.nanoTime();
+    long start = nanoTime.getAsLong();
+    startNanos = start;
     IntPredicate goesOn =
-        played -> played < rounds && System.nanoTime() - start < LONGEST.toNanos() && !isNeeded();
+        played -> played < rounds && !isOverdue() && !isNeeded();
     try {
       if (goesOn.test(0)) {
         int played = rehearse(engine.context.options, Rehearsal.Size.CROWD, goesOn);
         LOG.info(
             "Warmed up in {} ms, with {} rounds of {}",
-            Duration.ofNanos(System.nanoTime() - start).toMillis(),
+            Duration.ofNanos(nanoTime.getAsLong() - start).toMillis(),
             played,
             rounds);
       }
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Could not finish warming up, so the first consoles may be late: {}", e.toString());
     }
     isDone = true;
@@ -107,9 +114,14 @@ final class WarmUp {
   void loadCode() {
     try {
       rehearse(engine.context.options, Rehearsal.Size.HANDFUL, played -> played == 0);
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Could not warm up, so the first consoles may be late: {}", e.toString());
     }
+  }
+
+  private boolean isOverdue() {
+    Long start = startNanos;
+    return start != null && nanoTime.getAsLong() - start >= LONGEST.toNanos();
   }
 
   private boolean isGraphLarge() {

@@ -12,6 +12,10 @@ import dev.abreast.server.warm.ScratchCluster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
@@ -23,7 +27,7 @@ class WarmUpTest {
   private final ScratchCluster node = new ScratchCluster(coupling, Runnable::run);
   private final LiveEngine engine =
       coupling.startEngine(node, threads.host(() -> 0), threads.guardThread());
-  private final WarmUp warmUp = new WarmUp(node, engine, traffic, 2, 1);
+  private final WarmUp warmUp = new WarmUp(node, engine, traffic, 2, 1, () -> 0);
 
   @AfterEach
   void stop() {
@@ -57,6 +61,32 @@ class WarmUpTest {
     assertThat(warmUp.holdsNodeBack()).isFalse();
     addVertex(2);
     assertThat(warmUp.holdsNodeBack()).isFalse();
+  }
+
+  @Test
+  void aRehearsalThatIsStuckHoldsTheNodeBackOnlyForALimitedTime() throws InterruptedException {
+    Thread tester = Thread.currentThread();
+    var nanos = new AtomicLong();
+    var readings = new AtomicInteger();
+    var stuck = new Semaphore(0);
+    var freed = new Semaphore(0);
+    LongSupplier clock =
+        () -> {
+          if (!Thread.currentThread().equals(tester) && readings.incrementAndGet() == 2) {
+            stuck.release();
+            freed.acquireUninterruptibly();
+          }
+          return nanos.get();
+        };
+    var slow = new WarmUp(node, engine, traffic, 1, 1, clock);
+    addVertex(1);
+    Thread rehearsal = Thread.ofPlatform().start(slow::runIfDue);
+    stuck.acquire();
+    assertThat(slow.holdsNodeBack()).isTrue();
+    nanos.set(WarmUp.LONGEST.toNanos());
+    assertThat(slow.holdsNodeBack()).isFalse();
+    freed.release();
+    rehearsal.join();
   }
 
   private void addVertex(int id) {
