@@ -79,6 +79,9 @@ public interface Snapshot {
   /** A vertex's labels besides the first, sorted. Every other method knows only the first. */
   List<String> otherLabels(int vertex);
 
+  /** What it costs to find those among the vertex's properties. It is the same on every node. */
+  int stepsForOtherLabels(int vertex);
+
   /** Where those may be found, at this revision or any other. */
   OtherLabels otherLabelsInUse();
 

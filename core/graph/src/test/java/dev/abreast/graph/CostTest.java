@@ -6,6 +6,7 @@ import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -15,10 +16,12 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -197,6 +200,42 @@ class CostTest {
     assertThat(failure.index()).isEqualTo(Limits.EDGE_LISTS_PASSED_IN_COMMIT / 5000);
     apply(new Change.Delete(HUB));
     assertThat(graph.stats().edges()).isZero();
+  }
+
+  @Test
+  void findingLabelsAmongManyPropertiesCountsAsSteps() {
+    Map<String, Object> many = new HashMap<>();
+    LongStream.range(0, 50_000).forEach(i -> many.put("p" + i, i));
+    apply(new Change.Put(HUB, Update.setting(many)), cypher("MATCH (d:Depot) SET d:Open"));
+    String tests = "MATCH (d:Depot) SET d.n = size([i IN range(1, %d) WHERE d:Open])";
+    apply(cypher(tests.formatted(10)));
+    assertThat(graph.apply(60_000, Commit.of(cypher(tests.formatted(1000)))))
+        .isInstanceOfSatisfying(
+            Failure.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.TOO_EXPENSIVE));
+  }
+
+  @Test
+  void aCommitThatCannotUseALongListDoesNotDecodeIt() {
+    int length = 3_000_000;
+    apply(put(HUB, "list", Collections.nCopies(length, 1000L)), put(HUB, "short", List.of(1L)));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (Commit commit :
+        List.of(
+            new Commit(List.of(new Guard.Exists(HUB, Map.of("list", List.of(1L)))), List.of()),
+            Commit.of(cypher("MATCH (d:Depot) SET d.n = size(d.list)")),
+            Commit.of(cypher("MATCH (d:Depot) SET d.n = size(keys(d))")))) {
+      // The first run loads classes, and makes room for a copy of the stored bytes.
+      assertThat(graph.apply(1000, commit)).isInstanceOf(Failure.class);
+      long before = threads.getCurrentThreadAllocatedBytes();
+      assertThat(graph.apply(1000, commit)).isInstanceOf(Failure.class);
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * length);
+    }
+    apply(cypher("MATCH (d:Depot) SET d.n = size(d.short)"));
+  }
+
+  private static Change cypher(String statement) {
+    return new Change.Cypher(new Member(statement));
   }
 
   private void makeHub() {

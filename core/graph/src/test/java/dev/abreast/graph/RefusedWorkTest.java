@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import static dev.abreast.graph.Graphs.link;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
+import static java.util.Collections.singletonMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Change;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Short commits that work through a hub and are then refused, many times over. */
+/** Short commits that work through a hub and leave it as it was, many times over. */
 class RefusedWorkTest {
   private static final VertexId HUB = new VertexId("Depot", 0);
   private static final EdgePattern SPOKES = new EdgePattern(null, "AT", HUB);
@@ -50,7 +51,9 @@ class RefusedWorkTest {
         Commit.of(new Change.Delete(HUB), FAILS),
         Commit.of(new Change.Unlink(SPOKES), new Change.Cypher(new Member("RETURN 1 / 0"))),
         Commit.of(new Change.Delete(HUB), FAILS).asPart(new Stage("s", 0, true)),
-        new Commit(List.of(new Guard.Exists(SPOKES, Map.of("n", 1L))), List.of()));
+        new Commit(List.of(new Guard.Exists(SPOKES, Map.of("n", 1L))), List.of()),
+        new Commit(
+            Collections.nCopies(2, new Guard.Exists(SPOKES, singletonMap("n", null))), List.of()));
   }
 
   @ParameterizedTest

@@ -42,6 +42,10 @@ public final class Budget {
     return limitTicks / TICKS_PER_STEP - spent();
   }
 
+  long ticksLeft() {
+    return limitTicks - ticks;
+  }
+
   public void charge(long steps) {
     tick(steps * TICKS_PER_STEP);
   }

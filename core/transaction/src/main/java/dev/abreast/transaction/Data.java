@@ -31,6 +31,9 @@ public interface Data {
   /** Those besides the first, sorted. */
   List<String> otherLabels(Vertex vertex);
 
+  /** What it costs to find those. All voters give the same. */
+  int stepsForOtherLabels(Vertex vertex);
+
   /** Those with a first label, or all if that is null. */
   @Nullable List<Vertex> vertices(@Nullable String label, long most);
 
@@ -50,6 +53,12 @@ public interface Data {
   @Nullable Object property(Entity entity, String name);
 
   Map<String, Object> properties(Entity entity);
+
+  /**
+   * Whether a property is a list of more elements than this, or if {@code name} is null, whether
+   * all lists together have more. It decodes nothing.
+   */
+  boolean hasMoreElements(Entity entity, @Nullable String name, long most);
 
   /**
    * Applies a plain change, and returns how many bytes it takes in the log.

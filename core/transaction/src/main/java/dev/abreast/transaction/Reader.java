@@ -110,7 +110,11 @@ final class Reader implements GraphReader {
   /** A deleted vertex has none. */
   @Override
   public List<String> otherLabels(VertexHandle vertex) {
-    List<String> labels = isDeleted(vertex) ? List.of() : data.otherLabels((Vertex) vertex);
+    if (isDeleted(vertex)) {
+      return List.of();
+    }
+    budget.charge(data.stepsForOtherLabels((Vertex) vertex));
+    List<String> labels = data.otherLabels((Vertex) vertex);
     budget.charge(labels.size());
     return labels;
   }
@@ -155,9 +159,8 @@ final class Reader implements GraphReader {
     Candidates known =
         requireNonNull(written.get(index)).computeIfAbsent(value, _ -> new Candidates());
     budget.charge(known.vertices.size());
-    known.vertices.removeIf(vertex ->
-        !Logic.accepts(
-            Equality.equal(budget.weigh(data.property(vertex, index.property())), value)));
+    known.vertices.removeIf(
+        vertex -> !Logic.accepts(Equality.equal(weighed(vertex, index.property()), value)));
     if (!known.includeIndex) {
       // Each match is read and compared, which takes long if the value is long.
       long most = most() / (1 + Budget.ticksFor(value) / TICKS_TO_COMPARE);
@@ -182,12 +185,25 @@ final class Reader implements GraphReader {
   public @Nullable Object property(Entity entity, String name) {
     budget.charge(1);
     requireAlive(entity);
+    return weighed(entity, name);
+  }
+
+  private @Nullable Object weighed(Entity entity, String name) {
+    requireAffordable(entity, name);
     return budget.weigh(data.property(entity, name));
+  }
+
+  /** Spares decoding a list that could not be paid for, which no budget would count. */
+  private void requireAffordable(Entity entity, @Nullable String name) {
+    if (data.hasMoreElements(entity, name, budget.ticksLeft())) {
+      budget.charge(budget.left() + 1);
+    }
   }
 
   @Override
   public Map<String, Object> properties(Entity entity) {
     requireAlive(entity);
+    requireAffordable(entity, null);
     Map<String, Object> properties = data.properties(entity);
     budget.charge(1L + properties.size());
     return budget.weigh(properties);

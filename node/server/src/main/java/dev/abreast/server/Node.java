@@ -93,7 +93,9 @@ public final class Node implements AutoCloseable {
         coupling.startEngine(replication, threads.host(clockMillis), threads.guardThread());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
-    WarmUp warmUp = new WarmUp(replication, engine, traffic, WarmUp.LARGE_GRAPH, WarmUp.ROUNDS, System::nanoTime);
+    WarmUp warmUp =
+        new WarmUp(
+            replication, engine, traffic, WarmUp.LARGE_GRAPH, WarmUp.ROUNDS, System::nanoTime);
     traffic.warmsUpWhile(warmUp::holdsNodeBack);
     if (!config.voters().equals(List.of(config.advertise()))) {
       Thread.ofPlatform().name("warm-up").daemon().start(warmUp::loadCode);

@@ -23,9 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.slf4j.Logger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -45,6 +45,7 @@ final class WarmUp {
 
   /** No round starts after this, and the node is ready even if one has not ended. */
   static final Duration LONGEST = Duration.ofSeconds(15);
+
   private static final int SCRATCH_CONNECTIONS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -59,7 +60,13 @@ final class WarmUp {
   private volatile boolean isDone;
 
   /** Makes a warm-up of this many rounds, for a graph of this many vertices and edges. */
-  WarmUp(Replication replication, LiveEngine engine, Traffic traffic, long largeGraph, int rounds, LongSupplier nanoTime) {
+  WarmUp(
+      Replication replication,
+      LiveEngine engine,
+      Traffic traffic,
+      long largeGraph,
+      int rounds,
+      LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
     this.largeGraph = largeGraph;
     this.rounds = rounds;
@@ -89,8 +96,7 @@ final class WarmUp {
     }
     long start = nanoTime.getAsLong();
     startNanos = start;
-    IntPredicate goesOn =
-        played -> played < rounds && !isOverdue() && !isNeeded();
+    IntPredicate goesOn = played -> played < rounds && !isOverdue() && !isNeeded();
     try {
       if (goesOn.test(0)) {
         int played = rehearse(engine.context.options, Rehearsal.Size.CROWD, goesOn);

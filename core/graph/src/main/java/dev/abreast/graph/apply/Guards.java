@@ -12,6 +12,7 @@ import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -24,7 +25,7 @@ final class Guards {
   private final Finder finder;
   private final Queries queries;
   private final RefusedWork work;
-  private final Snapshot data;
+  private final StoreSnapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
   private final EdgeListEditor list;
   private final EdgeEnds ends = new EdgeEnds();
@@ -134,7 +135,7 @@ final class Guards {
               + Limits.EDGES_COMPARED_IN_COMMIT
               + " edges for values: name both ends and the key, or use several commits");
     }
-    work.charge(comparisons / RefusedWork.COMPARED_EDGES_PER_STEP);
+    work.chargeForSearch(comparisons);
   }
 
   /** Which of several matches comes first differs between nodes, so only a lone one is named. */
@@ -157,11 +158,17 @@ final class Guards {
     int start = in.at;
     String differing = null;
     for (int count = in.readVarint(); count > 0 && differing == null; count--) {
+      int from = in.at;
       int place = in.readVarint() >>> 1;
       int tag = in.readByte();
       Object wanted = tag == Values.NULL ? null : Values.read(tag, in);
       Names.Entry name = commit.find(place, store.propertyNames);
-      Object stored = name == null ? null : data.vertexProperty(vertex, name.name);
+      Properties all = data.propertiesOfVertex(vertex);
+      if (name != null && WantedValues.isTooLong(all, name, in.at - from)) {
+        differing = commit.name(place);
+        break;
+      }
+      Object stored = name == null ? null : all.get(name.number);
       if (stored == null && commit.name(place).equals("id")) {
         stored = id;
       }

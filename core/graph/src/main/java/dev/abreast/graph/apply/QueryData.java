@@ -7,8 +7,10 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
@@ -35,7 +37,7 @@ final class QueryData implements Data {
 
   private final Store store;
   private final Finder finder;
-  private final Snapshot data;
+  private final StoreSnapshot data;
   private final QueryIndexes indexes;
   private final ToIntFunction<Change> changes;
   private final Cursor cursor = new Cursor();
@@ -96,6 +98,11 @@ final class QueryData implements Data {
   @Override
   public List<String> otherLabels(Vertex vertex) {
     return store.otherLabels.isEmpty() ? List.of() : data.otherLabels(visit(vertex));
+  }
+
+  @Override
+  public int stepsForOtherLabels(Vertex vertex) {
+    return data.stepsForOtherLabels(visit(vertex));
   }
 
   @Override
@@ -174,6 +181,22 @@ final class QueryData implements Data {
     return entity instanceof Vertex vertex
         ? data.vertexProperties(visit(vertex))
         : data.edgeProperties(visit((Edge) entity));
+  }
+
+  @Override
+  public boolean hasMoreElements(Entity entity, @Nullable String name, long most) {
+    Properties stored =
+        entity instanceof Vertex vertex
+            ? data.propertiesOfVertex(vertex.handle())
+            : data.propertiesOfEdge(((Edge) entity).handle());
+    if (stored.length() <= most) {
+      return false;
+    }
+    if (name == null) {
+      return stored.countElements(0, Integer.MAX_VALUE, most) > most;
+    }
+    Names.Entry known = store.propertyNames.find(name(name));
+    return known != null && stored.countElements(known.number, known.number, most) > most;
   }
 
   @Override

@@ -8,17 +8,18 @@ import dev.abreast.model.Outcome;
 
 /**
  * Keeps the work of refused commits to a {@link LogShare}. A few bytes can remove or search a hub's
- * edges and then fail, and since the hub stays, they can do so again and again. While the share is
- * used up, any commit that would do much of such work must wait.
+ * edges and then fail, and since the hub stays, they can do so again and again. A guard's search
+ * leaves the hub as it is even if the commit applies, so it always counts. While the share is used
+ * up, any commit that would do much of such work must wait.
  */
 final class RefusedWork {
   static final Failure MUST_WAIT =
       new Failure(
           ErrorCode.OVERLOADED,
-          "refused commits have had their share of the log's time, and this one is long too; nothing was applied");
+          "refused commits and long searches have had their share of the log's time, and this one is long too; nothing was applied");
 
   static final int STEPS_PER_REMOVED_EDGE = 4;
-  static final int COMPARED_EDGES_PER_STEP = 2;
+  private static final int COMPARED_EDGES_PER_STEP = 2;
 
   /** The largest commits may be refused twice running, and hold nobody back. */
   private static final long MOST_DEBT = 10_000_000;
@@ -28,6 +29,7 @@ final class RefusedWork {
 
   private boolean isHeldBack;
   private long steps;
+  private long searchSteps;
 
   RefusedWork(Registers registers) {
     this.registers = registers;
@@ -43,6 +45,7 @@ final class RefusedWork {
     share.age(ageMillis);
     isHeldBack = share.isUsedUp();
     steps = 0;
+    searchSteps = 0;
   }
 
   boolean isHeldBack() {
@@ -61,15 +64,20 @@ final class RefusedWork {
     }
   }
 
+  /** The same for a guard that compares this many edges with values. */
+  void chargeForSearch(long comparisons) {
+    searchSteps += comparisons / COMPARED_EDGES_PER_STEP;
+    charge(comparisons / COMPARED_EDGES_PER_STEP);
+  }
+
   /** Ends the commit, and returns its outcome. One that must wait says for how long. */
   Outcome end(Outcome outcome) {
     isHeldBack = false;
-    if (outcome instanceof Failure failure) {
-      if (failure.message().equals(MUST_WAIT.message())) {
-        return MUST_WAIT.retryAfter(share.waitMillis());
-      }
-      share.spend(steps);
+    if (outcome instanceof Failure failure && failure.message().equals(MUST_WAIT.message())) {
+      return MUST_WAIT.retryAfter(share.waitMillis());
     }
+    // A search that finds its edge stops halfway, on average.
+    share.spend(outcome instanceof Failure ? steps : searchSteps / 2);
     return outcome;
   }
 }

@@ -45,11 +45,16 @@ final class WantedValues {
     return 1 + all.size() / VALUES_PER_WEIGHT + bytes / BYTES_PER_WEIGHT;
   }
 
+  /** Whether a stored value's length shows that it equals none that takes so many bytes. */
+  static boolean isTooLong(Properties properties, Names.Entry name, int wantedBytes) {
+    return properties.lengthApart(name.number) > MOST_SWELLING * wantedBytes;
+  }
+
   boolean areIn(Properties properties) {
     for (Wanted wanted : all) {
       Object stored = null;
       if (wanted.name != null) {
-        if (properties.lengthApart(wanted.name.number) > MOST_SWELLING * wanted.bytes) {
+        if (isTooLong(properties, wanted.name, wanted.bytes)) {
           return false;
         }
         stored = properties.get(wanted.name.number);

@@ -169,6 +169,46 @@ public final class Properties {
     return Collections.unmodifiableMap(map);
   }
 
+  /**
+   * How many elements the lists numbered from {@code first} to {@code last} have together. It
+   * decodes none, and stops once it is past {@code most}.
+   */
+  public long countElements(int first, int last, long most) {
+    long count = 0;
+    if (root != 0) {
+      for (PropertyTree some = inTree(first, last); count <= most && some.next(); ) {
+        count += some.read().countElements(first, last, most - count);
+      }
+    }
+    for (Bytes in = first(); count <= most && in.at < end; ) {
+      int header = in.readVarint();
+      int number = header >>> Values.TAG_BITS;
+      if ((header & Values.TAG_MASK) != Values.LIST || number < first || number > last) {
+        Values.skip(header & Values.TAG_MASK, in);
+        continue;
+      }
+      int length = in.readVarint();
+      for (int listEnd = in.at + length; count <= most && in.at < listEnd; count++) {
+        Values.skip(in.readByte(), in);
+      }
+    }
+    return count;
+  }
+
+  /** How many there are, with those that stand for labels. */
+  public int count() {
+    int count = 0;
+    if (root != 0) {
+      for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
+        count++;
+      }
+    }
+    for (Bytes in = first(); in.at < end; count++) {
+      skipOne(in);
+    }
+    return count;
+  }
+
   /** Visits the number of each name. */
   public void forEachNumber(IntConsumer visitor) {
     if (root != 0) {

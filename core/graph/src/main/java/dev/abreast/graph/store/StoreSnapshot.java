@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Store} as of one position in its undo log. */
 public final class StoreSnapshot implements Snapshot {
+  private static final int PROPERTIES_PER_STEP = 16;
+
   public final Store store;
   public final long position;
   private final long revision;
@@ -197,6 +199,11 @@ public final class StoreSnapshot implements Snapshot {
             : propertiesOfVertex(vertex).otherLabels(store.propertyNames);
     store.horizon.checkRevision(revision);
     return labels;
+  }
+
+  @Override
+  public int stepsForOtherLabels(int vertex) {
+    return propertiesOfVertex(vertex).count() / PROPERTIES_PER_STEP;
   }
 
   @Override
@@ -404,7 +411,8 @@ public final class StoreSnapshot implements Snapshot {
     }
   }
 
-  private Properties propertiesOfVertex(int vertex) {
+  /** They are valid until this thread next reads any graph. */
+  public Properties propertiesOfVertex(int vertex) {
     Scratch scratch = Scratch.ofThread();
     Entity record = load(vertex, scratch);
     return record.isVertex()
@@ -412,7 +420,8 @@ public final class StoreSnapshot implements Snapshot {
         : scratch.properties.clear();
   }
 
-  private Properties propertiesOfEdge(long edge) {
+  /** As {@link #propertiesOfVertex}. */
+  public Properties propertiesOfEdge(long edge) {
     Scratch scratch = Scratch.ofThread();
     return seekEdge(edge, scratch)
         ? scratch.walk.properties(store.parts, position, scratch.properties)

@@ -208,7 +208,11 @@ public class Frame implements GraphReader {
   @Override
   public final List<String> otherLabels(VertexHandle vertex) {
     read(vertex, null);
-    List<String> labels = graph.otherLabels(((VertexRef) vertex).vertex());
+    int handle = ((VertexRef) vertex).vertex();
+    if (!graph.otherLabelsInUse().isEmpty()) {
+      charge(graph.stepsForOtherLabels(handle));
+    }
+    List<String> labels = graph.otherLabels(handle);
     charge(labels.size());
     return labels;
   }

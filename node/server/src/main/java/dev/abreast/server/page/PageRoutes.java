@@ -6,6 +6,10 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.live.Context;
+import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
@@ -15,12 +19,8 @@ import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.Reply;
 import dev.abreast.server.port.Route;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
-import dev.abreast.live.budget.RequestMemory;
-import dev.abreast.model.AbreastException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Serves the node's page, the graph's names, and notices. */

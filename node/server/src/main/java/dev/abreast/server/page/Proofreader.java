@@ -14,8 +14,10 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,8 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
-import java.util.HashSet;
-import dev.abreast.model.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the names in some queries against those of a graph. */
