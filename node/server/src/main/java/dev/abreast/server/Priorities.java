@@ -23,8 +23,13 @@ final class Priorities {
   /** How often {@link #lowerBackground} should be called, to reach threads that have started. */
   static final long SWEEP_MILLIS = 500;
 
-  /** Such a thread still gets a tenth of a core that another wants whole, so none starves. */
+  /** Such a thread gets a tenth of a core that another wants whole. */
   static final int NICE = 10;
+
+  /**
+   * An overloaded lone core has several such others, and all its views end up in the background.
+   */
+  static final int ONE_CORE_NICE = 5;
 
   /**
    * Linux keeps 15 bytes of a name. A lone core gives its workers only hot commits and costly
@@ -53,7 +58,7 @@ final class Priorities {
 
   private static void lowerThisThread() {
     try {
-      lower(Path.of("/proc/thread-self").toRealPath());
+      lower(Path.of("/proc/thread-self").toRealPath(), NICE);
     } catch (IOException notLinux) {
       // It keeps its priority.
     }
@@ -63,7 +68,7 @@ final class Priorities {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (isBackground(thread)) {
-          lower(thread);
+          lower(thread, ONE_CORE_NICE);
         }
       }
     } catch (IOException noFreeFile) {
@@ -79,10 +84,10 @@ final class Priorities {
     }
   }
 
-  private static void lower(Path thread) {
+  private static void lower(Path thread, int nice) {
     int id = Integer.parseInt(thread.getFileName().toString());
     try {
-      SET_PRIORITY.invokeExact(PRIO_PROCESS, id, NICE);
+      SET_PRIORITY.invokeExact(PRIO_PROCESS, id, nice);
     } catch (Throwable impossible) {
       throw new AssertionError("setpriority threw", impossible);
     }

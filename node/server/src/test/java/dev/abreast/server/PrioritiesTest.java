@@ -13,7 +13,7 @@ class PrioritiesTest {
   @Test
   void onlyBackgroundThreadsGiveWay() throws Exception {
     int usual = nice();
-    assertThat(niceAfterASweep("slow-lane-1")).isEqualTo(Math.max(usual, Priorities.NICE));
+    assertThat(niceAfterASweep("slow-lane-1")).isEqualTo(Math.max(usual, Priorities.ONE_CORE_NICE));
     assertThat(niceAfterASweep("coordinator-1")).isEqualTo(usual);
   }
 
