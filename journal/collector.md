@@ -93,7 +93,7 @@ still interpreted, and the optimizing compiler has about 20 s of work on each. S
 | less inlining, and an AOT cache with profiles from the same load | 2 | 919 | not measured |
 
 We had expected most from the AOT cache. It would also need a training run in every build. The first second
-is still bad: nothing short of a rehearsal at startup would compile the path of a commit before one comes.
+is still bad: nothing short of [a rehearsal](warm-up.md) would compile the path of a commit before one comes.
 
 ## Five cold nodes on two cores
 

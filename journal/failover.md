@@ -64,7 +64,58 @@ place of 3.4, and the worst wait of a console that stayed rose to 984 ms.
 Preparing the heap's pages took another 2 core-seconds, so we tried without it. A kill then cost 6.3 s, and `ack_ms` p99 was 751
 against about 100. That run also had 3,000 needless moves by the first version. It gave no ground for taking `HeapPages` out.
 
+## The heap's pages, and the bench's own share
+
+These runs had four 6-core virtual machines, warmed up, and the consoles on four more. That is less room than above: a survivor's tunnel and
+its own consoles took half of its cores. The machines' speeds differed by up to two. Each row is one run, with the replica killed in a hot commit.
+
+| | all fresh after, s | p99 and worst of the consoles that stayed, ms |
+| --- | --- | --- |
+| as it was | 4.3 | 491, 1,020 |
+| the collector and `HeapPages` at nice 10 | 4.1 | 544, 1,126 |
+| a heap of 3 GiB, touched at the start | 1.8 | 213, 719 |
+| **`bdc49fc2`**, tried with 12 chunks a thread and landed with 8 | 1.9 | 200, 524 |
+
+We had blamed first evaluations, but the third row showed that over half was memory. At each step of the soft limit, `HeapPages` read all the
+prepared pages again, as fast as it could, just when the survivors were busiest. It now reads each once, and slowly while the heap has room. The same
+commit lets the slow lane use five of six cores, and gives it more chunks at once. The three were measured only together.
+
+What is left is work. A survivor spent 2.9 core-seconds on 3,300 groups' first evaluations, mostly waiting for memory, and 2 on collecting.
+A paused leader cost 5.6 s, and 4.7 with the slow lane at nice 6, which is within these machines' noise. Both miss the target.
+
+The bench was harder on the cluster than real clients are. Its consoles shared one memory of failed nodes that lasted 3 s, so some went back
+to the ill node. Only 500 in a process could have a scout. And it put off reconnecting for up to 200 ms in a burst. Since `5daf4608` each console has the Java
+client's `NodeDirectory`. With the replica held to 8 Mbit/s, exactly its 9,878 consoles then moved, within 4.5 s. All were fresh after about 8 s.
+
+## A million consoles
+
+Freight's 40,000 groups were each watched 25 times, at 20M edges and 30,000 commits/s. Three voters of 6 cores took no groups. There were 150 replicas of
+4 cores, and 84 machines of 4 cores held the consoles, which knew five replicas and followed hints. All traffic went through tunnels. After 17 s of warm-up, 39 s were
+measured. Fifteen replicas were killed in a hot commit at 18 s, and the leader at 31 s. One console in ten was timed.
+
+| | |
+| --- | --- |
+| all connected in | 27 s |
+| violations, lost consoles, pushes compared with reads | 0, 0, 78,856 |
+| `ack_ms` p50, p99, and the longest gap | 11, 24, 227 |
+| `fresh_ms` p50, p99 (target 50) | 46, 1,140 |
+| a second's p99 before the kill, and in the four after | 380 to 2,000; 1,700 to 3,500 |
+| consoles on a replica: least, median, most | 3,200, 6,800, 8,900 |
+| a replica's mean `push_delay_seconds`: median, ninth decile, worst | 12, 52 and 166 ms |
+| consoles that moved, where the kill explains about 100,000 | 133,000 |
+
+**Both targets are missed.** Some console was stale all through the run, so the report has no time until all were fresh. The busiest replicas and
+console machines had no core to spare, and consoles there took their nodes for silent. We did not tell the two apart.
+
+A first run, on 170 replicas, reported a median of 6 s while the replicas' own delays were as above. The coordinator had fallen behind 2 million samples a second,
+and took the backlog for a shift of the other machines' clocks. That is mended, and `--time-one-in` avoids the backlog.
+
+This bears on two figures of [the run of 600 replicas](figures-0.2.0.md#sizes-that-have-run), though it proves neither.
+
+- **`ack_ms` p99 of 26.** The same three voters gave 24 with 150 replicas, 25 with nine, and 45 with none. So the machines vary by more than the replicas add.
+- **Slow readers' p99 of 13.7 s, against 1.0 at ten replicas.** Ten replicas held a tenth of the workload's groups, and 600 held all. The few slow consoles whose groups
+  change faster than they read set the p99, and a small sample may have none. It was 1.7 s with a quarter of the groups on one node, and 5.6 s here with all.
+
 ## A node that has just started
 
-A node used to be ready within 3 s of the leader. Now it must first have come within a second. That does nothing for
-[cold code](collector.md#a-cold-node), which still stalls a node when the full rate first arrives.
+A node used to be ready within 3 s of the leader. Now it must first have come within a second, and have [warmed up](warm-up.md).
