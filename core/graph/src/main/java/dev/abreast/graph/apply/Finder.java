@@ -147,6 +147,6 @@ final class Finder {
   }
 
   private int cellOf(Bytes wanted, int guess) {
-    return store.entities.findNewest(wanted, guess, record);
+    return store.entities.findIdentity(wanted, guess, record);
   }
 }

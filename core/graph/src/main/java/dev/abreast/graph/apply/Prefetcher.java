@@ -186,7 +186,7 @@ final class Prefetcher {
   }
 
   private void addVertex(EncodedCommit commit, int near, int far, int list) {
-    if (near == ANY) {
+    if (near == ANY || (list == NO_LIST && commit.guesses[near] == EncodedCommit.HASHED)) {
       return;
     }
     if (commit.guesses[near] == EncodedCommit.UNKNOWN) {

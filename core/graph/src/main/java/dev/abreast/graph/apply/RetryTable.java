@@ -109,6 +109,9 @@ public final class RetryTable {
   /** The writer of the commit that was last looked up. */
   private int currentWriter;
 
+  /** The hash of that writer and that commit's seq. */
+  private int currentHash;
+
   public RetryTable(Store store, long ageMillis, long leaderTimeMillis) {
     this.ageMillis = ageMillis;
     this.leaderTimeMillis = leaderTimeMillis;
@@ -178,9 +181,10 @@ public final class RetryTable {
     if (currentWriter == 0) {
       return limit.refuseName();
     }
+    currentHash = KeyedHash.of(currentWriter, commit.seq);
     int found =
         index.find(
-            KeyedHash.of(currentWriter, commit.seq),
+            currentHash,
             place ->
                 outcomes.get(position(place) + SEQ_AT) == commit.seq
                     && writerOf(position(place)) == currentWriter);
@@ -251,19 +255,19 @@ public final class RetryTable {
         outcomes.append(message, 0, length);
       }
     }
-    addToIndex(position);
+    addToIndex(position, currentHash);
   }
 
   /** After loading: indexes the outcomes that were appended to the log, and counts the names. */
   public void indexOutcomes() {
     names.recount();
     for (long position = tail; position < outcomes.head(); position = after(position)) {
-      addToIndex(position);
+      addToIndex(position, hashAt(position));
     }
   }
 
-  private void addToIndex(long position) {
-    index.add(hashAt(position), place(position));
+  private void addToIndex(long position, int hash) {
+    index.add(hash, place(position));
     size++;
     longBytes += longBytesAt(position);
   }

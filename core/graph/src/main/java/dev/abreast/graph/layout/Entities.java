@@ -67,6 +67,17 @@ public final class Entities {
         : find(identity, Cells.NEWEST, out);
   }
 
+  /** The same, but {@code out} may be left without its body. */
+  public int findIdentity(Bytes identity, int guess, Entity out) {
+    if (guess > 0) {
+      cells.readStart(guess, Entity.MAX_HEADER_BYTES + identity.length, out.bytes);
+      if (out.hasIdentity(identity)) {
+        return guess;
+      }
+    }
+    return find(identity, Cells.NEWEST, out);
+  }
+
   public Entity read(int cell, long position, Entity out) {
     cells.read(cell, position, out.bytes);
     return out;

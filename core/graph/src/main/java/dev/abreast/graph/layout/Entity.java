@@ -9,6 +9,8 @@ import java.util.Arrays;
  * a body. A deleted entity keeps its identity, and has no body.
  */
 public final class Entity {
+  static final int MAX_HEADER_BYTES = 5;
+
   public final Bytes bytes = new Bytes();
 
   /** Starts a live record, to which the caller appends a body. */

@@ -87,6 +87,12 @@ public final class Cells {
     return out;
   }
 
+  /** For the writer: reads at most this many bytes from the start of the newest value. */
+  public void readStart(int cell, int maxBytes, Bytes out) {
+    long value = memory.getLong(slot(cell) + VALUE_AT);
+    memory.read(address(value), Math.min(length(value), maxBytes), out.clear());
+  }
+
   /** The writer races with nobody. */
   private Bytes readNewest(int cell, Bytes out) {
     long value = memory.getLong(slot(cell) + VALUE_AT);
