@@ -1,5 +1,6 @@
 package dev.abreast.server;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;
@@ -56,7 +57,10 @@ record Definer(Backend backend, Function<byte[], CompletableFuture<Reply>> commi
     definitions.forEach((name, definition) -> {
       try {
         switch (definition) {
-          case Definition.Query query -> check(query.member(), false);
+          case Definition.Query query -> {
+            // A read may do more than a guard, such as search for paths.
+            var _ = Cypher.parse(textOf(query.member()));
+          }
           case Definition.Write write -> check(write.commit());
           case null -> {}
         }
@@ -99,11 +103,15 @@ record Definer(Backend backend, Function<byte[], CompletableFuture<Reply>> commi
   }
 
   private static void check(Member member, boolean mayWrite) {
+    var _ = Program.parse(textOf(member), mayWrite);
+  }
+
+  private static String textOf(Member member) {
     if (member.name() != null) {
       throw new AbreastException(
           ErrorCode.BAD_REQUEST, "a definition cannot use another name; give the query's text");
     }
     Caller.refuseClaimsIn(member.params());
-    var _ = Program.parse(member.query(), mayWrite);
+    return member.query();
   }
 }
