@@ -224,14 +224,23 @@ class TenantsTest extends WithTenants {
   @Test
   void aNamedQueryMaySearchPathsThoughNoGuardMay() throws Exception {
     start(0);
-    String search = "MATCH p = ANY CHEAPEST (:Stop {id:1})-[r:ROAD COST r.km]->+(:Stop {id:2}) RETURN length(p)";
-    write(admin, "'do':[{'put':['Stop',1]},{'put':['Stop',2]},{'link':[['Stop',1],'ROAD',['Stop',2]],'set':{'km':3}}]");
+    String search =
+        "MATCH p = ANY CHEAPEST (:Stop {id:1})-[r:ROAD COST r.km]->+(:Stop {id:2}) RETURN length(p)";
+    write(
+        admin,
+        "'do':[{'put':['Stop',1]},{'put':['Stop',2]},{'link':[['Stop',1],'ROAD',['Stop',2]],'set':{'km':3}}]");
     define("{'route':{'console':true,'query':'" + search + "'}}");
     String bolt = token("console", "ann", "carrier=bolt");
 
     assertThat(rows(query(bolt, "'members':{'m':{'name':'route'}}"))).isEqualTo("[[1]]");
     assertThat(code(write(bolt, weighIf("route", 1)))).isEqualTo("unsupported");
-    assertThat(code(post(port, admin, "/v1/definitions", "{'w':{'if':[{'some':'" + search + "'}],'do':[]}}")))
+    assertThat(
+            code(
+                post(
+                    port,
+                    admin,
+                    "/v1/definitions",
+                    "{'w':{'if':[{'some':'" + search + "'}],'do':[]}}")))
         .isEqualTo("unsupported");
   }
 
