@@ -3,6 +3,7 @@ package dev.abreast.replication;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.feed.FeedOptions;
@@ -284,6 +285,7 @@ final class RunningNode implements Replication {
         FeedOptions.VOTER_FAN_OUT,
         FeedOptions.REPLICA_FAN_OUT,
         Math.min(machine.maxMemory() / 8, MAX_RING_BYTES),
+        Math.max(machine.maxMemory() / 8, 2L * Limits.REQUEST_BYTES),
         Math.min(machine.availableProcessors(), 3),
         machine.availableProcessors() == 1 ? ONE_CORE_BATCH_GAP_NANOS : 0);
   }

@@ -141,6 +141,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
             1,
             2,
             cluster.settings.ringBytes(),
+            Long.MAX_VALUE,
             1,
             batchGapNanos);
     return cluster.voters.contains(address)

@@ -82,6 +82,17 @@ final class BlockRing {
     return revision >= (bases.isEmpty() ? head.revision() : bases.getLong(oldest));
   }
 
+  /** Whether any block after a revision that it reaches is larger than this. */
+  boolean hasBlockOver(long revision, long bytes) {
+    int first = revision < head.revision() ? indexAfter(revision) : bases.size();
+    for (int i = first; stored.end() - start(i) > bytes; i++) {
+      if (start(i + 1) - start(i) > bytes) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether the history passes through this point, which the ring must reach. */
   boolean passesThrough(Head point) {
     return passesThrough(point.revision(), point.digest());

@@ -127,6 +127,10 @@ final class Child implements Connection.Handler {
     while (creditBytes > 0 && sentRevision < feed.ring.head().revision()) {
       List<Block> blocks = feed.ring.after(sentRevision, Math.min(creditBytes, MESSAGE_BYTES));
       for (Block block : blocks) {
+        if (block.bytes().length > Objects.requireNonNull(follow).mostBlockBytes()) {
+          connection.close("its heap is too small for " + block + ", so it must copy the graph");
+          return;
+        }
         creditBytes -= block.bytes().length;
       }
       sentRevision = blocks.getLast().lastRevision();

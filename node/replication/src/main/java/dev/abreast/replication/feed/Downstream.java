@@ -163,6 +163,7 @@ final class Downstream {
         || (feed.host.epoch() != 0 && feed.host.epoch() < follow.epoch())) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
     } else if (!feed.ring.reaches(follow.head().revision())
+        || feed.ring.hasBlockOver(follow.head().revision(), follow.mostBlockBytes())
         || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
       connection.send(new Refuse(Reason.TOO_OLD, leads(follow)));
     } else if (!ahead && !feed.ring.passesThrough(follow.head())) {

@@ -11,6 +11,8 @@ import java.util.List;
  * @param replicaFanOut the most that a replica feeds; the same on all nodes
  * @param ringBytes the most memory for recent blocks, which decides how far behind a child may
  *     resume
+ * @param blockBytes the largest block that a replica takes. It gets past a larger one by a copy of
+ *     the graph, which needs no heap
  * @param copies the most checkpoints that the node streams at once
  * @param batchGapNanos the least time between batches of blocks that a replica asks of its parent.
  *     A block that comes after a longer pause is not held.
@@ -23,6 +25,7 @@ public record FeedOptions(
     int voterFanOut,
     int replicaFanOut,
     long ringBytes,
+    long blockBytes,
     int copies,
     long batchGapNanos) {
   /** With three voters, 12 replicas fit at depth 1, 132 within depth 2, and 1,332 within 3. */

@@ -17,6 +17,7 @@ sealed interface Message {
    * @param maxDepth the deepest place that it wants
    * @param gapNanos the least time that it wants between batches of blocks
    * @param epoch its {@link Host#epoch}
+   * @param blockBytes the largest block that it takes, or 0 from release 0.2.0, which takes any
    */
   record Follow(
       Address node,
@@ -25,8 +26,13 @@ sealed interface Message {
       boolean asGuest,
       int maxDepth,
       long gapNanos,
-      long epoch)
-      implements Message {}
+      long epoch,
+      long blockBytes)
+      implements Message {
+    long mostBlockBytes() {
+      return blockBytes == 0 ? Long.MAX_VALUE : blockBytes;
+    }
+  }
 
   /** A replica asks for a checkpoint. */
   record Copy() implements Message {}

@@ -61,7 +61,9 @@ final class MessageReader {
   private Message message() {
     byte tag = in.get();
     return switch (tag) {
-      case 'F' -> new Follow(address(), head(), flag(), flag(), integer(), number(), laterNumber());
+      case 'F' ->
+          new Follow(
+              address(), head(), flag(), flag(), integer(), number(), laterNumber(), laterNumber());
       case 'C' -> new Copy();
       case 'A' -> new Attach(in.hasRemaining() ? address() : null);
       case 'W' -> new Forward(number(), list(this::bytes));

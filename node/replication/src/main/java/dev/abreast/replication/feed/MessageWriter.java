@@ -53,7 +53,7 @@ final class MessageWriter {
       case Follow m -> {
         tag('F').address(m.node()).head(m.head());
         flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
-        number(m.epoch());
+        number(m.epoch()).number(m.blockBytes());
       }
       case Copy _ -> tag('C');
       case Attach m -> tag('A').address(Objects.requireNonNull(m.voter()));

@@ -272,7 +272,8 @@ public final class ReplicaFeed extends Feed {
                     asked == Want.BLOCKS,
                     maxDepth,
                     options.batchGapNanos(),
-                    host.epoch());
+                    host.epoch(),
+                    options.blockBytes());
 
     search =
         new ParentSearch(

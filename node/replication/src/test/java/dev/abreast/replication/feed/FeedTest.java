@@ -129,6 +129,16 @@ class FeedTest {
   }
 
   @Test
+  void aReplicaGetsPastABlockThatIsTooLargeForItByACopy() {
+    cluster.blockBytes = 4 << 10;
+    List<SimNode> replicas = settle(2);
+    assertThat(replicas).allMatch(replica -> replica.copiesInstalled == 0);
+    cluster.clients.commit(cluster.leader(), 4000);
+    cluster.settleAndCheck();
+    assertThat(replicas).allMatch(replica -> replica.copiesInstalled > 0);
+  }
+
+  @Test
   void aDiskWithAnotherHistoryIsNeverServedAndIsReplaced() {
     SimNode replica = settle(2).getFirst();
     Head head = replica.head;

@@ -30,9 +30,9 @@ class MessageTest {
     assertExtends(
         new Place(List.of(), true, true, true), 7, new Place(List.of(), true, true, false));
     assertExtends(
-        new Follow(NODE, HEAD, true, true, 3, 4, 2),
+        new Follow(NODE, HEAD, true, true, 3, 4, 2, 9),
         56,
-        new Follow(NODE, HEAD, true, true, 3, 4, 0));
+        new Follow(NODE, HEAD, true, true, 3, 4, 0, 0));
   }
 
   private static void assertExtends(Message ours, int oldBytes, Message asFromOld) {

@@ -13,6 +13,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.model.VertexId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +53,13 @@ final class SimClients {
   }
 
   Attempt commit(SimNode node) {
+    return commit(node, 1);
+  }
+
+  Attempt commit(SimNode node, int changes) {
     Attempt attempt = new Attempt(node, network.now());
-    byte[] body =
-        CommitCodec.encode(Commit.of(new Change.Delete(new VertexId("Mark", attempts.size()))));
+    Change mark = new Change.Delete(new VertexId("Mark", attempts.size()));
+    byte[] body = CommitCodec.encode(new Commit(List.of(), Collections.nCopies(changes, mark)));
     attempts.add(attempt);
     byBody.put(key(body), attempt);
     node.feed.submit(

@@ -22,6 +22,7 @@ final class SimCluster implements AutoCloseable {
 
   long ringBytes = 1 << 20;
   int voterFanOut = FeedOptions.VOTER_FAN_OUT;
+  long blockBytes = Long.MAX_VALUE;
   int replicaFanOut = FeedOptions.REPLICA_FAN_OUT;
   private final List<Address> voters;
 
@@ -151,6 +152,7 @@ final class SimCluster implements AutoCloseable {
         voterFanOut,
         replicaFanOut,
         ringBytes,
+        blockBytes,
         1,
         network.random.nextInt(2) * 4L * MILLISECOND);
   }
