@@ -25,16 +25,19 @@ public final class Rehearsal {
   private final Script script;
   private final Extras extras;
   private final Channel writer;
+  private final IntPredicate goesOn;
 
-  private Rehearsal(Size size, Extras extras) throws IOException, InterruptedException {
+  private Rehearsal(Size size, Extras extras, IntPredicate goesOn)
+      throws IOException, InterruptedException {
     this.size = size;
     script = new Script(size.users());
     this.extras = extras;
+    this.goesOn = goesOn;
     List<String> load = script.load();
     writer = extras.connect(load.getFirst());
     extras.await(1);
-    for (String commit : load.subList(1, load.size())) {
-      commit(List.of(commit));
+    for (int i = 1; i < load.size() && goesOn.test(0); i++) {
+      commit(List.of(load.get(i)));
     }
   }
 
@@ -42,12 +45,12 @@ public final class Rehearsal {
    * Returns how many rounds it played.
    *
    * @param token may write
-   * @param goesOn is asked before each round, with the number so far
+   * @param goesOn is asked between steps, with the number of whole rounds so far
    */
   public static int play(InetSocketAddress node, String token, Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
     try (var extras = new Extras(node, token)) {
-      var rehearsal = new Rehearsal(size, extras);
+      var rehearsal = new Rehearsal(size, extras, goesOn);
       int rounds = 0;
       while (goesOn.test(rounds)) {
         rehearsal.playRound(rounds++);
@@ -58,7 +61,7 @@ public final class Rehearsal {
 
   private void playRound(int round) throws IOException, InterruptedException {
     List<Channel> consoles = new ArrayList<>();
-    for (int wave = 0; wave < size.waves(); wave++) {
+    for (int wave = 0; wave < size.waves() && goesOn.test(round); wave++) {
       for (int i = 0; i < size.consolesInWave(); i++) {
         consoles.add(extras.connect(script.subscribe(round, i % 4 == 0 ? 1 : 0)));
       }
