@@ -42,6 +42,11 @@ That rule starved nodes whose views are small and whose commits are many. With p
 collections, and the collector ran all the time, on 0.7 cores. Garbage comes with the commits, so the limit now rises quickly to 1.75 GiB,
 and more slowly than before beyond that.
 
+Threads also run at about half their speed while a young collection is under way, and ZGC copied each survivor up to five times.
+We now promote at once. On one node with 10,000 consoles and a busy machine, one run each, `fresh_ms` p99 went from 24 to 18 ms on a hospital's
+workload, from 32 to 23 on freight, and from 20 to 19 on a network's alarms. The collector's cores stayed about the same, and half of them moved
+to the old generation.
+
 ## The heap's growth
 
 Acknowledgements still stopped for 100 to 400 ms a few times a run. We suspected the disk. A flight recording of flushes, locks,

@@ -94,6 +94,7 @@ These are single runs of one voter with 10,000 freight consoles on eight cores o
 | spin for a shard's lock, and take views back between the reviews of groups (`5ef9af16`) | hot commits of 184 and 196 ms became 130 and 141 | kept |
 | give batches of over 1,900 views to threads of a low priority (the same commit) | with a hot commit every 2 s, `ack_ms` p99 went from 31 to 20, and the median hot commit from 114 to 128 | kept, since every writer feels the first |
 | give a ranking over two hops a sieve for each row only once it has been woken in vain (`c3c7f60f`) | those sieves were a fifth of a hot commit's view work, and a third of the node's objects | kept |
+| send only the views that the hot revision itself woke to those threads, and cut the batch's other groups first | on four nodes, the low priority had raised the p99 of untouched groups from 53-85 ms to 115-154, since the small commits of the same batch went with the hot one | kept |
 | leave a hot commit's views in a queue, and open their groups' cuts only when their turn comes | not built. A push must say since when its group was out of date, and that is known only if the whole group is looked at in the batch that touched it | |
 | generational Shenandoah, for its short references and huge pages | view work on one thread fell from 22 µs a commit to 15. On a real node it did not fall, and the collector took 0.5 cores for 0.2 | dropped |
 | plain Shenandoah | the collector took 1.9 cores | dropped |

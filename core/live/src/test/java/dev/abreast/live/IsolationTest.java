@@ -65,6 +65,31 @@ final class IsolationTest {
   }
 
   @Test
+  void aSmallCommitInTheBatchOfAHotOneDoesNotWaitForIt() {
+    var pacing = new LiveOptions.Pacing(500, 200, 5_000, 16, 1 << 10);
+    try (var own = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
+      own.commit("{'put':['Hub',0],'set':{'n':0}}", "{'put':['Quiet',0],'set':{'n':0}}");
+      Screen crowd = own.connect();
+      for (int i = 1; i <= 200; i++) {
+        crowd.subscribe(i, Map.of("m", new Member("MATCH (h:Hub {id: 0}) RETURN h.n + " + i)));
+      }
+      Screen quiet = own.connect();
+      quiet.subscribe(1, Map.of("m", new Member("MATCH (q:Quiet {id: 0}) RETURN q.n")));
+      own.settle();
+
+      own.workers.paused = true;
+      own.apply("{'put':['Hub',0],'set':{'n':1}}");
+      own.commit("{'put':['Quiet',0],'set':{'n':1}}");
+      assertThat(quiet.rows(1, "m")).containsExactly(List.of(1L));
+      assertThat(own.engine.stats().viewsAway()).isGreaterThan(100);
+
+      own.workers.paused = false;
+      own.settle();
+      assertThat(crowd.rows(200, "m")).containsExactly(List.of(201L));
+    }
+  }
+
+  @Test
   void aClientThatFloodsReadsNeitherShutsOutNorOutrunsAnother() {
     try (var node = loaded(TIGHT)) {
       var query = new Request.Query(1, Map.of("m", PAIRS), new Freshness.AtLeast(0), 2000);

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 /** A node's own threads, sized from its cores. Most start on first use. */
 final class Threads {
   private static final int FEW_SOCKET_THREADS = 4;
+  private static final int FEW_BULK_THREADS = 8;
   private static final int FEW_SLOW_LANE_THREADS = 8;
 
   private final int cores;
@@ -41,7 +42,7 @@ final class Threads {
         pool("coordinator", 1),
         pool("worker", cores),
         cores,
-        pool(Priorities.lowered(named("bulk")), cores),
+        pool(Priorities.lowered(named("bulk")), bulkThreads()),
         pool("slow-lane", slowLaneThreads()),
         half(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
@@ -87,6 +88,11 @@ final class Threads {
   /** Long jobs may take half of the cores. A crowd's first evaluations may take more of a few. */
   private int slowLaneThreads() {
     return Math.max(half(), Math.min(cores - 1, FEW_SLOW_LANE_THREADS));
+  }
+
+  /** A hot commit's sockets need the other cores, and are the slower half of it. */
+  private int bulkThreads() {
+    return Math.max(Math.min(cores, FEW_BULK_THREADS), cores / 3);
   }
 
   private int half() {

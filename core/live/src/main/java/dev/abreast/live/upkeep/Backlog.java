@@ -19,14 +19,24 @@ final class Backlog {
 
   private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
 
+  /**
+   * Those that one revision woke beyond its first few, which the others of their batch don't wait
+   * for.
+   */
+  private final ArrayDeque<SharedView> queuedHot = new ArrayDeque<>();
+
   /** Those of heavy clients come last, and get only what is left of the turn. */
   private final ArrayDeque<SharedView> queuedHeavy = new ArrayDeque<>();
 
   private final Frontier frontier;
+  private final long fewTouches;
+  private long touchingRevision;
+  private long touches;
 
   Backlog(LiveOptions options, Frontier frontier) {
     this.frontier = frontier;
     inboxes = new Inboxes(options);
+    fewTouches = options.pacing().batchWork() / Scheduler.WORK_TO_START / 4;
   }
 
   /** Whether a view's work counts against the client that first asked for it. */
@@ -35,15 +45,40 @@ final class Backlog {
   }
 
   boolean isEmpty() {
-    return queuedParts.isEmpty() && queuedViews.isEmpty() && queuedHeavy.isEmpty();
+    return queuedParts.isEmpty()
+        && queuedViews.isEmpty()
+        && queuedHot.isEmpty()
+        && queuedHeavy.isEmpty();
+  }
+
+  /** Puts a view behind for a change. Those of one revision must come together. */
+  void touch(SharedView view, long revision) {
+    touches = revision == touchingRevision ? touches + 1 : 1;
+    touchingRevision = revision;
+    putBehind(view, revision - 1, touches > fewTouches ? queuedHot : queuedViews);
   }
 
   void putBehind(SharedView view, long knownThrough) {
+    putBehind(view, knownThrough, queuedViews);
+  }
+
+  private void putBehind(SharedView view, long knownThrough, ArrayDeque<SharedView> usual) {
     view.fallBehind(knownThrough);
     if (!view.queued && !view.away) {
       view.queued = true;
-      (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : queuedViews).add(view);
+      (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : usual).add(view);
     }
+  }
+
+  /** Has a hot commit's views wait like any others. */
+  void releaseHot() {
+    for (SharedView view; (view = queuedHot.poll()) != null; ) {
+      queuedViews.add(view);
+    }
+  }
+
+  int hot() {
+    return queuedHot.size();
   }
 
   void loseTrack(SharedView view) {
@@ -58,7 +93,7 @@ final class Backlog {
     dependent.partsMoved = true;
   }
 
-  /** How many views wait, apart from parts and those of heavy clients. */
+  /** How many views wait, apart from parts, those of a hot commit and those of heavy clients. */
   int size() {
     return queuedViews.size();
   }

@@ -108,7 +108,7 @@ final class Scheduler {
 
   private void touch(SharedView view, long key, long mask, long detail, long revision) {
     if (view.state().keepsChanges()) {
-      backlog.putBehind(view, revision - 1);
+      backlog.touch(view, revision);
       if (!backlog.inboxes.add(view, key, mask, detail, revision)) {
         backlog.loseTrack(view);
       }
@@ -163,22 +163,43 @@ final class Scheduler {
 
   /** Advances views and cuts groups until nothing more can be done in this turn. */
   void work() {
-    long batchWork = (long) backlog.size() * WORK_TO_START;
-    workInTurn = batchWork > pacing.batchWork() ? pacing.batchWork() : 0;
-    Offloader offloader = batchWork > BULK_BATCHES * pacing.batchWork() ? toBulk : toWorkers;
+    workInTurn = 0;
+    if (isBulk(backlog.hot())) {
+      dispatchAll(offloaderFor(backlog.size()));
+      review();
+      cutter.wakeLanes();
+    }
+    backlog.releaseHot();
+    Offloader offloader = offloaderFor(backlog.size());
     do {
-      offloader.startBatch(backlog.size());
-      backlog.readAhead();
-      for (SharedView view; (view = backlog.next()) != null; ) {
-        dispatch(view, offloader);
-      }
-      offloader.flush();
+      dispatchAll(offloader);
       if (backlog.heavy() > 0) {
         workForHeavy();
       }
     } while (admit() || review() || !backlog.isEmpty());
     toSlowLane.flush();
     reconciler.flush();
+  }
+
+  /** Where a batch of so many views goes. The coordinator takes no share of a large one. */
+  private Offloader offloaderFor(int viewCount) {
+    if ((long) viewCount * WORK_TO_START > pacing.batchWork()) {
+      workInTurn = Math.max(workInTurn, pacing.batchWork());
+    }
+    return isBulk(viewCount) ? toBulk : toWorkers;
+  }
+
+  private boolean isBulk(int viewCount) {
+    return (long) viewCount * WORK_TO_START > BULK_BATCHES * pacing.batchWork();
+  }
+
+  private void dispatchAll(Offloader offloader) {
+    offloader.startBatch(backlog.size());
+    backlog.readAhead();
+    for (SharedView view; (view = backlog.next()) != null; ) {
+      dispatch(view, offloader);
+    }
+    offloader.flush();
   }
 
   /**
