@@ -8,7 +8,6 @@ import dev.abreast.kit.check.Replay;
 import dev.abreast.kit.check.Verdict;
 import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.MemorySample;
-import dev.abreast.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalTime;
@@ -47,7 +46,7 @@ final class Trial {
       throws IOException, InterruptedException {
     var verdict = new Verdict(System.out::println);
     var replay = Replay.ofAcknowledgements(verdict, new Ledger(), () -> !growing.getAsBoolean());
-    var checker = new Checker(replay, ErrorCode::isTransient);
+    var checker = new Checker(replay, failure -> failure.code().isTransient());
     Segments.read(record, growing, checker);
     return checker.finish(System.out);
   }

@@ -13,6 +13,7 @@ import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.Recorder;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.feed.SimRaft;
 import dev.abreast.replication.peer.Address;
@@ -78,9 +79,12 @@ final class Cluster implements Recorder, AutoCloseable {
   }
 
   /** Whether any sound request may get this failure. */
-  boolean excuses(ErrorCode code) {
+  boolean excuses(Failure failure) {
+    ErrorCode code = failure.code();
+    boolean passesMemory =
+        code == ErrorCode.TOO_LARGE && failure.message().endsWith("of memory for queries");
     return code.isTransient()
-        || (settings.isTight() && (code == ErrorCode.TOO_EXPENSIVE || code == ErrorCode.TOO_LARGE));
+        || (settings.isTight() && (code == ErrorCode.TOO_EXPENSIVE || passesMemory));
   }
 
   /** A node is about to send these bytes to the log, for a client's commit. */

@@ -119,7 +119,7 @@ final class User {
             Failure failure = AbreastException.find(problem).orElseThrow();
             cluster.verdict.check(
                 Promise.ANSWERS_FIT_REQUESTS,
-                fits.test(failure) || cluster.excuses(failure.code()),
+                fits.test(failure) || cluster.excuses(failure),
                 () -> what + " of " + name + " got " + failure);
           }
           return null;

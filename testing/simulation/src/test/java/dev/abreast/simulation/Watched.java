@@ -55,7 +55,7 @@ final class Watched {
             .ended()
             .exceptionally(problem -> {
               user.groups.remove(this);
-              boolean fits = cluster.excuses(AbreastException.find(problem).orElseThrow().code());
+              boolean fits = cluster.excuses(AbreastException.find(problem).orElseThrow());
               cluster.verdict.check(
                   Promise.ANSWERS_FIT_REQUESTS, fits, () -> name + " ended: " + problem);
               return null;

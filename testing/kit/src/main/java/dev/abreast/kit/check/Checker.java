@@ -6,12 +6,14 @@ import dev.abreast.kit.history.Event;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,8 +45,10 @@ public final class Checker implements Consumer<Event> {
     final Map<Long, Asked> calls = new HashMap<>();
     final Map<Long, Attempt> attempts = new HashMap<>();
 
-    /** A sync or a modify may cross the error that ends its group, and then finds none. */
     final Set<Long> endedIds = new HashSet<>();
+
+    /** By id, the syncs and modifies sent. Each may cross its group's end, and then finds none. */
+    final Long2IntOpenHashMap mayCrossTheEnd = new Long2IntOpenHashMap();
 
     String node = "no node";
     boolean stalls;
@@ -57,7 +61,7 @@ public final class Checker implements Consumer<Event> {
 
   private final Verdict verdict;
   private final Replay replay;
-  private final Predicate<ErrorCode> excused;
+  private final Predicate<Failure> excused;
   private final MemoryChecker memory;
   private final StalenessChecker staleness;
   private final Delays pauses = new Delays("longest pause of any writer");
@@ -69,7 +73,7 @@ public final class Checker implements Consumer<Event> {
   private boolean settled;
 
   /** {@code excused} are the errors that any sound request may get. */
-  public Checker(Replay replay, Predicate<ErrorCode> excused) {
+  public Checker(Replay replay, Predicate<Failure> excused) {
     this.replay = replay;
     this.excused = excused;
     verdict = replay.verdict;
@@ -154,8 +158,11 @@ public final class Checker implements Consumer<Event> {
         client.attempts.put(subscribe.id(), attempt);
         attempt.group.onSubscribe(subscribe, acknowledgedRevision);
       }
-      case Request.Modify modify ->
-          requireNonNull(client.attempts.get(modify.id())).group.onModify(modify);
+      case Request.Modify modify -> {
+        client.mayCrossTheEnd.addTo(modify.id(), 1);
+        requireNonNull(client.attempts.get(modify.id())).group.onModify(modify);
+      }
+      case Request.Sync sync -> client.mayCrossTheEnd.addTo(sync.id(), 1);
       case Request.Changes changes -> client.feed = new FeedChecker(replay, changes);
       default -> {}
     }
@@ -208,11 +215,13 @@ public final class Checker implements Consumer<Event> {
                   ? attempt == null && client.feed != null
                   : request instanceof Request.Query it
                       && it.freshness() instanceof Freshness.Exactly;
-          case BAD_REQUEST -> client.endedIds.contains(response.id());
+          case BAD_REQUEST ->
+              client.endedIds.contains(response.id())
+                  && client.mayCrossTheEnd.addTo(response.id(), -1) > 0;
           case BAD_QUERY ->
               refused.isModify() && attempt != null && isFaulty(attempt.group.openModify());
           default ->
-              excused.test(code)
+              excused.test(refused.failure())
                   || (request instanceof Request.Commit && CommitChecker.isOutcome(code));
         };
       }

@@ -73,7 +73,7 @@ public final class GroupChecker {
     version = 0;
     modifies.clear();
     if (request.after() == Protocol.NONE) {
-      floor = request.min() == Protocol.NONE ? acknowledged : request.min();
+      floor = Math.max(request.min(), acknowledged);
     } else {
       floor = request.min();
       replay.allowEmptyCommit();

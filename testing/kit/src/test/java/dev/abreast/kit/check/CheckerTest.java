@@ -3,7 +3,6 @@ package dev.abreast.kit.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.kit.bank.Ledger;
-import dev.abreast.model.ErrorCode;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Set;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CheckerTest {
   static Checker checker(Verdict verdict) {
     var replay = Replay.ofAcknowledgements(verdict, new Ledger(), () -> true);
-    return new Checker(replay, ErrorCode::isTransient);
+    return new Checker(replay, failure -> failure.code().isTransient());
   }
 
   static Set<Promise> broken(Checker checker) {
