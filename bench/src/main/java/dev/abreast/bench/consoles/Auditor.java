@@ -22,9 +22,16 @@ import org.jspecify.annotations.Nullable;
  * Compares what consoles hold with reads at the same revision. Its {@link ConsoleThread} owns it.
  */
 final class Auditor implements Link.Owner {
-  /** {@code timestamp()}, or a function such as {@code date()} or {@code datetime.truncate()}. */
-  private static final Pattern MAY_READ_CLOCK =
-      Pattern.compile("(?i)timestamp|(date|time)(\\.\\w+)?\\s*\\(");
+  /**
+   * {@code timestamp()}, a clock such as {@code date.realtime()}, or a call that defaults to now:
+   * {@code date()}, {@code date({timezone: z})}, {@code date($zone)}, {@code date.truncate('day')}.
+   */
+  static final Pattern MAY_READ_CLOCK =
+      Pattern.compile(
+          """
+          (?ix) timestamp | (date|time) ( \\s* \\( \\s* ( [)$] | \\{ \\s* `?timezone )
+            | \\.(transaction|statement|realtime) | \\.truncate \\s* \\( [^,]* \\) )
+          """);
 
   /** A check beyond this many is skipped, and counted. */
   private static final int MOST_WAITING = 512;
