@@ -17,6 +17,8 @@ real cluster input that never repeats, and watches its memory from outside.
 
 The heap after a collection swings by 20 MiB, as the caches of queries and the table of unused names fill and empty, each with its own period. The first rule
 compared the low points of the run's middle and last thirds. It caught the leader, but also a replica whose low point rose by 3.0 MiB while its high point fell
-by 2.6. Means were no better: that replica's rose by 3.9. The rule is now that both points must rise, which on the same samples names only the leader.
+by 2.6. Means were no better: that replica's rose by 3.9. Asking that both points rise named only the leader, but then one high sample in the middle third
+hides a leak of any figure. So the low point alone decides, as at first, except that the heap's may rise by 6 MiB while its high point stays level.
 
-So the soak finds a leak of over 2 MiB of heap in ten minutes, which is about 4 bytes a commit or 280 a console. For resident memory the figure is 48 MiB.
+The soak thus finds a heap whose low point rises by over 6 MiB in ten minutes, which is about 10 bytes a commit, and one that rises by over 2 MiB unless its
+caches hide that. For resident memory the figure is 48 MiB.

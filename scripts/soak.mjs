@@ -23,8 +23,11 @@ const MIB = 1 << 20;
 /** What a node may keep for the name of a writer, which lasts a day. */
 const WRITER_BYTES = 160;
 
-/** How far each figure may rise from the run's middle third to its last. */
+/** How far each figure's low point may rise from the run's middle third to its last. */
 const SLACK = { residentMiB: 48, heapMiB: 2, graphMiB: 4, diskMiB: 128, files: 20, threads: 8 };
+
+/** How far caches alone may lift the heap's low point: twice the most that they have. */
+const HEAP_SWING_MIB = 6;
 
 /** @typedef {import("./local-cluster.mjs").Node} Node */
 /** @typedef {Record<keyof typeof SLACK | "writers", number>} Sample */
@@ -163,8 +166,8 @@ async function sample({ url, pid, data }, histogram) {
 }
 
 /**
- * Prints a node's figures, and returns whether they are level. Caches fill and empty between the
- * samples, which can move a low point or a high point. A leak moves both.
+ * Prints a node's figures, and returns whether their low points are level. Caches can lift the
+ * heap's a little, so a small rise there counts only if its high point rises too.
  * @param {string} name
  * @param {Sample[]} samples
  */
@@ -177,12 +180,13 @@ function judge(name, samples) {
       return { low: Math.min(...values), high: Math.max(...values) };
     });
   const [fewer, more] = ranges("writers");
-  const writersMiB = ((more.high - fewer.high) * WRITER_BYTES) / MIB;
+  const writersMiB = ((more.low - fewer.low) * WRITER_BYTES) / MIB;
   let isLevel = true;
   for (const [figure, slack] of Object.entries(SLACK)) {
     const [middle, last] = ranges(/** @type {keyof Sample} */ (figure));
-    const rise = Math.min(last.low - middle.low, last.high - middle.high);
-    const grows = !(rise <= slack + (figure === "graphMiB" ? writersMiB : 0));
+    const maySwing = figure === "heapMiB" && last.high - middle.high <= slack;
+    const allowed = maySwing ? HEAP_SWING_MIB : slack + (figure === "graphMiB" ? writersMiB : 0);
+    const grows = !(last.low - middle.low <= allowed);
     isLevel &&= !grows;
     const spans = [middle, last].map(({ low, high }) => `${low.toFixed(0)} to ${high.toFixed(0)}`);
     console.log(`${name} ${figure}: ${spans.join(", then ")}: ${grows ? "GROWS" : "level"}`);
