@@ -137,7 +137,7 @@ async function theHeaderTellsTheTruthInBothTabs(page) {
 async function advances(page) {
   await page.waitForFunction(
     (least) => Number(document.getElementById("revision").textContent.replaceAll(",", "")) > least,
-    (await revision(page)) + 50,
+    (await revision(page)) + 100,
   );
 }
 
@@ -200,5 +200,5 @@ await withPage(pageUrl, async (page, open) => {
   await theHeaderTellsTheTruthInBothTabs(page);
   await anOutageMisleadsNobody(open);
   await theNodeThatServesThePageCanBeKilled(page);
-  assert.match(await page.textContent("#torn"), /^0 of/);
+  assert.match(await page.textContent("#torn"), /^0 of \d[\d,]+$/);
 }).finally(() => client.close());

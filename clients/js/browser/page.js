@@ -17,8 +17,7 @@ export async function withPage(url, use) {
   const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
   const errors = [];
   async function open(device = LAPTOP, prepare = () => {}) {
-    // Animations are drawn in software here, which takes more than a core.
-    const page = await browser.newPage({ ...device, reducedMotion: "reduce" });
+    const page = await browser.newPage(device);
     page.on("pageerror", (error) => errors.push(error));
     page.setDefaultTimeout(60_000);
     await prepare(page);

@@ -26,10 +26,30 @@ export function showStatus(status, reason = "") {
   document.body.dataset.status = status;
 }
 
-/** @param {Element} changed */
+const FLASH_MS = 500;
+
+/** When each tinted element last changed. @type {Map<Element, number>} */
+const flashed = new Map();
+
+function endOldFlashes() {
+  for (const [each, since] of flashed) {
+    if (performance.now() - since < FLASH_MS) continue;
+    flashed.delete(each);
+    each.removeAttribute("data-flash");
+  }
+  if (flashed.size > 0) setTimeout(endOldFlashes, FLASH_MS / 2);
+}
+
+/**
+ * Tints an element for a moment. A fade would be painted anew in every frame, which for the
+ * hundreds of cells of a busy page takes half a core.
+ * @param {Element} changed
+ */
 export function flash(changed) {
   if (matchMedia("(prefers-reduced-motion: reduce)").matches) return;
-  changed.animate([{ backgroundColor: "#4cc2ff38" }, { backgroundColor: "#4cc2ff00" }], 900);
+  if (flashed.size === 0) setTimeout(endOldFlashes, FLASH_MS);
+  flashed.set(changed, performance.now());
+  changed.toggleAttribute("data-flash", true);
 }
 
 /**

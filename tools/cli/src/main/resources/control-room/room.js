@@ -44,25 +44,31 @@ export function startRoom(client, onState) {
   let pushes = 0;
   let disagreements = 0;
 
-  /** A slow device skips states, where drawing each would leave it ever further behind. */
-  function showSoon() {
-    cancelAnimationFrame(frame);
-    frame = requestAnimationFrame(() => group?.state && show(group.state));
-  }
-
-  /** @param {GroupState} state */
-  function show(state) {
+  /**
+   * A slow device checks every state but skips drawing some, or it would fall ever further behind.
+   * @param {GroupState} state
+   */
+  function showSoon(state) {
     const failure = Object.values(state.members).find(({ error }) => error)?.error;
     if (failure) return stop(failure);
     const members = Object.entries(state.members).map(([name, rows]) => [name, records(rows)]);
     const desk = /** @type {Desk} */ (Object.fromEntries(members));
+    pushes++;
+    if (!agree(desk)) disagreements++;
+    cancelAnimationFrame(frame);
+    frame = requestAnimationFrame(() => show(state, desk));
+  }
+
+  /**
+   * @param {GroupState} state
+   * @param {Desk} desk
+   */
+  function show(state, desk) {
     loads.show(desk.loads, desk.trucks);
     network.show(desk.depots, desk.routes, new Set(desk.full.map(idOf)));
     showDrivers(desk.drivers);
     showTables(desk);
     byId("room").ariaBusy = "false";
-    pushes++;
-    if (!agree(desk)) disagreements++;
     byId("torn").textContent = `${disagreements} of ${count(pushes)}`;
     onState(state);
   }
@@ -76,6 +82,7 @@ export function startRoom(client, onState) {
 
   function watch() {
     group?.close();
+    cancelAnimationFrame(frame);
     // The last desk's rows are hidden until this one's come, however long the cluster takes.
     byId("room").ariaBusy = "true";
     loads.clear();

@@ -37,9 +37,7 @@ class InstalledTest extends InShell {
   @Test
   void theControlRoomWorksInABrowser() throws Exception {
     requireJavaScriptTools();
-    shell
-        .start(home.resolve("bin/abreast"), "demo", "--port", port, "--rate", 50)
-        .awaitOutput("revision");
+    shell.start(home.resolve("bin/abreast"), "demo", "--port", port).awaitOutput("revision");
     shell
         .start(
             "node",
