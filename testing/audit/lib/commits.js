@@ -1,5 +1,6 @@
 // Random commits on a small freight graph, so that writers collide and guards often fail.
 import { randomBytes } from "node:crypto";
+import { CANCEL, CARRIED, CLASHES, PROMOTE, REOPEN } from "./statements.js";
 import { STOCK } from "./stock.js";
 import { below, chance, pick, times } from "./values.js";
 
@@ -10,6 +11,17 @@ const truck = () => ["Truck", chance(0.1) ? "1" : below(10)];
 const status = () => pick(["busy", "busy", "idle", null]);
 const route = () => [depot(), "ROUTE", depot(), ...pick([[], ["toll"]])];
 const cargo = () => ({ tons: below(90) / 10 + 0.05, due: Date.now() + below(4000) });
+const hours = (start = below(8)) => ({ start, end: start + 1 + below(3) });
+const DOCKS = 2;
+
+/** Books a dock, unless its hours overlap another booking's. */
+function booking() {
+  const [dock, set] = [below(DOCKS), hours()];
+  return {
+    if: [{ none: CLASHES, params: { dock, ...set } }],
+    do: [{ link: [desk(), "BOOKED", ["Dock", dock], `${set.start}`], set }],
+  };
+}
 
 const KINDS = [
   (l) => ({ do: [{ put: l, set: cargo() }, { unlink: [null, "OWNS", l] }, own(l)] }),
@@ -42,14 +54,35 @@ const KINDS = [
   () => ({
     do: [
       { put: depot(), set: { open: chance(0.7) } },
-      { link: route(), set: { km: 5 } },
+      { link: route(), set: { km: pick([2, 5, 5, 9]) } },
     ],
   }),
   () => ({ if: [{ exists: route(), with: { km: 5 } }], do: [{ unlink: route() }] }),
+  booking,
+  () => ({ do: [{ cypher: CANCEL, params: { dock: below(DOCKS), ...hours() } }] }),
+  (l, t) => ({
+    if: [{ some: CARRIED, params: { truck: t[1] } }],
+    do: [
+      { link: [l, "ON", t], if_exists: true },
+      { cypher: PROMOTE, params: { truck: t[1] } },
+    ],
+  }),
+  () => ({
+    do: [
+      { cypher: REOPEN, params: { depot: depot()[1] } },
+      { link: route(), set: { km: 2 }, if_exists: true },
+    ],
+  }),
 ];
 const own = (l) => ({ link: [desk(), "OWNS", l] });
 
-export const SEED = { do: [...times(4, (n) => ({ put: desk(n) })), ...STOCK] };
+export const SEED = {
+  do: [
+    ...times(4, (n) => ({ put: desk(n) })),
+    ...times(DOCKS, (n) => ({ put: ["Dock", n] })),
+    ...STOCK,
+  ],
+};
 
 export function randomBody() {
   const body = pick(KINDS)(load(), truck());

@@ -1,4 +1,5 @@
 // The data model of docs/protocol.md, written the plainest way.
+import { CHANGES, FINDS } from "./statements.js";
 import { Table } from "./table.js";
 import { json, same } from "./values.js";
 
@@ -66,6 +67,8 @@ export class Graph {
   }
 
   #holds(guard) {
+    const finds = FINDS.get(guard.some ?? guard.none);
+    if (finds) return finds(this, guard.params).length > 0 === Boolean(guard.some);
     const thing = guard.exists ?? guard.absent;
     const found = isEdge(thing) ? this.matches(thing) : [this.vertex(thing)].filter(Boolean);
     const wanted = Object.entries(guard.with ?? {});
@@ -76,6 +79,10 @@ export class Graph {
   }
 
   #change(change) {
+    if (change.cypher) {
+      for (const plain of CHANGES.get(change.cypher)(this, change.params)) this.#change(plain);
+      return null;
+    }
     if (change.put) {
       const [label, id] = change.put;
       return upsert(this.labels, label, id, { label, id }, change);

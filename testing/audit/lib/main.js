@@ -16,6 +16,7 @@ import { SEED } from "./commits.js";
 import { backUp, recover, restore } from "./copies.js";
 import { History } from "./history.js";
 import { Load } from "./load.js";
+import { DEFINITIONS } from "./panels.js";
 import { calmProbes, heavyRequests } from "./probes.js";
 import { note, readRecord, recordTo } from "./record.js";
 import { json } from "./values.js";
@@ -51,6 +52,9 @@ async function exercise(target) {
   if (seeded.revision !== 1) throw new Error(`the cluster must be new, but gave ${json(seeded)}`);
   const { cluster: id } = await http(`${urls[0]}/v1/status`, token);
   await calmProbes(target);
+  const defined = await http(`${urls[0]}/v1/definitions`, token, json(DEFINITIONS), COLD_START_MS);
+  if (defined.status !== 200) throw new Error(`the definitions gave ${json(defined)}`);
+  note("defined", { revision: defined.revision });
   note("loading");
   const load = new Load(target);
   await heavyRequests(target);

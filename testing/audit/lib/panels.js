@@ -1,4 +1,5 @@
 // The queries that the audit reads and watches, each with its answer worked out in plain code.
+import { SEARCHES } from "./searches.js";
 import { BINS, PRICES } from "./stock.js";
 import { ascending, below, pick, same, times } from "./values.js";
 
@@ -22,6 +23,7 @@ function routes(g, from, used) {
 }
 
 const FREIGHT = {
+  ...SEARCHES,
   hops: [
     `MATCH (:Desk {id: $me})-[:OWNS]->(l:Load)-[:ON]->(t:Truck)-[:AT]->(d:Depot) WHERE d.open
      RETURN l.id AS load, t.id AS truck, d.id AS depot`,
@@ -263,10 +265,17 @@ const ANSWERS = new Map(
   }),
 );
 
+/** The queries that are stored in the cluster, and asked for by name. */
+export const DEFINITIONS = Object.fromEntries(
+  ["cheapest", "optional", "aggregates"].map((name) => [name, { query: PANELS[name][0] }]),
+);
+const textOf = ({ name, query }) => query ?? DEFINITIONS[name].query;
+
 export function member(name, me = below(4)) {
   const [query] = PANELS[name];
-  if (query.includes("$to")) return { query, params: { me, to: me + WIDTH } };
-  return query.includes("$me") ? { query, params: { me } } : { query };
+  const source = name in DEFINITIONS ? { name } : { query };
+  if (query.includes("$to")) return { ...source, params: { me, to: me + WIDTH } };
+  return query.includes("$me") ? { ...source, params: { me } } : source;
 }
 
 export const freightMember = () => member(pick(Object.keys(FREIGHT)));
@@ -277,13 +286,13 @@ export const randomGroup = (makeMember = freightMember) =>
     times(2 + below(makeMember === freightMember ? 3 : 1), (i) => [`m${i}`, makeMember()]),
   );
 export const WHOLE_GRAPH = { vertices: member("vertices"), edges: member("edges") };
-export const isPanel = ({ query }) => ANSWERS.has(query);
-export const usesClock = ({ query }) => query.includes("timestamp()");
+export const isPanel = (asked) => ANSWERS.has(textOf(asked));
+export const usesClock = (asked) => textOf(asked).includes("timestamp()");
 
 /** What a member must show on a graph at a time. */
-export function answer({ query, params }, graph, time) {
-  const { columns, rows } = ANSWERS.get(query);
-  const found = rows(graph, params?.me, time);
+export function answer(asked, graph, time) {
+  const { columns, rows } = ANSWERS.get(textOf(asked));
+  const found = rows(graph, asked.params?.me, time);
   return found ? { columns, rows: found } : { error: { code: "query_failed" } };
 }
 

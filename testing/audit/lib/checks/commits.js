@@ -35,7 +35,8 @@ export const COMMITS = {
     promise: "the status counts the cluster's own empty commits",
     cases: (h) => h.notes("status"),
     breach: ({ revision, emptyCommits }, h) => {
-      const gaps = revision - h.owners.slice(0, revision + 1).filter(Boolean).length;
+      const owned = h.owners.slice(0, revision + 1).filter(Boolean).length;
+      const gaps = revision - owned - h.notes("defined").length;
       return gaps !== emptyCommits && `${gaps} gaps up to ${revision}, ${emptyCommits} counted`;
     },
     plant: (status) => ({ ...status, emptyCommits: status.emptyCommits + 1 }),

@@ -5,6 +5,12 @@ import { WHOLE_GRAPH } from "../panels.js";
 import { json } from "../values.js";
 import { isPlain, results, spoil, wrongRows } from "./common.js";
 
+/** The refusal owed to a read that uses a name at a revision before its definition. */
+const tooEarly = ({ at, members }, h) =>
+  at < h.notes("defined")[0].revision &&
+  Object.values(members).some((m) => m.name) &&
+  "bad_request";
+
 export const READS = {
   "read-exact": {
     promise: "a read gives the model's rows, in order, at its revision",
@@ -21,10 +27,10 @@ export const READS = {
   "read-min-at": {
     promise: "a read with min or at gets that revision, or a clear refusal",
     cases: (h) => h.reads.filter((read) => !isPlain(read)),
-    breach: ({ body: { min, at }, answer: got }) =>
+    breach: ({ body, body: { min, at }, answer: got }, h) =>
       (got.code
-        ? ![...NOT_APPLIED, at === undefined || "compacted"].includes(got.code)
-        : got.revision < min || got.revision !== (at ?? got.revision)) &&
+        ? ![...NOT_APPLIED, at === undefined || "compacted", tooEarly(body, h)].includes(got.code)
+        : tooEarly(body, h) || got.revision < min || got.revision !== (at ?? got.revision)) &&
       `${json({ min, at })} got ${got.code ?? got.revision}`,
     plant: spoil("answer", () => ({ revision: -1 })),
   },
