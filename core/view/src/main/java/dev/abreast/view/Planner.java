@@ -111,7 +111,7 @@ public final class Planner {
   public String explain(ViewKey key, Snapshot statistics) {
     StringBuilder text = new StringBuilder();
 
-    text.append(plans(key, statistics).sharing.explanation());
+    text.append(plans(key, statistics).explain(statisticsOf(statistics)));
     @Nullable Object[] arguments = ((ShapeKey) key).arguments;
     for (int i = 0; i < arguments.length; i++) {
       Object shown = arguments[i] instanceof String string ? "\"" + string + "\"" : arguments[i];
@@ -203,9 +203,7 @@ public final class Planner {
             graph,
             () ->
                 current.shape.planVariant(
-                    new Statistics(graph, samples, interest, setting.tuning()).with(fanOuts),
-                    limits.rows(),
-                    current.variants));
+                    statisticsOf(graph).with(fanOuts), limits.rows(), current.variants));
     boolean isBetter =
         other != null
             && !other.alone.explanation().equals(current.alone.explanation())
@@ -218,6 +216,10 @@ public final class Planner {
     running.merge(planning, change, (users, more) -> users + more == 0 ? null : users + more);
   }
 
+  private Statistics statisticsOf(Snapshot graph) {
+    return new Statistics(graph, samples, interest, setting.tuning());
+  }
+
   Setting setting() {
     return setting;
   }
@@ -228,11 +230,7 @@ public final class Planner {
         || known.isOutdated
         || !known.isRightFor(graph)
         || !known.basis.holds(graph, interest)) {
-      known =
-          shape.plan(
-              new Statistics(graph, samples, interest, setting.tuning()),
-              limits.rows(),
-              this::interned);
+      known = shape.plan(statisticsOf(graph), limits.rows(), this::interned);
       planned.add(known);
     }
     return known;

@@ -3,7 +3,9 @@ package dev.abreast.view;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.plan.LabelBasis;
+import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
+import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Statistics;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ final class Planning {
 
   /** It starts from the shared part, if there is one. */
   final Planned sharing;
+
+  private final @Nullable Sharing cut;
 
   /** The same for a plan and all that were made from it. */
   final PlanVariants variants;
@@ -33,11 +37,17 @@ final class Planning {
   volatile boolean isOutdated;
 
   Planning(
-      Shape shape, Planned alone, Planned sharing, Statistics statistics, PlanVariants variants) {
+      Shape shape,
+      Planned alone,
+      Planned sharing,
+      @Nullable Sharing cut,
+      Statistics statistics,
+      PlanVariants variants) {
     this.shape = shape;
     this.variants = variants;
     this.alone = alone;
     this.sharing = sharing;
+    this.cut = cut;
     this.basis = statistics.basis();
     this.labels = statistics.labels();
   }
@@ -54,6 +64,20 @@ final class Planning {
     boolean holds = labels.holds(inUse);
     checked = holds ? new Checked(inUse, version) : null;
     return holds;
+  }
+
+  /** For people. A shared part has plans of its own, so it is planned here only to be shown. */
+  String explain(Statistics statistics) {
+    if (cut == null) {
+      return sharing.explanation();
+    }
+    String heading =
+        cut.vertex() == null
+            ? "shared by every view that begins this way:\n"
+            : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
+    return heading
+        + Plans.ofPart(cut.partFrom(null), statistics).explanation().indent(2)
+        + sharing.explanation();
   }
 
   long bytes() {

@@ -47,21 +47,11 @@ final class Shape {
   Planning plan(Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
     Planned alone = planAlone(statistics, rowLimit);
     Sharing cut = split != null || isPart ? split : KeyedSplit.of(tree, statistics);
-    Planned sharing = alone;
-    if (cut != null) {
-      String heading =
-          cut.vertex() == null
-              ? "shared by every view that begins this way:\n"
-              : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
-      sharing = Plans.ofSharing(cut, new PartKeys(cut, interner), rowLimit, statistics);
-      sharing =
-          new Planned(
-              sharing.plan(),
-              heading
-                  + Plans.ofPart(cut.partFrom(null), statistics).explanation().indent(2)
-                  + sharing.explanation());
-    }
-    var made = new Planning(this, alone, sharing, statistics, new PlanVariants());
+    Planned sharing =
+        cut == null
+            ? alone
+            : Plans.ofSharing(cut, new PartKeys(cut, interner), rowLimit, statistics);
+    var made = new Planning(this, alone, sharing, cut, statistics, new PlanVariants());
     planning = made;
     return made;
   }
@@ -69,7 +59,7 @@ final class Shape {
   /** Makes a plan that shares nothing, for some views alone. */
   Planning planVariant(Statistics statistics, int rowLimit, PlanVariants family) {
     Planned alone = planAlone(statistics, rowLimit);
-    return new Planning(this, alone, alone, statistics, family);
+    return new Planning(this, alone, alone, null, statistics, family);
   }
 
   private Planned planAlone(Statistics statistics, int rowLimit) {
