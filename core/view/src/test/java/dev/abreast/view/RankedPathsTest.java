@@ -4,9 +4,11 @@ import static dev.abreast.view.Warehouse.SITE;
 import static dev.abreast.view.Warehouse.item;
 import static dev.abreast.view.Warehouse.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.List;
@@ -50,6 +52,29 @@ final class RankedPathsTest {
     assertThat(watched.catchUp().rows()).containsExactly(List.of(7L, 19L));
     warehouse.commit(Warehouse.unlink(SITE, "HAS", item(7)));
     assertThat(watched.catchUp().rows()).containsExactly(List.of(0L, 0L));
+    watched.close();
+  }
+
+  @Test
+  void aViewThatHasNoMemoryForThoseSievesLeavesNoWatchBehind() {
+    var planner = new Planner(new ViewLimits(10, 1_000_000, 32_000));
+    var watched = new Watched(planner, planner.key(new Member(QUERY)), warehouse.graph);
+    watched.catchUp();
+    for (int i = ITEMS; i < 1000 && watched.view.memoryBytes() < 20_000; i++) {
+      var stocked = new EdgeId(SITE, "HAS", item(i));
+      warehouse.commit(
+          put(item(i), Map.of()), new Change.Link(stocked, Update.setting(Map.of("rank", 1L + i))));
+      watched.catchUp();
+    }
+
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < ITEMS; i++) {
+                sell(i, 19, 5000L + i);
+                watched.catchUp();
+              }
+            })
+        .hasMessageContaining("needs more than");
     watched.close();
   }
 

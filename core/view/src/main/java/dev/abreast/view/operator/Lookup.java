@@ -210,15 +210,19 @@ abstract class Lookup extends Operator {
   private void takeBound(Run run, Listener plain) {
     Listener sifted = listen(run, bound());
     listener = sifted;
-    forEachSource(source -> {
-      for (Row row : rowsOf(source)) {
-        run.beginSlice();
-        run.restore(step.input, row.values());
-        keys(source, key -> sifted.count(run, key, row.weight()));
-      }
-      setOwnWatches(plain, source, false);
-    });
-    plain.release();
+    try {
+      forEachSource(source -> {
+        for (Row row : rowsOf(source)) {
+          run.beginSlice();
+          run.restore(step.input, row.values());
+          keys(source, key -> sifted.count(run, key, row.weight()));
+        }
+      });
+    } finally {
+      // The new sieves may outgrow the view's memory, and then only they are released with it.
+      forEachSource(source -> setOwnWatches(plain, source, false));
+      plain.release();
+    }
   }
 
   private Listener listen(Run run, long bound) {
