@@ -50,7 +50,8 @@ export type Message =
   | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
   | { op: "node_lag"; id?: never; ms: number }
   | { op: "alive"; id?: never; epoch?: number }
-  | { op: "subscribed" | "unsubscribed"; id: number };
+  | { op: "subscribed"; id: number; revision?: number }
+  | { op: "unsubscribed"; id: number };
 
 /** A connection that the client did not choose to end. */
 export interface Loss {

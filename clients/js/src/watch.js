@@ -77,7 +77,7 @@ export class Watch {
   /** @param {Message} message */
   receive(message) {
     if (message.op === "subscribed") {
-      this.#onSubscribed();
+      this.#onSubscribed(Math.max(message.revision ?? 0, this.#session.newestRevision));
     } else if (message.op === "snapshot" || message.op === "delta") {
       this.#onPush(message);
     } else if (message.op === "lagging") {
@@ -172,11 +172,12 @@ export class Watch {
     this.#session.fail(this, CLOSED);
   }
 
-  #onSubscribed() {
+  /** @param {number} newestRevision */
+  #onSubscribed(newestRevision) {
     this.served = true;
     this.#session.link.confirmWorking();
     // With nothing newer, no push follows. With something newer, only the push makes it live.
-    const isNewest = this.state && this.state.revision >= this.#session.newestRevision;
+    const isNewest = this.state && this.state.revision >= newestRevision;
     this.#caughtUp = Boolean(this.#fingerprint && isNewest);
     if (this.#caughtUp) this.suspicion.answered();
     this.#sendModify();

@@ -87,8 +87,8 @@ final class Watch extends Subscription {
   void receive(Response response) {
     if (response instanceof Response.Push push) {
       onPush(push);
-    } else if (response instanceof Response.Subscribed) {
-      onSubscribed();
+    } else if (response instanceof Response.Subscribed subscribed) {
+      onSubscribed(Math.max(subscribed.revision(), session.newestRevision()));
     } else if (response instanceof Response.Lagging lagging) {
       lag = lagging;
       lagHeardAtMillis = session.environment.monotonicMillis();
@@ -101,11 +101,11 @@ final class Watch extends Subscription {
     }
   }
 
-  private void onSubscribed() {
+  private void onSubscribed(long newestRevision) {
     markServed();
     // With nothing newer, no push follows. With something newer, only the push makes it live.
     GroupState held = state;
-    caughtUp = held != null && fingerprint != null && held.revision() >= session.newestRevision();
+    caughtUp = held != null && fingerprint != null && held.revision() >= newestRevision;
     if (caughtUp) {
       markAnswered();
     }

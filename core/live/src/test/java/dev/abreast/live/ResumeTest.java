@@ -91,6 +91,15 @@ final class ResumeTest {
   }
 
   @Test
+  void withSomethingNewerSubscribedSaysSo() {
+    node.commit(truck(1, 3));
+    screen.resume(1, held);
+    node.settle();
+
+    assertThat(screen.read()).first().isEqualTo(new Subscribed(1, node.revision()));
+  }
+
+  @Test
   void withNothingNewerOnlySubscribedComesAndDeltasFollow() {
     screen.resume(1, held);
     node.pass(6000);

@@ -69,8 +69,17 @@ public sealed interface Response {
   record Result(long id, long revision, long timeMillis, Map<String, MemberResult> members)
       implements Response {}
 
-  /** A group or a change feed has started. */
-  record Subscribed(long id) implements Response {}
+  /**
+   * A group or a change feed has started.
+   *
+   * @param revision the node's, if a group resumes from an earlier one, and else {@link
+   *     Protocol#NONE}
+   */
+  record Subscribed(long id, long revision) implements Response {
+    public Subscribed(long id) {
+      this(id, Protocol.NONE);
+    }
+  }
 
   /** A message that brings a whole group to one revision. */
   sealed interface Push extends Response {

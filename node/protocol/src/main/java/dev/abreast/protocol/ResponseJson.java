@@ -133,6 +133,9 @@ public final class ResponseJson {
       out.writeObjectPropertyStart("members");
       result.members().forEach((name, member) -> MemberJson.write(out.writeName(name), member));
       out.writeEndObject();
+    } else if (response instanceof Response.Subscribed started
+        && started.revision() != Protocol.NONE) {
+      out.writeNumberProperty("revision", started.revision());
     } else if (response instanceof Response.Lagging lagging) {
       out.writeNumberProperty("ms", lagging.millis());
     } else if (response instanceof Response.NodeLag lag) {

@@ -132,7 +132,7 @@ final class ResponseReader {
       case "alive" -> new Response.Alive(epoch);
       case "committed" -> new Response.Committed(id, revision(), timeMillis, returned);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());
-      case "subscribed" -> new Response.Subscribed(id);
+      case "subscribed" -> new Response.Subscribed(id, revision);
       case "snapshot" ->
           new Response.Snapshot(
               id,

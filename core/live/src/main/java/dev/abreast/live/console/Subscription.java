@@ -106,7 +106,9 @@ public final class Subscription {
     cursor = start;
     mailbox = new Mailbox(lane, this, pushedMillis);
     coordinator.open(start.roster(), mailbox);
-    console.send(new Response.Subscribed(id));
+    long newest = context.graph.revision();
+    boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < newest;
+    console.send(new Response.Subscribed(id, isOutOfDate ? newest : Protocol.NONE));
     tellOfLag(lane.engine.lagMillis());
     if (modifies != null) {
       modifies.startNext();
