@@ -51,6 +51,9 @@ public interface Snapshot {
   /** Visits the names of a vertex's properties, which costs less than reading them. */
   void propertyNames(int vertex, Consumer<Name> visitor);
 
+  /** The same for an edge. */
+  void edgePropertyNames(long edge, Consumer<Name> visitor);
+
   /** Whether the revision is still in history. */
   boolean isReadable();
 

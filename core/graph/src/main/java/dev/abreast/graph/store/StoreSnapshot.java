@@ -97,8 +97,16 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public void propertyNames(int vertex, Consumer<Name> visitor) {
-    propertiesOfVertex(vertex)
-        .forEachNumber(number -> visitor.accept(name(store.propertyNames, number)));
+    visitNames(propertiesOfVertex(vertex), visitor);
+  }
+
+  @Override
+  public void edgePropertyNames(long edge, Consumer<Name> visitor) {
+    visitNames(propertiesOfEdge(edge), visitor);
+  }
+
+  private void visitNames(Properties properties, Consumer<Name> visitor) {
+    properties.forEachNumber(number -> visitor.accept(name(store.propertyNames, number)));
   }
 
   @Override

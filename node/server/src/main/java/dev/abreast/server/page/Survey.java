@@ -102,7 +102,8 @@ final class Survey {
   }
 
   SortedSet<String> propertiesOfEdge(long edge) {
-    SortedSet<String> names = new TreeSet<>(graph.edgeProperties(edge).keySet());
+    SortedSet<String> names = new TreeSet<>();
+    graph.edgePropertyNames(edge, name -> names.add(name.text()));
     stepsLeft -= names.size();
     return names;
   }

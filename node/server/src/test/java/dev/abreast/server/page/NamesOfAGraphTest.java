@@ -4,13 +4,17 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +63,21 @@ class NamesOfAGraphTest {
             new Schema.Type("ON", 1500, List.of(), List.of(new Schema.Ends("Load", "Truck"))));
     assertThat(schema.properties()).containsExactly("date", "eta", "plate", "since");
     assertThat(schema.truncated()).isFalse();
+  }
+
+  @Test
+  void theSchemaDecodesNoValueOfAnEdge() {
+    int length = 1_000_000;
+    var edge = new EdgeId(new VertexId("Depot", 1), "TRACKS", new VertexId("Truck", 1), "");
+    Update trace = Update.setting(Map.of("trace", Collections.nCopies(length, 1000L)));
+    apply(List.of(new Change.Link(edge, trace)));
+    // The first run loads classes, and makes room for a copy of the stored bytes.
+    assertThat(Schema.of(graph.pinNewest()).types().getLast().properties())
+        .containsExactly("trace");
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThat(Schema.of(graph.pinNewest()).types()).hasSize(3);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16L * length);
   }
 
   @ParameterizedTest
