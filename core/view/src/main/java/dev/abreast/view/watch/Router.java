@@ -42,7 +42,11 @@ public final class Router {
     this.interest = interest;
   }
 
-  /** Routes the changes from one position in the batch up to but not including another. */
+  /**
+   * Routes the changes from one position in the batch up to but not including another.
+   *
+   * @throws AbreastException {@code compacted} if the batch's start has left history
+   */
   public void route(Batch batch, int from, int to, WatchIndex index) {
     events.clear();
     hits.clear();
@@ -58,8 +62,9 @@ public final class Router {
       }
     }
     for (int start = 0; start < events.size(); start += RUN) {
-      probe(start, Math.min(start + RUN, events.size()), index, batch.upTo);
-    }
+      probe(start, Math.min(start + RUN, events.size()), index, batch.upTo); }
+    // The handle of what was deleted may stand for something else once its revision has left history.
+    var _ = batch.upTo.at(batch.after);
   }
 
   private void probe(int start, int end, WatchIndex index, Snapshot newest) {
