@@ -62,8 +62,10 @@ public final class Router {
       }
     }
     for (int start = 0; start < events.size(); start += RUN) {
-      probe(start, Math.min(start + RUN, events.size()), index, batch.upTo); }
-    // The handle of what was deleted may stand for something else once its revision has left history.
+      probe(start, Math.min(start + RUN, events.size()), index, batch.upTo);
+    }
+    // The handle of what was deleted may stand for something else once its revision has left
+    // history.
     var _ = batch.upTo.at(batch.after);
   }
 

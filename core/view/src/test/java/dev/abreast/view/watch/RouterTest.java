@@ -21,7 +21,11 @@ final class RouterTest {
   @Test
   void aBatchWhoseStartHasLeftHistoryIsNotRoutedByHandlesThatMayHaveBeenReused() {
     try (Graph graph = new Graph(new GraphOptions(100, 1 << 20))) {
-      graph.apply(0, Commit.of(new Change.Put(DEPOT, Update.NONE), new Change.Link(new EdgeId(DEPOT, "AT", DEPOT, "old"), Update.NONE)));
+      graph.apply(
+          0,
+          Commit.of(
+              new Change.Put(DEPOT, Update.NONE),
+              new Change.Link(new EdgeId(DEPOT, "AT", DEPOT, "old"), Update.NONE)));
       graph.apply(50, Commit.of(new Change.Unlink(new EdgePattern(DEPOT, "AT", DEPOT))));
       Snapshot unlinked = graph.pinNewest();
       Batch batch = Batch.of(unlinked.revision() - 1, unlinked, false);
