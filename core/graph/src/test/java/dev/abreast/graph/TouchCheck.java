@@ -58,8 +58,9 @@ final class TouchCheck {
 
   private void vertex(VertexId id, Map<String, Object> was, Map<String, Object> is) {
     int vertex = Graphs.find(is == null ? before : after, id);
-    assertThat(whileBeforeLasts(before.hasVertex(vertex), after.hasVertex(vertex))).containsExactly(was != null, is != null);
- assertThat(whileBeforeLasts(before.vertexId(vertex), after.vertexId(vertex))).containsOnly(id);
+    assertThat(whileBeforeLasts(before.hasVertex(vertex), after.hasVertex(vertex)))
+        .containsExactly(was != null, is != null);
+    assertThat(whileBeforeLasts(before.vertexId(vertex), after.vertexId(vertex))).containsOnly(id);
     Name label = Name.of(id.label());
     long mask = difference(was, is);
     expect(List.of(vertex, label), mask);
@@ -80,15 +81,16 @@ final class TouchCheck {
             .filter(candidate -> holder.key(candidate).equals(id.key()))
             .findFirst()
             .orElseThrow();
-    assertThat(whileBeforeLasts(before.hasEdge(edge), after.hasEdge(edge))).containsExactly(was != null, is != null);
+    assertThat(whileBeforeLasts(before.hasEdge(edge), after.hasEdge(edge)))
+        .containsExactly(was != null, is != null);
     assertThat(whileBeforeLasts(before.edgeId(edge), after.edgeId(edge))).containsOnly(id);
     assertThat(Keys.concernsEdges(Keys.edges(from, type, OUT))).isTrue();
     expect(edge, mask);
   }
 
   /**
-   * What both revisions told of a handle. One from the earlier revision may stand for something else
-   * once that has left history, and this then throws {@code compacted}.
+   * What both revisions told of a handle. One from the earlier revision may stand for something
+   * else once that has left history, and this then throws {@code compacted}.
    */
   private <T> List<T> whileBeforeLasts(T atBefore, T atAfter) {
     var _ = after.at(before.revision());

@@ -35,7 +35,6 @@ public final class Lane {
   private static final long UNKNOWN = -1;
 
   public final LiveEngine engine;
-  public final int number;
   public final PushWriter writer = new PushWriter();
   public final byte[][] bodies = new byte[Limits.MEMBERS_IN_GROUP][];
   public final Holds holds = new Holds();
@@ -63,8 +62,7 @@ public final class Lane {
   /** The coordinator's own: mailboxes that it has filled, and not yet told this lane about. */
   private List<Mailbox> post = new ArrayList<>();
 
-  Lane(LiveEngine engine, Executor thread, int number) {
-    this.number = number;
+  Lane(LiveEngine engine, Executor thread) {
     this.engine = engine;
     this.thread = thread;
   }

@@ -5,7 +5,7 @@ import dev.abreast.live.budget.Account;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Reads;
 import dev.abreast.live.read.Waits;
-import dev.abreast.live.upkeep.Shards;
+import dev.abreast.live.upkeep.Coordinator;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
@@ -28,7 +28,7 @@ public final class LiveEngine {
   private static final int FEW_GROUPS = 100;
 
   public final Context context;
-  public final Shards coordinator;
+  public final Coordinator coordinator;
   public final Reads reads;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private volatile LongConsumer delayObserver = _ -> {};
@@ -37,13 +37,13 @@ public final class LiveEngine {
     context = new Context(graph, options, host, cluster);
     var waits = new Waits(context);
     var indexes = new IndexBuilder(context);
-    coordinator = new Shards(context, waits, indexes);
+    coordinator = new Coordinator(context, waits, indexes);
     reads = new Reads(context, waits, indexes);
   }
 
   /** Makes the lane of one socket thread, whose executor must queue tasks and run them in order. */
   public Lane lane(Executor thread) {
-    var lane = new Lane(this, thread, lanes.size());
+    var lane = new Lane(this, thread);
     lanes.add(lane);
     return lane;
   }

@@ -12,7 +12,7 @@ import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.read.Call;
-import dev.abreast.live.upkeep.Shards;
+import dev.abreast.live.upkeep.Coordinator;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Protocol;
@@ -37,7 +37,7 @@ public final class Subscription {
   public final Console console;
   private final Lane lane;
   private final Context context;
-  private final Shards coordinator;
+  private final Coordinator coordinator;
 
   /** The opening, while it is on another thread. */
   private @Nullable Call opening;

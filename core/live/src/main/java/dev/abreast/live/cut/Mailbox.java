@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Mailbox {
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
-  public final Lane lane;
+  final Lane lane;
   public final Subscription subscription;
 
   /** The coordinator's own. */

@@ -38,7 +38,7 @@ public final class Dispatcher {
     this.views = views;
     this.recent = recent;
     this.listener = listener;
-    Arrays.setAll(routers, _ -> new Router(views.watches.interest));
+    Arrays.setAll(routers, _ -> new Router(context.watches.interest));
   }
 
   /** Routes some revisions, or returns false if they have left history. */
@@ -56,7 +56,7 @@ public final class Dispatcher {
             part -> {
               int from = first + part * stretch;
               routers[part].route(
-                  batch, from, Math.min(batch.size(), from + stretch), views.watches);
+                  batch, from, Math.min(batch.size(), from + stretch), context.watches);
             });
         for (int part = 0; part < parts; part++) {
           handOut(routers[part]);

@@ -4,7 +4,6 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.upkeep.Advance;
 import dev.abreast.model.AbreastException;
-import dev.abreast.view.watch.WatchIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ public final class Reconciler {
 
   public final RecentChanges recent;
   private final Context context;
-  private final WatchIndex watches;
   private final long workEach;
 
   /** What matching may still cost in this turn, which all pushes wait for. */
@@ -36,13 +34,11 @@ public final class Reconciler {
   private final AtomicBoolean scanning = new AtomicBoolean();
   private List<Advance> toScan = new ArrayList<>();
 
-  public Reconciler(
-      Context context, WatchIndex watches, Frontier frontier, Consumer<List<Advance>> handBack) {
+  public Reconciler(Context context, Frontier frontier, Consumer<List<Advance>> handBack) {
     this.context = context;
-    this.watches = watches;
     this.frontier = frontier;
     this.handBack = handBack;
-    recent = new RecentChanges(watches, context.options);
+    recent = new RecentChanges(context.watches, context.options);
     limit = context.options.pacing().inboxChanges();
     workEach = context.options.pacing().batchWork();
     workLeft = ADVANCES_A_TURN * workEach;
@@ -90,7 +86,7 @@ public final class Reconciler {
       toScan = new ArrayList<>();
       Snapshot upTo = frontier.newest;
       context.slowLane.execute(() -> {
-        HistoryScan.run(watches, advances, upTo, limit);
+        HistoryScan.run(context.watches, advances, upTo, limit);
         scanning.set(false);
         handBack.accept(advances);
       });

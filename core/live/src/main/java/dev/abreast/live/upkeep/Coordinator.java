@@ -39,7 +39,6 @@ public final class Coordinator {
 
   private final Context context;
   private final Waits waits;
-  private final java.util.concurrent.Executor thread;
   private final Frontier frontier;
   private final Views views;
   private final Scheduler scheduler;
@@ -59,13 +58,8 @@ public final class Coordinator {
   public Coordinator(Context context, Waits waits, IndexBuilder indexes) {
     this.context = context;
     this.waits = waits;
-    thread =
-        Integer.getInteger("abreast.shards", 1) == 1
-            ? context.host.coordinator()
-            : java.util.concurrent.Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name("coordinator-s").factory());
     frontier = new Frontier(context.graph);
-    views = new Views(context, context.watches.sibling());
+    views = new Views(context);
     scheduler =
         new Scheduler(
             context, frontier, views, new Returns(this::askForTurn), this::fail, this::release);
@@ -76,7 +70,7 @@ public final class Coordinator {
   public void askForTurn() {
     if (!turnAsked.get() && turnAsked.compareAndSet(false, true)) {
       askedMillis = context.nowMillis();
-      thread.execute(turn);
+      context.host.coordinator().execute(turn);
     }
   }
 
@@ -111,7 +105,7 @@ public final class Coordinator {
 
   /** It is answered in the next turn, however many groups wait to start. */
   public void mostExpensive(int count, Consumer<ViewCost.Ranking> answer) {
-    thread.execute(() -> answer.accept(views.mostExpensive(count)));
+    context.host.coordinator().execute(() -> answer.accept(views.mostExpensive(count)));
   }
 
   private void submit(Runnable command) {

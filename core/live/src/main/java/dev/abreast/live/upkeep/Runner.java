@@ -12,7 +12,6 @@ import dev.abreast.view.ViewKey;
 import dev.abreast.view.operator.Plan;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Sieve;
-import dev.abreast.view.watch.WatchIndex;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -30,7 +29,6 @@ final class Runner implements Watches {
   private static final int BYTES_A_SIEVE = 64;
 
   private final Context context;
-  private final WatchIndex index;
   private final ViewKey key;
   private final Member member;
   private final int id;
@@ -52,8 +50,7 @@ final class Runner implements Watches {
   /** The last revision that may have been routed before all of that was. */
   long lateThrough;
 
-  Runner(Context context, WatchIndex index, ViewKey key, Member member, int id, Account client) {
-    this.index = index;
+  Runner(Context context, ViewKey key, Member member, int id, Account client) {
     this.client = client;
     this.member = member;
     this.context = context;
@@ -76,7 +73,7 @@ final class Runner implements Watches {
   public void watch(long key, long mask, int sieve) {
     watches++;
     if (newWatches == null) {
-      index.add(key, mask, sieve, id);
+      context.watches.add(key, mask, sieve, id);
     } else {
       newWatches.add(key);
       newWatches.add(mask);
@@ -87,25 +84,25 @@ final class Runner implements Watches {
   @Override
   public void unwatch(long key, long mask, int sieve) {
     indexNewWatches();
-    index.remove(key, mask, sieve, id);
+    context.watches.remove(key, mask, sieve, id);
     watches--;
   }
 
   @Override
   public int hold(Sieve sieve) {
     sieves++;
-    return index.sieves.hold(sieve);
+    return context.watches.sieves.hold(sieve);
   }
 
   @Override
   public void release(int sieve) {
     sieves--;
-    index.sieves.release(sieve);
+    context.watches.sieves.release(sieve);
   }
 
   @Override
   public void relay(Relay relay, long mask, boolean on) {
-    index.interest.relay(relay, mask, on);
+    context.watches.interest.relay(relay, mask, on);
   }
 
   /** Any thread may ask. */
@@ -123,7 +120,7 @@ final class Runner implements Watches {
   /** Must end each slice of work. New watches enter the index together, so their misses overlap. */
   void indexNewWatches() {
     if (newWatches != null && indexed < newWatches.size()) {
-      index.addAll(newWatches, indexed, id);
+      context.watches.addAll(newWatches, indexed, id);
       indexed = newWatches.size();
       lateThrough = context.routingThrough;
     }

@@ -96,7 +96,7 @@ final class Scheduler {
     this.returns = returns;
     pacing = context.options.pacing();
     backlog = new Backlog(context.options, frontier);
-    reconciler = new Reconciler(context, views.watches, frontier, returns::add);
+    reconciler = new Reconciler(context, frontier, returns::add);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
     toWorkers = new Offloader(context, context.host.workers(), returns::add);
     toBulk = new Offloader(context, context.host.bulk(), returns::add);

@@ -13,7 +13,6 @@ import dev.abreast.model.Member;
 import dev.abreast.view.Dependents;
 import dev.abreast.view.Result;
 import dev.abreast.view.ViewKey;
-import dev.abreast.view.watch.WatchIndex;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,13 +108,12 @@ public final class SharedView {
   /** The only field that other threads read: it stops an advance that nobody needs. */
   volatile boolean dropped;
 
-  SharedView(
-      Context context, WatchIndex watches, int id, ViewKey key, Member member, Account client) {
+  SharedView(Context context, int id, ViewKey key, Member member, Account client) {
     this.id = id;
     this.key = key;
     this.member = member;
     this.client = client;
-    runner = new Runner(context, watches, key, member, id, client);
+    runner = new Runner(context, key, member, id, client);
   }
 
   ViewState state() {

@@ -5,7 +5,6 @@ import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
 import dev.abreast.model.Member;
 import dev.abreast.view.ViewKey;
-import dev.abreast.view.watch.WatchIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
@@ -27,7 +26,6 @@ public final class Views {
   public static final long LINGER_MILLIS = 30_000;
 
   private final Context context;
-  public final WatchIndex watches;
   private final Map<ViewKey, SharedView> byKey = new HashMap<>();
 
   /**
@@ -42,8 +40,7 @@ public final class Views {
   /** Views with no user, the longest unused first. */
   private final ObjectLinkedOpenHashSet<SharedView> unused = new ObjectLinkedOpenHashSet<>();
 
-  Views(Context context, WatchIndex watches) {
-    this.watches = watches;
+  Views(Context context) {
     this.context = context;
   }
 
@@ -68,7 +65,7 @@ public final class Views {
     }
 
     int id = freeIds.isEmpty() ? nextId++ : freeIds.popInt();
-    view = new SharedView(context, watches, id, key, member, client);
+    view = new SharedView(context, id, key, member, client);
     if (id == byId.length) {
       byId = Arrays.copyOf(byId, id * 2);
     }

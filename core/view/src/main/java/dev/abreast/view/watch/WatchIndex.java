@@ -36,11 +36,6 @@ public final class WatchIndex {
     return new WatchIndex(new Sieves(), new Interest(), 1);
   }
 
-  /** An empty index with the same sieves and relays. */
-  public WatchIndex sibling() {
-    return new WatchIndex(sieves, interest, shards.length);
-  }
-
   /** An empty index for one thread, whose watches name this one's sieves. */
   public WatchIndex scratch() {
     return new WatchIndex(sieves, interest, 1);
