@@ -32,8 +32,22 @@ node's p99 from 168 ms to 45, in single runs.
 ## One coordinator or shards
 
 A large batch is routed by all cores at once, into one index with many locks, and advances go to as many workers as there are
-cores. Cutting stays on one thread, since a group's members and a shared part's dependents may be anywhere. We did not build
-shards with a coordinator each, so we have no figure for them. They would have to keep a copy of each shared view in every shard.
+cores. Cutting stays on one thread, since a group's members and a shared part's dependents may be anywhere.
+
+We also built shards (`87a6ce69`), each with a coordinator, views and an index of its own, for the groups of some lanes. One voter on 24 cores
+had 16,000 freight consoles and no hot commits. Each cell is one run of 8 s, and gives the p50 and p99 of `fresh_ms`, pushes a second, and cores.
+
+| Commits/s | 0.2.0 | One coordinator | Four shards |
+| ---: | --- | --- | --- |
+| 30,000 | 7 and 22; 78,000; 6.5 | 7 and 20; 79,000; 6.3 | 4 and 14; 81,000; 6.8 |
+| 60,000 | 51 and 210; 118,000; 9.1 | 22 and 71; 136,000; 9.2 | 12 and 26; 145,000; 14.6 |
+| 90,000 | not run | 266 and 397; 89,000; 11.5 | 41 and 446; 187,000; 18.7 |
+| 120,000 | 3,506 and 5,423; 13,000; 11.0 | 587 and 805; 54,000; 12.2 | 66 and 541; 202,000; 20.6 |
+
+So shards win on a large node that has its cores to itself. They stop where the socket threads and apply fill up.
+On a node of 8 cores with 10,000 consoles, two shards used more cores and memory, and three noisy pairs showed no clear gain, since every shard routes every change and
+keeps its own copy of a shared view. Cores are the target that we miss most, and a node can't tell whether its cores are its own, so one coordinator stays.
+The trial also left the clients' accounts and the list of costly views unaware of shards. Adding a shard only once the last is busy is the design to try next.
 
 A support desk with 10,000 consoles at 30,000 commits/s keeps that thread 92% busy, mostly with routing. So we tried cutting a
 batch by its measured work and not by its number of changes (`b534b570`), which spreads even small batches. In one run each, routing
