@@ -22,3 +22,7 @@ hides a leak of any figure. So the low point alone decides, as at first, except 
 
 The soak thus finds a heap whose low point rises by over 6 MiB in ten minutes, which is about 10 bytes a commit, and one that rises by over 2 MiB unless its
 caches hide that. For resident memory the figure is 48 MiB.
+
+That limit is not settled. The first run under it was level everywhere but in the replica's heap, whose low point went from 55.8 to 61.8 MiB, just past the
+limit, while its high point fell from 86 to 83. Its samples are two sawtooths, of names and of strings, and their troughs met more closely in the middle third than in
+the last. That suggests a false alarm, but the replica's low point has now risen in two runs. The limit stays until a run of some hours, with several periods in each third, decides.

@@ -26,7 +26,7 @@ const WRITER_BYTES = 160;
 /** How far each figure's low point may rise from the run's middle third to its last. */
 const SLACK = { residentMiB: 48, heapMiB: 2, graphMiB: 4, diskMiB: 128, files: 20, threads: 8 };
 
-/** How far caches alone may lift the heap's low point: twice the most that they have. */
+/** How far the heap's low point may rise while its high point stays level. */
 const HEAP_SWING_MIB = 6;
 
 /** @typedef {import("./local-cluster.mjs").Node} Node */
