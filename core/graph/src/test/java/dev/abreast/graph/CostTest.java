@@ -22,6 +22,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.LocalDate;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -232,6 +233,25 @@ class CostTest {
       assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * length);
     }
     apply(cypher("MATCH (d:Depot) SET d.n = size(d.short)"));
+  }
+
+  @Test
+  void aLongListIsReadWholeInLittleMoreThanItsStoredBytes() {
+    List<Object> kinds = List.of(1000L, -0.5, true, "é", LocalDate.of(2027, 1, 5), 1L << 60);
+    List<Object> list = new ArrayList<>();
+    Collections.nCopies(100_000, kinds).forEach(list::addAll);
+    List<Object> uneven = new ArrayList<>(list);
+    uneven.add("x".repeat(1000));
+    apply(put(HUB, "list", list), put(HUB, "uneven", uneven));
+    Snapshot now = graph.pinNewest();
+    int hub = now.findVertex(Name.of(HUB.label()), HUB.id());
+    assertThat(now.vertexProperties(hub)).isEqualTo(Map.of("list", list, "uneven", uneven));
+
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Object read = now.vertexProperty(hub, Name.of("list"));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16L * list.size());
+    assertThat(read).hasSameHashCodeAs(list);
   }
 
   private static Change cypher(String statement) {

@@ -20,6 +20,9 @@ final class Threads {
   private static final int FEW_BULK_THREADS = 8;
   private static final int FEW_SLOW_LANE_THREADS = 8;
 
+  /** No account counts the values of the row that a thread is at, and those may be large. */
+  private static final long HEAP_BYTES_PER_SLOW_LANE_THREAD = 256L << 20;
+
   private final int cores;
   private final List<ExecutorService> pools = new ArrayList<>();
   private volatile boolean closed;
@@ -44,7 +47,7 @@ final class Threads {
         cores,
         pool(Priorities.lowered(named("bulk")), bulkThreads()),
         pool("slow-lane", slowLaneThreads()),
-        half(),
+        Math.min(half(), slowLaneThreads()),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
         wallMillis);
   }
@@ -87,7 +90,9 @@ final class Threads {
 
   /** Long jobs may take half of the cores. A crowd's first evaluations may take more of a few. */
   private int slowLaneThreads() {
-    return Math.max(half(), Math.min(cores - 1, FEW_SLOW_LANE_THREADS));
+    int forCores = Math.max(half(), Math.min(cores - 1, FEW_SLOW_LANE_THREADS));
+    long forHeap = Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SLOW_LANE_THREAD);
+    return (int) Math.min(forCores, forHeap);
   }
 
   /** A hot commit's sockets need the other cores, and are the slower half of it. */

@@ -1,8 +1,11 @@
 package dev.abreast.cypher.value;
 
 import java.math.BigInteger;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -89,11 +92,29 @@ public final class Lists {
     if (steps.compareTo(BigInteger.valueOf(Bounds.ELEMENTS)) >= 0) {
       throw Bounds.tooLarge();
     }
-    int size = steps.intValue() + 1;
-    List<Long> range = new ArrayList<>(size);
-    for (int i = 0; i < size; i++) {
-      range.add(first + i * step);
+    return new Range(first, step, steps.intValue() + 1);
+  }
+
+  /** It holds no elements, since a query is charged for a value only once that is built. */
+  private static final class Range extends AbstractList<Long> implements RandomAccess {
+    private final long first;
+    private final long step;
+    private final int size;
+
+    Range(long first, long step, int size) {
+      this.first = first;
+      this.step = step;
+      this.size = size;
     }
-    return range;
+
+    @Override
+    public Long get(int index) {
+      return first + Objects.checkIndex(index, size) * step;
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
   }
 }

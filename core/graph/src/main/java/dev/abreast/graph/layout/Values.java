@@ -70,6 +70,10 @@ public final class Values {
   private static List<Object> readList(Bytes in) {
     int length = in.readVarint();
     int end = in.at + length;
+    PackedList packed = PackedList.read(in, end);
+    if (packed != null) {
+      return packed;
+    }
     List<Object> list = new ArrayList<>();
     while (in.at < end) {
       list.add(read(in.readByte(), in));
