@@ -28,6 +28,8 @@ final class LongValuesTest {
         "MATCH (s:Site)-->() RETURN collect(s)",
         "MATCH p = (:Site)-->() RETURN collect(p)",
         "MATCH (s:Site)-->(i) WHERE s[coalesce(i.none, 'note')] IS NULL RETURN count(*)",
+        "MATCH (s:Site) RETURN size([x IN [i IN range(1, 2000) | s] WHERE x.note IS NULL])",
+        "UNWIND range(1, 2000) AS i MATCH (s:Site) WHERE s.note IS NULL OR i < 0 RETURN count(*)",
         "WITH range(1, 20000) AS l MATCH (i:Item) RETURN sum(CASE [i.id] WHEN l THEN 1 END)"
       })
   void readingOneAgainAndAgainIsTooExpensive(String query) {

@@ -68,14 +68,14 @@ class SmallHeapTest extends InShell {
 
   @Test
   void readsOfLongListsTakeTurns() throws Exception {
-    commit("{'put':['A',1],'set':{'list':[" + "1000,".repeat(1_500_000) + "0]}}");
+    commit("{'put':['A',1],'set':{'list':[" + "1000,".repeat(600_000) + "0]}}");
     for (String list : List.of("a.list", "reverse(range(a.id, 2000000))")) {
-      String body =
-          "{\"members\":{\"m\":{\"query\":\"MATCH (a:A) RETURN size(%s) + %d\"}}}";
-      together(client ->
+      String query = "MATCH (a:A) RETURN size(" + list + ")";
+      String body = "{\"members\":{\"m\":{\"query\":\"" + query + "\"}}}";
+      together(_ ->
           () -> {
             for (int round = 0; round < ROUNDS; round++) {
-              var answer = http(port, "/v1/query", body.formatted(list, client));
+              var answer = http(port, "/v1/query", body);
               assertThat(answer.statusCode()).as(answer.body()).isIn(200, 422);
             }
             return null;

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public class Frame implements GraphReader {
   private static final @Nullable Object[] NO_VALUES = {};
   private static final int CHARS_PER_UNIT = 32;
+  private static final int DECODED_CHARS_PER_UNIT = 256;
+  private static final int DECODED_ELEMENTS_PER_UNIT = 16;
+
+  /** An article or an embedding costs no more to read than a number does. */
+  private static final int FREE_DECODING = 256;
 
   /** No value costs less work to build than its size over this. */
   public static final int BYTES_PER_UNIT = 64;
@@ -161,6 +166,18 @@ public class Frame implements GraphReader {
       charge(text.length() / CHARS_PER_UNIT);
     } else if (value != null && !(value instanceof Number) && !(value instanceof Boolean)) {
       charge(Sizes.of(value) / BYTES_PER_UNIT);
+    }
+    return value;
+  }
+
+  /** Counts a very long property that was just read, even if nothing goes through it later. */
+  public final @Nullable Object chargeForDecoding(@Nullable Object value) {
+    int units =
+        value instanceof String text
+            ? text.length() / DECODED_CHARS_PER_UNIT
+            : value instanceof List<?> list ? list.size() / DECODED_ELEMENTS_PER_UNIT : 0;
+    if (units > FREE_DECODING) {
+      charge(units - FREE_DECODING);
     }
     return value;
   }

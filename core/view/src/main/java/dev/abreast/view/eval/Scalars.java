@@ -46,7 +46,7 @@ public final class Scalars {
     return frame -> {
       Object value = subject.eval(frame);
       return value instanceof Entity entity
-          ? frame.property(entity, name)
+          ? frame.chargeFor(frame.property(entity, name))
           : Entities.property(value, text, frame);
     };
   }

@@ -73,7 +73,7 @@ final class Binder {
     }
     for (Op op : ops) {
       if (op.kind == Kind.READ) {
-        frame.set(op.slot, element.read(op.load));
+        frame.set(op.slot, frame.chargeForDecoding(element.read(op.load)));
       } else if (op.kind == Kind.TEST) {
         if (!accepts(frame, op.scalar)) {
           return false;
