@@ -1,7 +1,7 @@
 # The figures of 0.3.0, with its targets and misses
 
-[The manual](../docs/performance.md) has the method and the last run of each workload. Most of those are at `8d9b154f`; the game is
-at about `51ecc507` and the support desk at `653f7519`.
+[The manual](../docs/performance.md) has the method and the last run of each workload. Most are at `ad2b9e4d`. The hospital, the tracker, the network
+and the generated seeds are at `c17a53a3`, and retail is at `f1d66e81`.
 
 ## Against 0.2.0
 
@@ -9,8 +9,8 @@ The versions took turns on one machine, three runs each. A cell gives the median
 
 | workload | version | `fresh_ms` p99 | worst `hot_ms` | cores | GiB | advances a push |
 | --- | --- | --- | --- | --- | --- | --- |
-| freight | `19358fb` | 14.5 (14.4-14.6) | 131 (126-146) | 11.7 | 3.7 | 2.10 |
-| freight | `bc815f3` | 17.2 (13.9-52.3) | 245 (237-368) | 11.7 | 3.5 | 1.36 |
+| freight | `19358fb` | 15.1 (13.8-15.9) | 124 (114-150) | 11.6 | 3.7 | 2.09 |
+| freight | `ad2b9e4d` | 13.5 (12.8-13.8) | 137 (121-155) | 10.8 | 3.5 | 1.36 |
 | social | `19358fb` | 94 (73-109) | 150 (147-152) | 7.4 | 4.3 | 1.50 |
 | social | `8d9b154f` | 63 (61-66) | 152 (126-169) | 7.5 | 4.6 | 1.09 |
 
@@ -18,24 +18,38 @@ The versions took turns on one machine, three runs each. A cell gives the median
 
 | figure | must | best workload | worst workload |
 | --- | --- | --- | --- |
-| `fresh_ms` p99 | 15 | 19 | 449 |
-| `ack_ms` p99 | 10 | 11 | 48 |
-| cores, all nodes | 9 | 7.5 | 18 |
-| a node's peak memory, GiB | 4.5 | 3.5 | 9.3 |
-| advances a push | 3 | 1.1 | 3.9 |
-| worst `hot_ms` | 75 | 94 | 637 |
-| p99 of untouched groups during a hot commit | 25 | 84 | 496 |
-| all connecting, s | 4 | 8 | 20 |
+| `fresh_ms` p99 | 15 | 11 | 219 |
+| `ack_ms` p99 | 10 | 8.2 | 35 |
+| cores, all nodes | 9 | 6.8 | 18.4 |
+| a node's peak memory, GiB | 4.5 | 3.5 | 7.7 |
+| advances a push | 3 | 0.7 | 2.8 |
+| worst `hot_ms` | 75 | 55 | 910 |
+| p99 of untouched groups during a hot commit | 25 | 45 | 364 |
+| all connecting, s | 4 | 6.3 | 25 |
 
-Retail is left out, as it runs at another size. It made 5.3 advances a push.
+Retail is left out, as it runs at another size.
+
+## Generated workloads
+
+Seeds 120 to 139 were new, and were ranked on one thread at 2M edges. The four slowest and the second largest (the largest was among those four) then ran once at full size.
+
+| seed | `fresh_ms` p99 | `ack_ms` p99 | cores | GiB | advances a push | candidates a push |
+| --- | --- | --- | --- | --- | --- | --- |
+| 134 | 17.7 | 11.9 | 11.5 | 4.1 | 1.5 | 22 |
+| 135 | 11.2 | 8.2 | 9.1 | 3.9 | 1.2 | 50 |
+| 139 | 19.4 | 13.4 | 10.6 | 5.0 | 1.2 | 88 |
+| 132 | 11.4 | 8.4 | 9.4 | 3.9 | 1.1 | 70 |
+| 138 | 10.7 | 8.7 | 9.2 | 4.3 | 0.7 | 59 |
 
 ## What got worse
 
-- Freight's hot commit takes about twice as long. We suspect that closing a hub empties the rankings within their fixed bounds, so
-  that those views start over. We have not profiled it.
-- Retail's tail. In runs of 12 s on one machine, the median and the CPU were those of 0.2.0, but p99 was 1,096 ms against 99.
-  Putting heavy clients last is not the main cause: with that threshold ten times higher, two runs gave 637 and 888.
-  Planning again is not the cause either: a run with 545 made no new plan. A backlog from the cold start is the next suspect.
+- The peak rate is 213,000 commits/s (188,000-224,000) against 240,000 (238,000-244,000), in three pairs. [The cost of a commit](commit-cost.md) has what was tried.
+- Loading freight takes 53 s against 41.
+- Retail's tail, which was 82 ms in 0.2.0 on another machine. At `8d9b154f` it was 441. Putting heavy clients last was not the main cause: with that threshold ten times higher,
+  two short runs gave 637 and 888, against 1,096. Nor was planning again. At `f1d66e81` it is 1,124 (1,087-2,609), and one run at `ad2b9e4d` gave 2,851.
+  We guessed that heavy clients and merged batches were starving on the threads of low priority, and gave them to the ordinary workers. That gave 2,304 (2,034-2,349),
+  in turn with the figures above, and was dropped. The nodes use all their cores, so a small difference may tip them over: one run of 12 s on another machine, with another seed, gave 130.
+  Pushes doubled while the tail grew, which suggests that some groups wait while others get every change. The next suspect is the budget for catching up with new watches.
 
 ## A hang in the load generator
 

@@ -72,3 +72,5 @@ silently pass over them. So a column is all text or all doubles: the copy looks 
 
 A part takes an empty revision, so its answer, its retries and its order are those of any commit. Parts wait on the heap and the whole block travels as one
 message, which is why a stage ends at 128 MiB. A larger first copy needs `--in-steps`, which shows partial states and so is never the default.
+
+The machine's load sets the tail. At 30,000 transactions a second, p99 was 130 to 178 ms at a load of 50 on 20 cores, and 13 to 16 ms once the machine was otherwise idle.

@@ -26,3 +26,6 @@ caches hide that. For resident memory the figure is 48 MiB.
 That limit is not settled. The first run under it was level everywhere but in the replica's heap, whose low point went from 55.8 to 61.8 MiB, just past the
 limit, while its high point fell from 86 to 83. Its samples are two sawtooths, of names and of strings, and their troughs met more closely in the middle third than in
 the last. That suggests a false alarm, but the replica's low point has now risen in two runs. The limit stays until a run of some hours, with several periods in each third, decides.
+
+A run at `3eab24ca` failed too, this time on one voter's heap, which went from 63-82 MiB to 66-85. The replica's was level by the rule, and its live objects, counted every two
+minutes, rose and fell between 55 and 83 MiB. Resident memory was level on all four.
