@@ -2,17 +2,13 @@ package dev.abreast.cypher;
 
 import dev.abreast.cypher.check.Checker;
 import dev.abreast.cypher.syntax.Syntax;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.abreast.model.Cache;
 
 /** Parses and checks queries. Any thread may call it. */
 public final class Cypher {
-  /** The cache is emptied when its texts pass this length: the few that matter are soon back. */
   private static final int CACHED_CHARS = 1 << 20;
 
-  private static final Map<String, Query> recent = new ConcurrentHashMap<>();
-  private static final AtomicLong recentChars = new AtomicLong();
+  private static final Cache<String, Query> recent = new Cache<>(CACHED_CHARS);
 
   private Cypher() {}
 
@@ -26,11 +22,7 @@ public final class Cypher {
     Query query = recent.get(text);
     if (query == null) {
       query = Checker.check(Syntax.parse(text));
-      if (recentChars.addAndGet(text.length()) > CACHED_CHARS) {
-        recentChars.set(text.length());
-        recent.clear();
-      }
-      recent.put(text, query);
+      recent.put(text, query, text.length());
     }
     return query;
   }

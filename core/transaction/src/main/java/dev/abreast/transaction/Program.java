@@ -9,26 +9,29 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
+import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query of a commit, with the plan of each of its patterns. Immutable; any thread may use it. */
 public final class Program {
-  /** The cache is emptied when its texts pass this length: the few that matter are soon back. */
   private static final int CACHED_CHARS = 1 << 19;
 
-  private record Source(String text, boolean mayWrite) {}
+  /** Ordered, so that texts with one hash make a tree in a map, and not a list. */
+  private record Source(String text, boolean mayWrite) implements Comparable<Source> {
+    @Override
+    public int compareTo(Source other) {
+      int order = text.compareTo(other.text);
+      return order != 0 ? order : Boolean.compare(mayWrite, other.mayWrite);
+    }
+  }
 
-  private static final Map<Source, Program> recent = new ConcurrentHashMap<>();
-  private static final AtomicLong recentChars = new AtomicLong();
+  private static final Cache<Source, Program> recent = new Cache<>(CACHED_CHARS);
 
   final Query query;
   final List<WritingQuery.Step> writes;
@@ -66,11 +69,7 @@ public final class Program {
               mayWrite
                   ? Cypher.parseWriting(text)
                   : new WritingQuery(Cypher.parse(text), List.of()));
-      if (recentChars.addAndGet(text.length()) > CACHED_CHARS) {
-        recentChars.set(text.length());
-        recent.clear();
-      }
-      recent.put(source, program);
+      recent.put(source, program, text.length());
     }
     return program;
   }

@@ -2,9 +2,7 @@ package dev.abreast.cypher.value;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.abreast.model.Cache;
 
 /**
  * The {@code =~} operator. RE2 matches in linear time, where a backtracking engine can take
@@ -18,17 +16,16 @@ public final class Regex {
   private static final int UNITS_PER_COMPILED_CHAR = 10;
   private static final int UNITS_PER_FOLDED_RANGE = 5000;
 
-  /** The cache is emptied when its texts pass this length. A character can compile to 2 KB. */
+  /** A character can compile to 2 KB. */
   private static final int CACHED_CHARS = 1 << 14;
 
-  private static final AtomicLong compiledChars = new AtomicLong();
-  private static final Map<String, Pattern> compiled = new ConcurrentHashMap<>();
+  private static final Cache<String, Pattern> compiled = new Cache<>(CACHED_CHARS);
 
   private Regex() {}
 
   /** About what a match would cost now, in units of one graph read. */
   public static long work(String text, String regex) {
-    return work(text, regex, compiled.containsKey(regex));
+    return work(text, regex, compiled.get(regex) != null);
   }
 
   /** The same, whatever this node happens to have compiled. */
@@ -46,11 +43,7 @@ public final class Regex {
     Pattern pattern = compiled.get(regex);
     if (pattern == null) {
       pattern = compile(regex);
-      if (compiledChars.addAndGet(regex.length()) > CACHED_CHARS) {
-        compiledChars.set(regex.length());
-        compiled.clear();
-      }
-      compiled.put(regex, pattern);
+      compiled.put(regex, pattern, regex.length());
     }
     if ((long) text.length() * pattern.programSize() > MAX_STEPS) {
       throw new QueryError("a string is too long for this regular expression");

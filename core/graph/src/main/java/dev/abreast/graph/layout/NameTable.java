@@ -1,5 +1,7 @@
 package dev.abreast.graph.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.layout.Names.Entry;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class NameTable {
   private volatile @Nullable Entry[] slots = new Entry[8];
 
-  /** Counts the entries that were removed too, which hold their slots until the next rebuild. */
+  /** Counts the slots of removed entries too, which stay marked until the next rebuild. */
   private int used;
 
   int removals;
@@ -81,6 +83,12 @@ final class NameTable {
 
   void remove(Entry entry) {
     entry.isCurrent = false;
+    @Nullable Entry[] table = slots;
+    int slot = entry.name.keyedHash();
+    while (!entry.equals(requireNonNull(table[slot & (table.length - 1)]))) {
+      slot++;
+    }
+    table[slot & (table.length - 1)] = Entry.REMOVED;
     removals++;
     otherLabels.note(entry.name.text(), false);
   }

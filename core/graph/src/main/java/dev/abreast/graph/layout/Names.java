@@ -40,6 +40,9 @@ public final class Names {
 
   /** A name and its number. */
   public static final class Entry {
+    /** Holds the place of an entry that has left its table, and is never current. */
+    static final Entry REMOVED = new Entry("", 0, 0);
+
     public final Name name;
     public final byte[] utf8;
     public final int number;
