@@ -4,11 +4,11 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Cache;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ public final class Samples {
 
   private record Kept(long count, Object value) {}
 
-  private final Map<List<Object>, Kept> kept = new ConcurrentHashMap<>();
+  private final Cache<List<Object>, Kept> kept = new Cache<>(MOST_KEPT);
   private volatile @Nullable Snapshot source;
 
   /** The share of a label that has one value of a property. */
@@ -142,14 +142,14 @@ public final class Samples {
 
   private Object get(Snapshot graph, List<Object> key, long count, Supplier<Object> measure) {
     Snapshot known = source;
-    if (known == null || !known.isSameGraph(graph) || kept.size() > MOST_KEPT) {
+    if (known == null || !known.isSameGraph(graph)) {
       kept.clear();
       source = graph;
     }
     Kept old = kept.get(key);
     if (old == null || count > old.count + old.count / 2 || count < old.count / 2) {
       old = new Kept(count, measure.get());
-      kept.put(key, old);
+      kept.put(key, old, 1);
     }
     return old.value;
   }
