@@ -15,10 +15,9 @@
       <artifactId>abreast-kit</artifactId>
     </dependency>
     <dependency>
-      <!-- So that the command is built before the test that runs it. -->
+      <!-- For its way of running a node, which needs no library. -->
       <groupId>dev.abreast</groupId>
       <artifactId>abreast-cli</artifactId>
-      <scope>test</scope>
       <exclusions>
         <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
       </exclusions>

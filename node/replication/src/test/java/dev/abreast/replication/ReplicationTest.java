@@ -20,11 +20,10 @@ import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -48,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicationTest {
   private final Map<Address, Replication> nodes = new LinkedHashMap<>();
   private final List<Address> voters = new ArrayList<>();
-  private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+
   @TempDir Path folder;
 
   @AfterEach
@@ -59,8 +57,8 @@ class ReplicationTest {
   @Test
   void everyNodeTakesCommitsInOrderAndReadsThemBack() throws Exception {
     startVoters(3);
-    start(freeAddress());
-    start(freeAddress());
+    start(Ports.free());
+    start(Ports.free());
     awaitReady();
     long revision = 0;
     for (Replication node : nodes.values()) {
@@ -84,7 +82,7 @@ class ReplicationTest {
   @Test
   void commitsGoOnAfterTheLeaderStops() throws Exception {
     startVoters(3);
-    Replication replica = start(freeAddress());
+    Replication replica = start(Ports.free());
     awaitReady();
     stop(voters.stream().filter(v -> nodes.get(v).status().role() == Role.LEADER).findAny().get());
     await(() -> commit(replica, 1, 10).getFirst() instanceof Committed);
@@ -94,7 +92,7 @@ class ReplicationTest {
   @Test
   void aReplicaRestartsFromItsOwnFilesEvenIfTheyAreTorn() throws Exception {
     Replication voter = startVoters(1);
-    Address address = freeAddress();
+    Address address = Ports.free();
     start(address);
     awaitReady();
     for (int i = 0; i < 100; i++) {
@@ -125,7 +123,7 @@ class ReplicationTest {
     }
     stop(voters.getFirst());
     Replication voter = start(voters.getFirst());
-    start(freeAddress());
+    start(Ports.free());
     awaitReady();
     commit(voter, 10, 10);
     awaitSameHistory();
@@ -143,7 +141,7 @@ class ReplicationTest {
     Replication first = start(founder);
     awaitReady();
     assertThat(first.confirm(60_000).get()).isZero();
-    List<Address> others = List.of(freeAddress(), freeAddress());
+    List<Address> others = List.of(Ports.free(), Ports.free());
     voters.addAll(others);
     for (Address other : others) {
       start(other);
@@ -178,7 +176,7 @@ class ReplicationTest {
   /** With one log and one revision, only the digest tells them apart. Any of them may lead. */
   @Test
   void aVoterWithOtherRowsIsOutvotedBeforeItServesAnybody() throws Exception {
-    IntStream.range(0, 3).forEach(_ -> voters.add(freeAddress()));
+    IntStream.range(0, 3).forEach(_ -> voters.add(Ports.free()));
     Address wrong = voters.getFirst();
     for (Address voter : voters) {
       try (Graph graph = new Graph();
@@ -211,7 +209,7 @@ class ReplicationTest {
   @Test
   void nodesLeftFromAClusterThatAnotherHasReplacedAnswerNothing() throws Exception {
     startVoters(2);
-    Replication replica = start(freeAddress());
+    Replication replica = start(Ports.free());
     awaitReady();
     Address replaced = voters.getFirst();
     stop(replaced);
@@ -229,7 +227,7 @@ class ReplicationTest {
   @ValueSource(ints = {0, 100})
   void recoveryFromAReplicaKeepsItsBlocks(int mebibytesBefore) throws Exception {
     Replication voter = startVoters(1);
-    Address replica = freeAddress();
+    Address replica = Ports.free();
     start(replica);
     awaitReady();
     for (int i = 0; i < mebibytesBefore; i++) {
@@ -248,7 +246,7 @@ class ReplicationTest {
   @Test
   void aReplicaOnWhichABlockHasAnotherEffectStartsAfresh() throws Exception {
     Replication voter = startVoters(1);
-    Address address = freeAddress();
+    Address address = Ports.free();
     Replication replica = start(address);
     awaitReady();
     commit(voter, 1, 10);
@@ -283,8 +281,8 @@ class ReplicationTest {
 
   @Test
   void aNodeWithNoLeaderRefusesClearly() throws Exception {
-    voters.add(freeAddress());
-    Replication replica = start(freeAddress());
+    voters.add(Ports.free());
+    Replication replica = start(Ports.free());
     CompletableFuture<Long> read = replica.confirm(60_000);
     assertThat(commit(replica, 1, 10).getFirst())
         .isInstanceOfSatisfying(
@@ -294,7 +292,7 @@ class ReplicationTest {
   }
 
   private Replication startVoters(int count) throws IOException {
-    IntStream.range(0, count).forEach(_ -> voters.add(freeAddress()));
+    IntStream.range(0, count).forEach(_ -> voters.add(Ports.free()));
     for (Address voter : voters) {
       start(voter);
     }
@@ -372,21 +370,6 @@ class ReplicationTest {
   private static void await(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);
-    }
-  }
-
-  private Address freeAddress() {
-    do {
-      nextPort += 3;
-    } while (!IntStream.range(nextPort, nextPort + 3).allMatch(ReplicationTest::isFree));
-    return new Address("127.0.0.1", nextPort);
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException _) {
-      return false;
     }
   }
 

@@ -278,24 +278,13 @@ final class BookingsTest extends InShell {
   }
 
   private Program voter(int number) throws Exception {
-    return shell.abreast(
-        "node",
-        "--data",
-        number,
-        "--listen",
-        at(number),
-        "--voters",
-        String.join(",", at(0), at(1), at(2)));
+    return shell.node(number, port(number), List.of(port(0), port(1), port(2)));
   }
 
   private Client client(int number) {
     return Client.builder(List.of(at(number % 3), at((number + 1) % 3), at((number + 2) % 3)))
         .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
         .connect();
-  }
-
-  private String at(int number) {
-    return "127.0.0.1:" + (port + 3 * number);
   }
 
   private static VertexId truck(Object id) {

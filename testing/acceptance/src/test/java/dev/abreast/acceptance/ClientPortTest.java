@@ -6,8 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Limits;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -241,9 +239,8 @@ class ClientPortTest {
   }
 
   private static String raw(String requests) throws Exception {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), VOTER)) {
-      socket.getOutputStream().write(requests.getBytes(UTF_8));
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    try (var socket = new RawSocket(VOTER)) {
+      return new String(socket.send(requests).getInputStream().readAllBytes(), UTF_8);
     }
   }
 }

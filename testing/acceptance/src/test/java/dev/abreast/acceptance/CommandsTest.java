@@ -87,11 +87,8 @@ class CommandsTest extends InShell {
   @Test
   void aNodeThatIsNotReadySaysSoToEveryProbeAndIsPassedOver() throws Exception {
     shell.cluster(port, "--voters", 1);
-    String lonely = "127.0.0.1:" + (port + 3);
-    shell
-        .abreast(
-            "node", "--data", "lonely", "--listen", lonely, "--voters", "127.0.0.1:" + (port + 6))
-        .awaitOutput("serves clients");
+    String lonely = at(1);
+    shell.node("lonely", port(1), List.of(port(2))).awaitOutput("serves clients");
     for (String method : List.of("GET", "HEAD", "OPTIONS")) {
       assertThat(Wire.probe(port, method)).as(method).isEqualTo(200);
       assertThat(Wire.probe(port + 3, method)).as(method).isEqualTo(503);
@@ -120,7 +117,7 @@ class CommandsTest extends InShell {
   @Test
   void aStoppingNodeSendsItsConsolesAwayAndComesBackByItsCommand() throws Exception {
     shell.cluster(port);
-    JsonNode node = manifest().get(0);
+    JsonNode node = shell.clusterNodes().get(0);
     try (Wire console = new Wire(port)) {
       console.expect("hello");
       ProcessHandle process = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
@@ -139,11 +136,9 @@ class CommandsTest extends InShell {
   void votersAreAddedAndRemovedThroughAnyNode() throws Exception {
     shell.cluster(port);
     putTruck(1, "before");
-    String fourth = "127.0.0.1:" + (port + 9);
-    String voters =
-        "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,%s".formatted(port, port + 3, port + 6, fourth);
+    String fourth = at(3);
     shell
-        .abreast("node", "--data", "fourth", "--listen", fourth, "--voters", voters)
+        .node("fourth", port(3), List.of(port(0), port(1), port(2), port(3)))
         .awaitOutput("serves clients");
     assertThat(shell.abreast("voters", url, "add", fourth).result()).contains(fourth);
     assertThat(shell.abreast("voters", url, "remove", "127.0.0.1:" + (port + 3)).result())
@@ -163,10 +158,7 @@ class CommandsTest extends InShell {
     assertThat(shell.abreast("recover", "--data", "data/voter-1").result())
         .contains("at revision 1")
         .doesNotContain(before);
-    String self = "127.0.0.1:" + port;
-    shell
-        .abreast("node", "--data", "data/voter-1", "--listen", self, "--voters", self)
-        .awaitOutput("serves clients");
+    shell.loneVoter("data/voter-1", port).awaitOutput("serves clients");
     assertThat(shell.abreast("query", url, "--timeout", 60, TRUCKS).result()).contains("saved");
   }
 
@@ -213,9 +205,5 @@ class CommandsTest extends InShell {
             shell.folder.resolve("commit.json"),
             "{\"do\":[{\"put\":[\"Truck\",%d],\"set\":{\"name\":\"%s\"}}]}".formatted(id, name));
     return shell.abreast("commit", url, "--file", file).result();
-  }
-
-  private JsonNode manifest() throws Exception {
-    return json(Files.readString(shell.folder.resolve("data/cluster.json"))).path("nodes");
   }
 }

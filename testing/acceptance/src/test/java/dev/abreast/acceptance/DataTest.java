@@ -54,9 +54,7 @@ class DataTest extends InShell {
     while (!status(port + 3 * leader).path("role").asString().equals("leader")) {
       leader++;
     }
-    JsonNode nodes =
-        json(Files.readString(shell.folder.resolve("data/cluster.json"))).path("nodes");
-    ProcessHandle.of(nodes.get(leader).path("pid").asLong()).orElseThrow().destroyForcibly();
+    shell.killClusterNode(leader);
 
     second.result();
     assertThat(second.err()).contains("Going on");

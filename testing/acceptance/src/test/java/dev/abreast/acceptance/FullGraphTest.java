@@ -11,11 +11,7 @@ import org.junit.jupiter.api.Test;
 class FullGraphTest extends InShell {
   @Test
   void growthIsRefusedAfterAWarningAndADeleteMakesRoom() throws Exception {
-    String self = "127.0.0.1:" + port;
-    var node =
-        shell
-            .abreast("node", "--data", "data", "--listen", self, "--voters", self, "--graph-mib", 1)
-            .awaitOutput("serves clients");
+    var node = shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
     shell.abreast("query", url, "--timeout", 60, "RETURN 1").result();
     assertThat(put(1, 900_000).statusCode()).isEqualTo(200);
     node.awaitOutput("Short of memory");

@@ -16,6 +16,15 @@ abstract class InShell {
     shell = new Shell(folder);
   }
 
+  /** The port of the node with this number. */
+  int port(int number) {
+    return port + 3 * number;
+  }
+
+  String at(int number) {
+    return Shell.address(port(number));
+  }
+
   @AfterEach
   void stop() {
     shell.close();

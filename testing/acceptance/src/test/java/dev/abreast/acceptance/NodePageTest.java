@@ -34,8 +34,7 @@ class NodePageTest extends WithTenants {
   void aVoterThatIsDownIsShown() throws Exception {
     InstalledTest.requireJavaScriptTools();
     shell.cluster(port);
-    var nodes = Wire.json(Files.readString(shell.folder.resolve("data/cluster.json")));
-    ProcessHandle.of(nodes.at("/nodes/2/pid").asLong()).orElseThrow().destroyForcibly();
+    shell.killClusterNode(2);
     String page = "http://127.0.0.1:" + port + "/#nodes";
     shell.start("node", BROWSER.resolve("shows.js"), page, "leader, ready", "not heard").result();
   }

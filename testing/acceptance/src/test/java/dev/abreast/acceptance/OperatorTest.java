@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.acceptance.Shell.Program;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that an operator handles one by one, and what they say of slips. */
@@ -62,9 +61,8 @@ class OperatorTest extends InShell {
   }
 
   private Program node(int number, int... voters) throws Exception {
-    String list = Arrays.stream(voters).mapToObj(this::at).collect(Collectors.joining(","));
     return shell
-        .abreast("node", "--data", number, "--listen", at(number), "--voters", list)
+        .node(number, port(number), Arrays.stream(voters).mapToObj(this::port).toList())
         .awaitOutput("serves clients");
   }
 
@@ -76,9 +74,5 @@ class OperatorTest extends InShell {
   private static void terminate(Program node) throws IOException, InterruptedException {
     node.process().destroy();
     node.exitCode();
-  }
-
-  private String at(int number) {
-    return "127.0.0.1:" + (port + 3 * number);
   }
 }

@@ -53,19 +53,7 @@ class SecurityTest extends InShell {
         "for n in a b; do openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=$n -addext subjectAltName=IP:127.0.0.1 -keyout $n.key -out $n.pem; done; cp a.key key; cp a.pem cert";
     shell.start("bash", "-ec", make).result();
     String address = "127.0.0.1:" + port;
-    Shell.Program node =
-        shell.abreast(
-            "node",
-            "--data",
-            "d",
-            "--listen",
-            address,
-            "--voters",
-            address,
-            "--tls-cert",
-            "cert",
-            "--tls-key",
-            "key");
+    Shell.Program node = shell.loneVoter("d", port, "--tls-cert", "cert", "--tls-key", "key");
     node.awaitOutput("serves clients");
 
     shell.start("cp", "b.pem", "cert").result();
@@ -193,20 +181,7 @@ class SecurityTest extends InShell {
     String make =
         "for n in a b; do openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=$n -keyout $n.key -out $n.pem; done";
     shell.start("bash", "-ec", make).result();
-    String address = "127.0.0.1:" + port;
-    Shell.Program node =
-        shell.abreast(
-            "node",
-            "--data",
-            "d",
-            "--listen",
-            address,
-            "--voters",
-            address,
-            "--tls-cert",
-            "a.pem",
-            "--tls-key",
-            "b.key");
+    Shell.Program node = shell.loneVoter("d", port, "--tls-cert", "a.pem", "--tls-key", "b.key");
     assertThat(node.exitCode()).isNotZero();
     assertThat(node.err()).contains("b.key is not that of the first certificate");
   }

@@ -1,10 +1,10 @@
 package dev.abreast.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cli.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Runs programs as a user would, in one folder, and stops them all when it is closed. */
 final class Shell implements AutoCloseable {
@@ -89,13 +89,42 @@ final class Shell implements AutoCloseable {
     return abreast(command.toArray()).awaitOutput("The cluster is ready");
   }
 
+  /** Starts one node. {@code voters} are their ports. */
+  Program node(Object data, int port, List<Integer> voters, Object... options) throws IOException {
+    String list = voters.stream().map(Shell::address).collect(joining(","));
+    List<Object> command =
+        new ArrayList<>(
+            List.of("node", "--data", data, "--listen", address(port), "--voters", list));
+    command.addAll(Arrays.asList(options));
+    return abreast(command.toArray());
+  }
+
+  /** Starts a node that is its cluster's only voter. */
+  Program loneVoter(Object data, int port, Object... options) throws IOException {
+    return node(data, port, List.of(port), options);
+  }
+
+  /** The nodes that {@link #cluster} started, as its manifest lists them. */
+  JsonNode clusterNodes() throws IOException {
+    return Wire.json(Files.readString(folder.resolve("data/cluster.json"))).path("nodes");
+  }
+
+  void killClusterNode(int number) throws IOException {
+    long pid = clusterNodes().get(number).path("pid").asLong();
+    ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+  }
+
+  static String address(int port) {
+    return "127.0.0.1:" + port;
+  }
+
   /** The first of 20 ports in a row that are free, below those that the kernel hands out. */
   static int freePorts() {
     return ThreadLocalRandom.current()
         .ints(10_000, 350, 495)
         .map(block -> block * 20)
         .filter(CLAIMED_PORTS::add)
-        .filter(first -> IntStream.range(first, first + 20).allMatch(Shell::isFree))
+        .filter(first -> Ports.areFree(first, 20))
         .findFirst()
         .orElseThrow();
   }
@@ -105,14 +134,6 @@ final class Shell implements AutoCloseable {
     while (!condition.call()) {
       assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
       Thread.sleep(25);
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException taken) {
-      return false;
     }
   }
 

@@ -1,16 +1,12 @@
 package dev.abreast.acceptance;
 
+import static dev.abreast.acceptance.RawSocket.frame;
 import static dev.abreast.acceptance.Wire.http;
 import static dev.abreast.acceptance.Wire.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.protocol.Protocol;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -22,9 +18,9 @@ class SlowLinkTest extends InShell {
   @Test
   void pushesThatOnlyAProxyHasReadAreMergedAndTheGroupIsToldThatItLags() throws Exception {
     shell.cluster(port, "--voters", 1);
-    try (var console = new Frames(port, "")) {
+    try (var console = new RawSocket(port).upgrade("")) {
       console.next();
-      console.send(Frames.TEXT, SUBSCRIBE.getBytes(UTF_8));
+      console.send(frame(SUBSCRIBE));
       console.skipTo("snapshot");
 
       console.answersPings = false;
@@ -35,7 +31,7 @@ class SlowLinkTest extends InShell {
       assertThat(console.skipTo("lagging")).as("pushes and keep-alives before it").isLessThan(50);
 
       console.answersPings = true;
-      console.send(Frames.PONG, console.lastPing);
+      console.send(frame(RawSocket.PONG, console.lastPing));
       JsonNode push;
       do {
         push = json(console.next());
@@ -49,9 +45,9 @@ class SlowLinkTest extends InShell {
     shell.cluster(port, "--voters", 1);
     String text = "aé€😀".repeat(20_000);
     putNote(text);
-    try (var console = new Frames(port, "?parts=1")) {
+    try (var console = new RawSocket(port).upgrade("?parts=1")) {
       assertThat(json(console.next()).path("features").toString()).contains("parts");
-      console.send(Frames.TEXT, SUBSCRIBE.getBytes(UTF_8));
+      console.send(frame(SUBSCRIBE));
       var whole = new StringBuilder();
       for (String part = "{"; part.charAt(0) != Protocol.LAST_PART; ) {
         part = console.next();
@@ -65,62 +61,5 @@ class SlowLinkTest extends InShell {
   private long putNote(String text) throws Exception {
     String put = "{\"do\":[{\"put\":[\"Note\",1],\"set\":{\"text\":\"" + text + "\"}}]}";
     return json(http(port, "/v1/commit", put).body()).path("revision").asLong();
-  }
-
-  /** A WebSocket by hand, since a library would answer every ping. */
-  private static final class Frames implements AutoCloseable {
-    static final int TEXT = 0x81;
-    static final int PING = 0x89;
-    static final int PONG = 0x8a;
-
-    private final Socket socket;
-    private final DataInputStream in;
-    boolean answersPings = true;
-    byte[] lastPing;
-
-    Frames(int port, String query) throws IOException {
-      socket = new Socket(InetAddress.getLoopbackAddress(), port);
-      socket.setSoTimeout(Shell.TIMEOUT_SECONDS * 1000);
-      in = new DataInputStream(socket.getInputStream());
-      String handshake = CrowdTest.HANDSHAKE.replace("/v1/ws", "/v1/ws" + query);
-      socket.getOutputStream().write(handshake.getBytes(UTF_8));
-      assertThat(CrowdTest.readThrough(socket, "\r\n\r\n")).contains("101");
-    }
-
-    /** The payload is short, and its mask is zero. */
-    void send(int kind, byte[] payload) throws IOException {
-      var frame = ByteBuffer.allocate(6 + payload.length);
-      frame.put((byte) kind).put((byte) (0x80 | payload.length)).putInt(0).put(payload);
-      socket.getOutputStream().write(frame.array());
-    }
-
-    String next() throws IOException {
-      while (true) {
-        int kind = in.readUnsignedByte();
-        int length = in.readUnsignedByte();
-        byte[] payload = in.readNBytes(length == 126 ? in.readUnsignedShort() : length);
-        if (kind != PING) {
-          return new String(payload, UTF_8);
-        }
-        lastPing = payload;
-        if (answersPings) {
-          send(PONG, payload);
-        }
-      }
-    }
-
-    /** Returns how many messages came before one with this op. */
-    int skipTo(String op) throws IOException {
-      int skipped = 0;
-      while (!json(next()).path("op").asString().equals(op)) {
-        skipped++;
-      }
-      return skipped;
-    }
-
-    @Override
-    public void close() throws IOException {
-      socket.close();
-    }
   }
 }

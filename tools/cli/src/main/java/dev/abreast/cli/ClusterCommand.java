@@ -90,14 +90,14 @@ final class ClusterCommand implements Callable<Integer> {
     cluster.start();
     files.publish(layout, cluster);
     Table table = new Table(List.of("node", "url", "pid", "log"));
-    for (LocalCluster.Node node : cluster.nodes()) {
-      table.add(node.name(), node.url(), cluster.process(node).pid(), node.log());
+    for (NodeProcess node : cluster.nodes()) {
+      table.add(node.name, node.url, node.pid(), node.log);
     }
     System.out.printf(
         "%sEach URL opens a page in a browser.%n"
             + "For commands that go on when a node fails: export ABREAST_URL=%s%n"
             + "The cluster is ready. Ctrl-C stops it.%n",
-        table, cluster.nodes().stream().map(LocalCluster.Node::url).collect(joining(",")));
+        table, cluster.nodes().stream().map(node -> node.url).collect(joining(",")));
     return Foreground.await();
   }
 

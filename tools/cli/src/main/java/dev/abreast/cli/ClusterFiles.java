@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,17 +53,11 @@ final class ClusterFiles {
       Json.MAPPER.writeValue(Channels.newOutputStream(output.channel()), layout);
       output.publish();
     }
-    List<Entry> entries =
-        cluster.nodes().stream()
-            .map(n ->
-                new Entry(
-                    n.name(),
-                    n.role(),
-                    n.url(),
-                    cluster.process(n).pid(),
-                    n.data().toString(),
-                    n.command()))
-            .toList();
+    List<Entry> entries = new ArrayList<>();
+    for (NodeProcess it : cluster.nodes()) {
+      String role = layout.role(entries.size());
+      entries.add(new Entry(it.name, role, it.url, it.pid(), it.data.toString(), it.command()));
+    }
     Path draft = manifest.resolveSibling("cluster.json.new");
     Files.writeString(draft, Json.PRETTY.writeValueAsString(Map.of("nodes", entries)) + "\n");
     Files.move(draft, manifest, ATOMIC_MOVE);

@@ -68,19 +68,14 @@ final class ControlRoom implements AutoCloseable {
     return cluster.nodes().stream().map(this::card).toList();
   }
 
-  private NodeCard card(LocalCluster.Node node) {
-    return cluster
-        .get(node, "/v1/status")
+  private NodeCard card(NodeProcess node) {
+    return node.get("/v1/status")
         .map(json -> Status.JSON.readValue(json, Status.class))
         .map(status ->
-            new NodeCard(node.name(), node.url(), status.role(), status.ready(), status.revision()))
+            new NodeCard(node.name, node.url, status.role(), status.ready(), status.revision()))
         .orElseGet(() ->
             new NodeCard(
-                node.name(),
-                node.url(),
-                cluster.process(node).isAlive() ? "starting" : "down",
-                false,
-                0));
+                node.name, node.url, node.process() != null ? "starting" : "down", false, 0));
   }
 
   /** One node at a time, or the cluster would have no majority. */
@@ -94,18 +89,18 @@ final class ControlRoom implements AutoCloseable {
     if (victim < 0 || !cards.stream().allMatch(NodeCard::ready)) {
       return "Wait until every node is back.";
     }
-    LocalCluster.Node node = cluster.nodes().get(victim);
-    cluster.process(node).destroyForcibly().onExit().join();
+    NodeProcess node = cluster.nodes().get(victim);
+    NodeProcess.kill(List.of(node));
     Thread.startVirtualThread(() -> {
       try {
         Thread.sleep(DOWNTIME);
         cluster.launch(node);
       } catch (IOException | InterruptedException e) {
-        System.err.println("abreast: " + node.name() + " was not restarted: " + e.getMessage());
+        System.err.println("abreast: " + node.name + " was not restarted: " + e.getMessage());
       }
     });
     return "Killed %s with SIGKILL. It restarts in %d s."
-        .formatted(node.name(), DOWNTIME.toSeconds());
+        .formatted(node.name, DOWNTIME.toSeconds());
   }
 
   private static void sendFile(HttpExchange exchange, String path) throws IOException {

@@ -91,7 +91,7 @@ final class DemoCommand implements Callable<Integer> {
     });
     System.out.println("Starting " + VOTERS + " nodes...");
     cluster.start();
-    List<String> urls = cluster.nodes().stream().map(LocalCluster.Node::url).toList();
+    List<String> urls = cluster.nodes().stream().map(node -> node.url).toList();
     try (Client client = Client.builder(urls).connect()) {
       freight.graph().forEach(commit -> client.commit(commit).join());
       client.commit(Commit.of(new Change.Cypher(new Member(RELIEF_DRIVERS)))).join();

@@ -7,7 +7,7 @@ import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** Runs of loopback ports, for a local cluster. */
-final class Ports {
+public final class Ports {
   private static final int RUNS_TRIED = 100;
 
   private Ports() {}
@@ -26,10 +26,14 @@ final class Ports {
   static int findFree(int from, int count) throws IOException {
     return IntStream.iterate(from, first -> first + count)
         .limit(RUNS_TRIED)
-        .filter(first -> firstTaken(first, count).isEmpty())
+        .filter(first -> areFree(first, count))
         .findFirst()
         .orElseThrow(
             () -> new IOException("found no " + count + " free ports in a row; give --port"));
+  }
+
+  public static boolean areFree(int first, int count) {
+    return firstTaken(first, count).isEmpty();
   }
 
   private static OptionalInt firstTaken(int first, int count) {

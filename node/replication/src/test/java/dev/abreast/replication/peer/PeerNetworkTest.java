@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.replication.raft.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,7 +118,7 @@ class PeerNetworkTest {
 
   @Test
   void aDialToNobodyIsReportedClosed() throws Exception {
-    dial(SECRET, "a", freeAddress());
+    dial(SECRET, "a", Ports.free());
     assertThat(events.take()).asString().contains("refused");
   }
 
@@ -181,7 +180,7 @@ class PeerNetworkTest {
   }
 
   private Address echo(PeerSecurity security, String clusterId) throws IOException {
-    Address address = freeAddress();
+    Address address = Ports.free();
     network(security, clusterId)
         .listen(
             address,
@@ -219,12 +218,6 @@ class PeerNetworkTest {
     networks.add(
         new PeerNetwork("peer-test", security, () -> clusterId == null ? joined : clusterId));
     return networks.getLast();
-  }
-
-  private static Address freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
   }
 
   private PeerSecurity withTls(String name) throws Exception {

@@ -9,21 +9,27 @@ import java.net.ServerSocket;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Addresses for voters under test. */
+/** Addresses for nodes under test. */
 public final class Ports {
-  private static final AtomicInteger NEXT = new AtomicInteger(14_000 + new Random().nextInt(800));
+  private static final AtomicInteger NEXT = new AtomicInteger(20_000 + new Random().nextInt(4000));
 
   private Ports() {}
 
-  /** An address whose Raft port is free, and below those that the kernel hands out. */
+  /** An address whose three ports are free, and below those that the kernel hands out. */
   public static Address free() {
     while (true) {
-      Address address = new Address("127.0.0.1", NEXT.getAndIncrement());
-      try (var _ = new ServerSocket(address.raft().port(), 1, InetAddress.getLoopbackAddress())) {
-        return address;
+      int port = NEXT.getAndAdd(3);
+      try (var _ = listen(port);
+          var _ = listen(port + 1);
+          var _ = listen(port + 2)) {
+        return new Address("127.0.0.1", port);
       } catch (IOException taken) {
-        assertThat(address.port()).isLessThan(32_000);
+        assertThat(port).isLessThan(32_000);
       }
     }
+  }
+
+  private static ServerSocket listen(int port) throws IOException {
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
   }
 }

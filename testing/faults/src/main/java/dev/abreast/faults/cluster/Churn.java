@@ -1,5 +1,6 @@
 package dev.abreast.faults.cluster;
 
+import dev.abreast.cli.NodeProcess;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -41,17 +42,17 @@ final class Churn {
     }
   }
 
-  private void change(NodeProcess node, boolean joins) throws IOException, InterruptedException {
-    List<NodeProcess> staying = Cluster.except(cluster.voters(), List.of(node));
+  private void change(TestedNode node, boolean joins) throws IOException, InterruptedException {
+    List<TestedNode> staying = Cluster.except(cluster.voters(), List.of(node));
     log.accept(
         (joins ? "adding %s to %s" : "removing %s, which leaves %s").formatted(node, staying));
     if (joins) {
-      Cluster.kill(List.of(node));
+      NodeProcess.kill(List.of(node));
       node.disk.wipe();
       node.listVoters(cluster.nodes.stream().filter(it -> it.votes || it.equals(node)).toList());
       node.start();
     }
-    List<NodeProcess> victims =
+    List<TestedNode> victims =
         chance.shuffled(cluster.voters()).subList(0, (staying.size() - 1) / 2);
     var change =
         new FutureTask<Void>(() -> {
@@ -60,7 +61,7 @@ final class Churn {
         });
     Thread.ofPlatform().daemon().start(change);
     chance.sleepSeconds(0, joins ? 5 : 2);
-    for (NodeProcess victim : victims) {
+    for (TestedNode victim : victims) {
       restartOnAnyDisk(victim);
     }
     try {
@@ -75,8 +76,8 @@ final class Churn {
     }
   }
 
-  private void restartOnAnyDisk(NodeProcess node) throws IOException, InterruptedException {
-    Cluster.kill(List.of(node));
+  private void restartOnAnyDisk(TestedNode node) throws IOException, InterruptedException {
+    NodeProcess.kill(List.of(node));
     int kind = chance.random().nextInt(4);
     if (kind == 0) {
       log.accept("restarting " + node + " on its own disk");

@@ -1,12 +1,13 @@
 package dev.abreast.faults.cluster;
 
+import static dev.abreast.cli.NodeProcess.kill;
+
 import dev.abreast.faults.load.Await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 public final class Cluster implements AutoCloseable {
   private static final Duration RECOVERY = Duration.ofMinutes(2);
 
-  final List<NodeProcess> nodes = new ArrayList<>();
+  final List<TestedNode> nodes = new ArrayList<>();
   final Network network = new Network();
   final Consumer<String> onFailure;
 
@@ -32,7 +33,7 @@ public final class Cluster implements AutoCloseable {
     launcher = options.launcher();
     int size = options.voters() + options.replicas();
     for (int number = 0; number < size; number++) {
-      nodes.add(new NodeProcess(number, folder, options, onFailure));
+      nodes.add(new TestedNode(number, folder, options, onFailure));
       for (int from = 0; from < size; from++) {
         network.route(from, number, options.port(number) + 1);
         network.route(from, number, options.port(number) + 2);
@@ -48,7 +49,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Each node's resident memory. Any thread may ask. */
   public List<Long> residentMib() {
-    return nodes.stream().map(NodeProcess::residentMib).toList();
+    return nodes.stream().map(TestedNode::residentMib).toList();
   }
 
   /** A number from the first node's status, or 0 if it gives none. */
@@ -59,18 +60,18 @@ public final class Cluster implements AutoCloseable {
   /** Heals the network, starts each node that is down, and says whether all became ready. */
   public boolean recover() throws IOException, InterruptedException {
     network.heal();
-    for (NodeProcess node : nodes) {
+    for (TestedNode node : nodes) {
       node.start();
     }
     return awaitReady(nodes);
   }
 
   /** Says whether these nodes became ready in time. One that did not is a failure. */
-  boolean awaitReady(List<NodeProcess> expected) throws InterruptedException {
-    if (Await.until(RECOVERY, () -> expected.stream().allMatch(NodeProcess::isReady))) {
+  boolean awaitReady(List<TestedNode> expected) throws InterruptedException {
+    if (Await.until(RECOVERY, () -> expected.stream().allMatch(TestedNode::isReady))) {
       return true;
     }
-    for (NodeProcess node : expected) {
+    for (TestedNode node : expected) {
       if (!node.isReady()) {
         onFailure.accept(node + " is not ready after two minutes: " + node.status());
       }
@@ -78,21 +79,21 @@ public final class Cluster implements AutoCloseable {
     return false;
   }
 
-  static List<NodeProcess> except(List<NodeProcess> nodes, List<NodeProcess> others) {
+  static List<TestedNode> except(List<TestedNode> nodes, List<TestedNode> others) {
     return nodes.stream().filter(node -> !others.contains(node)).toList();
   }
 
-  List<NodeProcess> replicas() {
+  List<TestedNode> replicas() {
     return except(nodes, voters());
   }
 
-  List<NodeProcess> voters() {
+  List<TestedNode> voters() {
     return nodes.stream().filter(node -> node.votes).toList();
   }
 
-  NodeProcess leader() throws IOException, InterruptedException {
+  TestedNode leader() throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 300; attempt++) {
-      Optional<NodeProcess> leader =
+      Optional<TestedNode> leader =
           voters().stream().filter(node -> "leader".equals(node.status().get("role"))).findFirst();
       if (leader.isPresent()) {
         return leader.get();
@@ -103,7 +104,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Runs {@code abreast voters add} or {@code remove} through the other nodes. */
-  void runVoters(NodeProcess voter, boolean joins) throws IOException, InterruptedException {
+  void runVoters(TestedNode voter, boolean joins) throws IOException, InterruptedException {
     Await.until(Duration.ofMinutes(1), () -> !voter.status().isEmpty());
     var others = new ArrayList<>(urls());
     others.remove(voter.url);
@@ -113,8 +114,8 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** As an operator would among faults: after a failure, it looks at the voters and tries again. */
-  void changeVoters(NodeProcess voter, boolean joins) throws IOException, InterruptedException {
-    List<NodeProcess> staying = except(voters(), List.of(voter));
+  void changeVoters(TestedNode voter, boolean joins) throws IOException, InterruptedException {
+    List<TestedNode> staying = except(voters(), List.of(voter));
     for (int attempt = 1; ; attempt++) {
       try {
         runVoters(voter, joins);
@@ -132,13 +133,6 @@ public final class Cluster implements AutoCloseable {
         }
       }
     }
-  }
-
-  /** Kills these nodes at the same moment, and waits until they are gone. */
-  static void kill(List<NodeProcess> victims) {
-    List<Process> dying =
-        victims.stream().map(NodeProcess::beginKill).filter(Objects::nonNull).toList();
-    dying.forEach(process -> process.onExit().join());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.abreast.faults.cluster;
 
 import static dev.abreast.faults.cluster.Cluster.except;
 
+import dev.abreast.cli.NodeProcess;
 import dev.abreast.faults.load.Await;
 import dev.abreast.faults.load.Load;
 import java.io.IOException;
@@ -82,13 +83,13 @@ public final class FaultInjector {
       }
       case EMPTY_DISK -> wipe(leaderOrAny());
       case OLD_DISK -> {
-        NodeProcess node = leaderOrAny();
+        TestedNode node = leaderOrAny();
         ageDisk(node);
         kill(List.of(node));
         node.disk.restore();
       }
       case DAMAGED_DISK -> {
-        NodeProcess node = leaderOrAny();
+        TestedNode node = leaderOrAny();
         kill(List.of(node));
         log.accept(node.disk.damage(random));
       }
@@ -115,23 +116,23 @@ public final class FaultInjector {
     }
   }
 
-  private void kill(List<NodeProcess> victims) {
-    Cluster.kill(victims);
+  private void kill(List<TestedNode> victims) {
+    NodeProcess.kill(victims);
     log.accept("killed " + victims);
   }
 
-  private void killForAWhile(List<NodeProcess> victims) throws InterruptedException {
+  private void killForAWhile(List<TestedNode> victims) throws InterruptedException {
     kill(victims);
     chance.sleepSeconds(2, 5);
   }
 
-  private void wipe(NodeProcess node) throws IOException, InterruptedException {
+  private void wipe(TestedNode node) throws IOException, InterruptedException {
     kill(List.of(node));
     node.disk.wipe();
   }
 
   private void killInHotCommit() throws IOException, InterruptedException {
-    NodeProcess victim = leaderOrAny();
+    TestedNode victim = leaderOrAny();
     load().commitHot();
     Thread.sleep(random.nextInt(2, 30));
     killForAWhile(List.of(victim));
@@ -139,7 +140,7 @@ public final class FaultInjector {
 
   /** Fills the log until the victim begins a checkpoint. */
   private void killInCheckpoint() throws IOException, InterruptedException {
-    NodeProcess victim = leaderOrAny();
+    TestedNode victim = leaderOrAny();
     var ballast = new ArrayList<CompletableFuture<Void>>();
     boolean begun =
         Await.until(
@@ -161,7 +162,7 @@ public final class FaultInjector {
 
   /** Kills an emptied node while it copies a checkpoint, or else soon after it has started. */
   private void killInCatchUp() throws IOException, InterruptedException {
-    NodeProcess node = chance.any(cluster.nodes);
+    TestedNode node = chance.any(cluster.nodes);
     wipe(node);
     node.start();
     Await.until(Duration.ofMinutes(1), () -> !node.status().isEmpty());
@@ -171,18 +172,18 @@ public final class FaultInjector {
     log.accept("checkpoint half copied: " + node.disk.hasCheckpointDraft());
   }
 
-  private void pause(NodeProcess node) throws IOException, InterruptedException {
+  private void pause(TestedNode node) throws IOException, InterruptedException {
     log.accept("pausing " + node);
     node.pause();
     chance.sleepSeconds(1, 12);
     node.resume();
   }
 
-  private void cutOff(List<NodeProcess> side, boolean mute, boolean deaf)
+  private void cutOff(List<TestedNode> side, boolean mute, boolean deaf)
       throws InterruptedException {
     log.accept("cutting off " + side + (mute ? ", mute" : "") + (deaf ? ", deaf" : ""));
-    for (NodeProcess inside : side) {
-      for (NodeProcess outside : except(cluster.nodes, side)) {
+    for (TestedNode inside : side) {
+      for (TestedNode outside : except(cluster.nodes, side)) {
         if (mute) {
           cluster.network.cut(inside.number, outside.number);
         }
@@ -196,8 +197,8 @@ public final class FaultInjector {
 
   /** The leader and one follower lose each other, while both still reach all the rest. */
   private void cutOneLink() throws IOException, InterruptedException {
-    NodeProcess leader = cluster.leader();
-    NodeProcess follower = chance.any(except(cluster.voters(), List.of(leader)));
+    TestedNode leader = cluster.leader();
+    TestedNode follower = chance.any(except(cluster.voters(), List.of(leader)));
     log.accept("cutting " + leader + " from " + follower);
     cluster.network.cut(leader.number, follower.number);
     cluster.network.cut(follower.number, leader.number);
@@ -205,12 +206,12 @@ public final class FaultInjector {
   }
 
   /** Gives a node one bad link to all its peers, and another from them. */
-  private void degrade(NodeProcess node, Supplier<BadLink> kind, String what)
+  private void degrade(TestedNode node, Supplier<BadLink> kind, String what)
       throws IOException, InterruptedException {
     log.accept("giving " + node + " a link with " + what + "; " + cluster.leader() + " leads");
     BadLink out = kind.get();
     BadLink in = kind.get();
-    for (NodeProcess peer : except(cluster.nodes, List.of(node))) {
+    for (TestedNode peer : except(cluster.nodes, List.of(node))) {
       cluster.network.degrade(node.number, peer.number, out);
       cluster.network.degrade(peer.number, node.number, in);
     }
@@ -225,7 +226,7 @@ public final class FaultInjector {
   }
 
   /** Makes sure of a saved disk that lacks some commits. Often it is from long ago. */
-  private void ageDisk(NodeProcess node) throws IOException, InterruptedException {
+  private void ageDisk(TestedNode node) throws IOException, InterruptedException {
     if (!node.disk.hasCopy() || random.nextBoolean()) {
       node.copyDisk();
       chance.sleepSeconds(1, 3);
@@ -237,23 +238,23 @@ public final class FaultInjector {
    * minority then start: a majority in which nobody has the last commits.
    */
   private void startOldMajority() throws IOException, InterruptedException {
-    List<NodeProcess> absent = minority();
-    List<NodeProcess> present = except(cluster.voters(), absent);
-    NodeProcess forgetful = chance.any(present);
+    List<TestedNode> absent = minority();
+    List<TestedNode> present = except(cluster.voters(), absent);
+    TestedNode forgetful = chance.any(present);
     ageDisk(forgetful);
     killForAWhile(absent);
     kill(present);
     forgetful.disk.restore();
     log.accept("starting " + absent + ", and " + forgetful + " on an old disk");
     forgetful.start();
-    for (NodeProcess node : absent) {
+    for (TestedNode node : absent) {
       node.start();
     }
     Await.until(Duration.ofMinutes(1), () -> !forgetful.status().isEmpty());
     chance.sleepSeconds(5, 7);
   }
 
-  private void jumpClock(NodeProcess node) throws IOException, InterruptedException {
+  private void jumpClock(TestedNode node) throws IOException, InterruptedException {
     long seconds = chance.any(JUMP_SECONDS);
     log.accept("moving the clock of " + node + " by " + seconds + " s");
     node.setClock(seconds);
@@ -263,7 +264,7 @@ public final class FaultInjector {
 
   private void restartInTurn() throws IOException, InterruptedException {
     load().requireCommitsToSucceed(true);
-    for (NodeProcess node : chance.shuffled(cluster.nodes)) {
+    for (TestedNode node : chance.shuffled(cluster.nodes)) {
       node.terminate();
       if (!cluster.recover()) {
         break;
@@ -277,10 +278,10 @@ public final class FaultInjector {
    * back to the disk on which it stopped, whose token is spent, and must not.
    */
   private void restartBesideDead() throws IOException, InterruptedException {
-    List<NodeProcess> dead = minority();
-    List<NodeProcess> living = chance.shuffled(except(cluster.voters(), dead));
+    List<TestedNode> dead = minority();
+    List<TestedNode> living = chance.shuffled(except(cluster.voters(), dead));
     killForAWhile(dead);
-    for (NodeProcess node : living) {
+    for (TestedNode node : living) {
       log.accept("restarting " + node + " cleanly");
       node.terminate();
       node.disk.copy();
@@ -290,7 +291,7 @@ public final class FaultInjector {
       }
       chance.sleepSeconds(1, 2);
     }
-    NodeProcess forgetful = living.getLast();
+    TestedNode forgetful = living.getLast();
     kill(List.of(forgetful));
     forgetful.disk.restore();
     forgetful.start();
@@ -301,7 +302,7 @@ public final class FaultInjector {
   }
 
   private void changeVoters() throws IOException, InterruptedException {
-    NodeProcess voter = random.nextBoolean() ? cluster.leader() : chance.any(cluster.voters());
+    TestedNode voter = random.nextBoolean() ? cluster.leader() : chance.any(cluster.voters());
     log.accept("taking the vote from " + voter + ", and giving it back");
     cluster.runVoters(voter, false);
     chance.sleepSeconds(1, 3);
@@ -315,15 +316,15 @@ public final class FaultInjector {
 
   /** Faults that overlap, each striking before the cluster is over the last. */
   private void makeChaos() throws IOException, InterruptedException {
-    NodeProcess forgetful = chance.any(cluster.nodes);
+    TestedNode forgetful = chance.any(cluster.nodes);
     for (int blow = 0; blow < 30; blow++) {
-      NodeProcess node = chance.any(cluster.nodes);
+      TestedNode node = chance.any(cluster.nodes);
       switch (random.nextInt(10)) {
         case 0 -> kill(List.of(node));
         case 1 -> wipe(forgetful);
         case 2 -> node.pause();
         case 3, 4 -> {
-          NodeProcess other = chance.any(except(cluster.nodes, List.of(node)));
+          TestedNode other = chance.any(except(cluster.nodes, List.of(node)));
           log.accept("cutting " + node + " to " + other);
           cluster.network.cut(node.number, other.number);
         }
@@ -337,28 +338,28 @@ public final class FaultInjector {
   }
 
   private void wakeAll() throws IOException, InterruptedException {
-    for (NodeProcess node : cluster.nodes) {
+    for (TestedNode node : cluster.nodes) {
       node.resume();
       node.start();
     }
   }
 
-  private NodeProcess leaderOrAny() throws IOException, InterruptedException {
+  private TestedNode leaderOrAny() throws IOException, InterruptedException {
     return random.nextBoolean() ? cluster.leader() : chance.any(cluster.nodes);
   }
 
-  private NodeProcess replicaIfAny() {
-    List<NodeProcess> replicas = cluster.replicas();
+  private TestedNode replicaIfAny() {
+    List<TestedNode> replicas = cluster.replicas();
     return chance.any(replicas.isEmpty() ? cluster.nodes : replicas);
   }
 
-  private List<NodeProcess> withSomeReplicas(NodeProcess voter) {
+  private List<TestedNode> withSomeReplicas(TestedNode voter) {
     return cluster.nodes.stream()
         .filter(node -> node.equals(voter) || (!node.votes && random.nextBoolean()))
         .toList();
   }
 
-  private List<NodeProcess> minority() {
+  private List<TestedNode> minority() {
     return chance.shuffled(cluster.voters()).subList(0, cluster.voters().size() / 2);
   }
 

@@ -32,7 +32,7 @@ public final class MemoryGauge implements AutoCloseable {
     for (int turn = 0; ; turn++) {
       try {
         Thread.sleep(GAP_MILLIS / cluster.nodes.size());
-        NodeProcess node = cluster.nodes.get(turn % cluster.nodes.size());
+        TestedNode node = cluster.nodes.get(turn % cluster.nodes.size());
         Process process = node.process();
         // jcmd's signal would end a process that is still starting.
         if (process != null && node.isReady() && process.isAlive()) {
@@ -49,11 +49,11 @@ public final class MemoryGauge implements AutoCloseable {
     }
   }
 
-  private static long heldBytes(NodeProcess node, long pid)
+  private static long heldBytes(TestedNode node, long pid)
       throws IOException, InterruptedException {
     String heap = SystemCommand.run(JCMD, Long.toString(pid), "GC.class_histogram");
     String buffers = SystemCommand.run(JCMD, Long.toString(pid), "VM.native_memory", "scale=b");
-    String metrics = new String(node.get("/metrics"), UTF_8);
+    String metrics = new String(node.get("/metrics").orElseThrow(IOException::new), UTF_8);
     // The ring of recent blocks has a fixed size, which a light load takes many minutes to fill.
     return number(heap, "^Total +\\d+ +(\\d+)")
         + number(buffers, "Other \\(reserved=\\d+, committed=(\\d+)")

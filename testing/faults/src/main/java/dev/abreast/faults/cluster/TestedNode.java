@@ -1,0 +1,134 @@
+package dev.abreast.faults.cluster;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
+
+import dev.abreast.cli.NodeProcess;
+import dev.abreast.protocol.ValueJson;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A node with a disk, a clock and a view of the network that faults can change. */
+final class TestedNode extends NodeProcess {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  final int number;
+  final String address;
+  final Disk disk;
+
+  /** Whether the cluster counts it as a voter. */
+  volatile boolean votes;
+
+  private final Path clock;
+  private final Consumer<String> onFailure;
+
+  TestedNode(int number, Path folder, ClusterOptions options, Consumer<String> onFailure)
+      throws IOException {
+    String url = "http://127.0.0.1:" + options.port(number);
+    super(options.launcher().toString(), folder, "node-" + (number + 1), url, HTTP);
+    this.number = number;
+    this.onFailure = onFailure;
+    votes = number < options.voters();
+    address = Network.HOST + ":" + options.port(number);
+    disk = new Disk(data, folder.resolve(name + ".old"));
+    clock = folder.resolve(name + ".clock");
+    Path hosts =
+        Files.writeString(
+            folder.resolve(name + ".hosts"),
+            Network.address(number) + " " + Network.HOST + "\n127.0.0.1 localhost\n");
+    command().addAll(List.of("--advertise", address, "--client-url", url));
+    Map<String, String> environment = builder.environment();
+    environment.put(
+        "ABREAST_JAVA_OPTS",
+        String.join(
+            " ", options.javaOptions(), MemoryGauge.JAVA_OPTION, "-Djdk.net.hosts.file=" + hosts));
+    if (options.fakeTimeLibrary() != null) {
+      setClock(0);
+      environment.put("LD_PRELOAD", options.fakeTimeLibrary().toString());
+      environment.put("FAKETIME_TIMESTAMP_FILE", clock.toString());
+      environment.put("FAKETIME_CACHE_DURATION", "1");
+      environment.put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+      environment.put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+      environment.put("FAKETIME_DISABLE_SHM", "1");
+      environment.put("NO_FAKE_STAT", "1");
+    }
+  }
+
+  /** Sets {@code --voters} for the node's next start. */
+  void listVoters(List<TestedNode> voters) {
+    command().removeIf(argument -> argument.startsWith("--voters="));
+    command().add(voters.stream().map(it -> it.address).collect(joining(",", "--voters=", "")));
+  }
+
+  @Override
+  protected void onExitByItself(int status) {
+    onFailure.accept(name + " exited by itself with " + status);
+  }
+
+  /** Sends SIGTERM, and waits for the node to hand over and drain. */
+  void terminate() {
+    if (!terminate(List.of(this), Duration.ofMinutes(1))) {
+      onFailure.accept(name + " was still running a minute after SIGTERM");
+    }
+  }
+
+  void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Keeps a snapshot of the running node's volume, in place of any earlier one. */
+  void copyDisk() throws IOException, InterruptedException {
+    pause();
+    disk.copy();
+    resume();
+  }
+
+  private void signal(String signal) throws IOException, InterruptedException {
+    Process running = process();
+    if (running != null) {
+      SystemCommand.run("sh", "-c", "kill -" + signal + " " + running.pid());
+    }
+  }
+
+  /** Sets the time of day this far from the true one, within a second. */
+  void setClock(long offsetSeconds) throws IOException {
+    Path draft = clock.resolveSibling(name + ".clock.draft");
+    Files.move(Files.writeString(draft, "%+d\n".formatted(offsetSeconds)), clock, ATOMIC_MOVE);
+  }
+
+  /** The fields of {@code /v1/status}; none if the node does not answer. */
+  Map<?, ?> status() {
+    return get("/v1/status").map(ValueJson::decode).orElse(null) instanceof Map<?, ?> map
+        ? map
+        : Map.of();
+  }
+
+  boolean isReady() {
+    return status().get("ready") instanceof Boolean ready && ready;
+  }
+
+  /** Resident memory, or 0 while the node is down. Any thread may ask. */
+  long residentMib() {
+    Process running = process();
+    if (running == null) {
+      return 0;
+    }
+    try {
+      String pages = Files.readString(Path.of("/proc/" + running.pid() + "/statm"));
+      return Long.parseLong(pages.split(" ", -1)[1]) >> 8;
+    } catch (IOException exited) {
+      return 0;
+    }
+  }
+}
