@@ -1,8 +1,8 @@
 // Runs each case on fresh servers, one at a time, and prints a Markdown table.
 import { type ChildProcess, execFileSync } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import net from "node:net";
-import { availableParallelism } from "node:os";
 import { parseArgs } from "node:util";
 import type { Sightings } from "./consoles.ts";
 import { type Figures, measure, quantile } from "./measure.ts";
@@ -27,18 +27,30 @@ const USUAL_CASES = [
 const MOST_CONSOLE_PROCESSES = 12;
 const CONSOLES_PER_PROCESS = 15_000;
 
-const cores = availableParallelism();
+/** Those that this process may use, so that `taskset` confines the whole comparison. */
+const cores = (
+  /^Cpus_allowed_list:\s(.+)/m.exec(readFileSync("/proc/self/status", "utf8"))?.[1] ?? ""
+)
+  .split(",")
+  .flatMap((range) => {
+    const [first, last = first] = range.split("-").map(Number);
+    return Array.from({ length: last - first + 1 }, (_, i) => first + i);
+  });
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,
   options: {
     runs: { type: "string", default: "1" },
     warmup: { type: "string", default: "8" },
     seconds: { type: "string", default: "10" },
-    "server-cores": { type: "string", default: String(Math.min(12, Math.floor(0.75 * cores))) },
+    "server-cores": {
+      type: "string",
+      default: String(Math.min(12, Math.floor(0.75 * cores.length))),
+    },
     help: { type: "boolean" },
   },
 });
 const serverCores = Number(options["server-cores"]);
+const clientCores = cores.slice(serverCores);
 const cases = (positionals.length > 0 ? positionals : USUAL_CASES).map((text) => {
   const [name, consoles, rate] = text.split(":");
   return { name, consoles: Number(consoles), rate: Number(rate) };
@@ -47,7 +59,7 @@ const amounts = [
   options.runs,
   options.seconds,
   serverCores,
-  cores - serverCores,
+  clientCores.length,
   ...cases.flatMap((c) => [c.consoles, c.rate]),
 ];
 if (
@@ -77,8 +89,8 @@ function hear<T>(child: ChildProcess): Promise<T> {
 
 async function run({ name, consoles, rate }: (typeof cases)[number]): Promise<Figures> {
   await requireFreePorts();
-  const servers = new Processes(`0-${serverCores - 1}`);
-  const clients = new Processes(`${serverCores}-${cores - 1}`);
+  const servers = new Processes(cores.slice(0, serverCores).join());
+  const clients = new Processes(clientCores.join());
   const stop = () => clients.stop().then(() => servers.stop());
   const onSignal = () => stop().then(() => process.exit(1));
   process.once("SIGINT", onSignal).once("SIGTERM", onSignal);
@@ -86,7 +98,7 @@ async function run({ name, consoles, rate }: (typeof cases)[number]): Promise<Fi
     const sizes = new Sizes(consoles);
     const send = await systems[name].start(servers, sizes);
     const shares = Math.max(
-      Math.min(MOST_CONSOLE_PROCESSES, cores - serverCores),
+      Math.min(MOST_CONSOLE_PROCESSES, clientCores.length),
       Math.ceil(consoles / CONSOLES_PER_PROCESS),
     );
     const children = Array.from({ length: shares }, (_, share) =>
@@ -123,7 +135,7 @@ function cell(values: number[], decimals: number): string {
   return low === high ? median : `${median} (${low}-${high})`;
 }
 
-execFileSync("taskset", ["-a", "-p", "-c", `${serverCores}-${cores - 1}`, String(process.pid)]);
+execFileSync("taskset", ["-a", "-p", "-c", clientCores.join(), String(process.pid)]);
 const DECIMALS: Figures = { done: 0, p50: 1, p99: 1, hot: 0, cores: 1, torn: 0, failed: 0 };
 const columns = Object.keys(DECIMALS) as (keyof Figures)[];
 const header = ["system", "consoles", "commits/s", ...columns];
