@@ -3,7 +3,7 @@
 /** @import { Turn } from "./writer.js" */
 import { AbreastError } from "./error.js";
 import { encode } from "./json.js";
-import { Suspicion } from "./suspicion.js";
+import { QueryQuarantine } from "./quarantine.js";
 
 /** Longer than an election, during which no other node could do better. */
 const MOVE_AFTER_MS = 1500;
@@ -63,7 +63,7 @@ export function call(session, request, answerOp, turn) {
     /** @type {Operation} */
     const operation = {
       served: false,
-      suspicion: request.op === "commit" ? undefined : new Suspicion(),
+      quarantine: request.op === "commit" ? undefined : new QueryQuarantine(),
       get next() {
         return turn?.after?.operation;
       },

@@ -1,5 +1,5 @@
 import type { AbreastError } from "./error.js";
-import type { Suspicion } from "./suspicion.js";
+import type { QueryQuarantine } from "./quarantine.js";
 import type { CommitResult, Committed, MemberResult, Revision, Row } from "./types.js";
 
 export interface Failure {
@@ -67,7 +67,7 @@ export interface Operation {
   /** Whether it is a group or a change feed. */
   readonly lasts?: boolean;
   /** Present if it has a node evaluate queries. */
-  readonly suspicion?: Suspicion | undefined;
+  readonly quarantine?: QueryQuarantine | undefined;
   /** The one that may be waiting for this one to be sent. */
   readonly next?: Operation | undefined;
   /** The id and text of the next attempt, unless it has failed or must wait its turn. */

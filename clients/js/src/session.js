@@ -59,7 +59,7 @@ export class Session {
         this.delay.disconnected();
         for (const operation of [...this.#operations.keys()]) {
           this.#forgetAttempt(operation);
-          operation.suspicion?.disconnected(loss);
+          operation.quarantine?.disconnected(loss);
           operation.disconnected(reason);
         }
       },
@@ -98,7 +98,7 @@ export class Session {
     progress.paused = true;
     this.tell(operation, { op: "unsubscribe" });
     this.#forgetAttempt(operation);
-    operation.suspicion?.disconnected(undefined);
+    operation.quarantine?.disconnected(undefined);
     operation.disconnected("the group is paused");
   }
 
@@ -172,13 +172,13 @@ export class Session {
     const progress = this.#operations.get(operation);
     if (!progress || !this.link.node) return false;
     if (progress.paused || progress.retry || this.#attempts.has(progress.id)) return false;
-    const holdMs = operation.suspicion?.holdMs(this.link.nodeName) ?? 0;
+    const holdMs = operation.quarantine?.holdMs(this.link.nodeName) ?? 0;
     if (holdMs > 0) this.#startIn(holdMs, operation);
     const attempt = holdMs > 0 ? undefined : operation.attempt();
     if (!attempt) return false;
     const [id, request] = attempt;
     progress.id = id;
-    operation.suspicion?.started();
+    operation.quarantine?.started();
     this.#attempts.set(id, operation);
     this.link.send(request);
     return true;
@@ -203,7 +203,7 @@ export class Session {
     const operation = this.#attempts.get(id);
     if (operation && message.op === "error" && message.request !== "modify") {
       this.#attempts.delete(id);
-      operation.suspicion?.answered();
+      operation.quarantine?.answered();
       this.#refuse(operation, message);
     } else if (operation) {
       if ("time" in message) {

@@ -4,8 +4,8 @@
 import { AbreastError, ProtocolViolation, tell } from "./error.js";
 import { copy, encode } from "./json.js";
 import { applyPush } from "./pushes.js";
+import { QueryQuarantine } from "./quarantine.js";
 import { CLOSED } from "./session.js";
-import { Suspicion } from "./suspicion.js";
 import { noteQueries } from "./unchanged.js";
 
 /** A lagging group is told so each second, and never that it has caught up. */
@@ -30,7 +30,7 @@ export class Watch {
   error;
   lasts = true;
   served = false;
-  suspicion = new Suspicion();
+  quarantine = new QueryQuarantine();
   #session;
   #members;
   #onState;
@@ -85,7 +85,7 @@ export class Watch {
       this.#lag = { reason, heardAt: performance.now() };
       this.#mark(reason);
     } else if (message.op === "error") {
-      this.suspicion.answered();
+      this.quarantine.answered();
       this.#modifies.shift()?.reject(new AbreastError(message));
       this.#sendModify();
     }
@@ -179,7 +179,7 @@ export class Watch {
     // With nothing newer, no push follows. With something newer, only the push makes it live.
     const isNewest = this.state && this.state.revision >= newestRevision;
     this.#caughtUp = Boolean(this.#fingerprint && isNewest);
-    if (this.#caughtUp) this.suspicion.answered();
+    if (this.#caughtUp) this.quarantine.answered();
     this.#sendModify();
     for (const { min } of this.#syncs) this.#session.tell(this, { op: "sync", min });
     this.review();
@@ -204,7 +204,7 @@ export class Watch {
     const isNews =
       this.#caughtUp && !this.#everyMs && !modify && Object.keys(push.members ?? {}).length > 0;
     const turnsLate = this.#session.delay.onPush(time, isNews);
-    if (modify || !this.#modifies[0]) this.suspicion.answered();
+    if (modify || !this.#modifies[0]) this.quarantine.answered();
     this.#caughtUp = true;
     const staleReason = this.#staleReason;
     const live = staleReason === null;
@@ -234,7 +234,7 @@ export class Watch {
   #sendModify() {
     const next = this.#modifies[0];
     if (!next || !this.served) return;
-    this.suspicion.started();
+    this.quarantine.started();
     this.#session.tell(this, { op: "modify", set: next.set, drop: next.drop });
   }
 

@@ -4,10 +4,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.abreast.bench.workload.Payments;
 import dev.abreast.bench.workload.Retail;
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Social;
 import dev.abreast.bench.workload.Transfers;
 import dev.abreast.bench.workload.Workload;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.freight.Freight;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
@@ -59,7 +59,8 @@ public final class StoreBenchmark {
 
   /** Takes a workload's name, its edges, and the commits a second by which its clock runs. */
   public static void main(String[] args) throws IOException {
-    Scale scale = new Scale(Long.parseLong(args[1]), 40_000, Integer.parseInt(args[2]), 1);
+    WorkloadSize scale =
+        new WorkloadSize(Long.parseLong(args[1]), 40_000, Integer.parseInt(args[2]), 1);
     Workload workload =
         switch (args[0]) {
           case "freight" -> new Freight(scale);

@@ -27,7 +27,7 @@ public final class Changes {
 
   /** The commits that make {@code items} items, {@code itemsPerCommit} at a time. */
   public static Stream<Commit> inBatches(
-      Scale scale, String part, int items, int itemsPerCommit, ItemWriter writer) {
+      WorkloadSize scale, String part, int items, int itemsPerCommit, ItemWriter writer) {
     return IntStream.range(0, Math.ceilDiv(items, itemsPerCommit))
         .mapToObj(batch -> {
           SplittableRandom random = scale.random(part, batch);

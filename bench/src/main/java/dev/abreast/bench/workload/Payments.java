@@ -100,11 +100,11 @@ public final class Payments implements Workload {
           RETURN s.id AS shop, s.open AS open, sum(p.sum) AS total\
           """);
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final int shops;
   private final int cards;
 
-  public Payments(Scale scale) {
+  public Payments(WorkloadSize scale) {
     this.scale = scale;
     shops = (int) Math.max(USUAL_SHOPS, scale.edges() / EDGES_PER_SHOP);
     cards = (int) ((scale.edges() - shops) / EDGES_PER_CARD);

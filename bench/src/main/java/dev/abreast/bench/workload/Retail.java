@@ -65,14 +65,14 @@ public final class Retail implements Workload {
       RETURN count(*) > 0 AS anyStoreAbove\
       """;
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final int sales;
   private final int stores;
   private final int products;
   private final int customers;
   private final Zipf demand;
 
-  public Retail(Scale scale) {
+  public Retail(WorkloadSize scale) {
     this.scale = scale;
     sales = (int) (scale.edges() / EDGES_PER_SALE);
     stores = Math.ceilDiv(sales, SALES_PER_STORE);

@@ -36,7 +36,7 @@ public final class Routes implements Workload {
       RETURN [d IN nodes(p) | d.id] AS stops, reduce(sum = 0, e IN r | sum + e.minutes) AS minutes\
       """;
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final int side;
 
   /** The last row may be short, and then has no traffic. */
@@ -45,7 +45,7 @@ public final class Routes implements Workload {
   private final int fullRows;
   private final int hub;
 
-  public Routes(Scale scale) {
+  public Routes(WorkloadSize scale) {
     this.scale = scale;
     side = (int) Math.sqrt((double) scale.edges() / ROADS_A_DEPOT);
     depots = (int) (scale.edges() / ROADS_A_DEPOT) + side;

@@ -63,11 +63,11 @@ public final class Social implements Workload {
               RETURN s.id AS user, count(*) AS shared ORDER BY shared DESC LIMIT 5\
               """));
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final int users;
   private final Zipf popularity;
 
-  public Social(Scale scale) {
+  public Social(WorkloadSize scale) {
     this.scale = scale;
     users = (int) (scale.edges() / (FOLLOWS_PER_USER + POSTS_PER_USER + LIKES_PER_USER));
     popularity = new Zipf(users);

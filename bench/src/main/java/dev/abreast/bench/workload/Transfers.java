@@ -28,11 +28,11 @@ public final class Transfers implements Workload {
       RETURN count(*) AS accounts, sum(a.balance) AS total\
       """;
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final int accounts;
   private final int branches;
 
-  public Transfers(Scale scale) {
+  public Transfers(WorkloadSize scale) {
     this.scale = scale;
     accounts = (int) scale.edges();
     branches = accounts / ACCOUNTS_PER_BRANCH;

@@ -36,13 +36,13 @@ public final class Trucks implements Workload {
   private static final String VIEWPORT =
       "MATCH (t:Truck) WHERE point.withinBBox(t.at, $lowerLeft, $upperRight) RETURN t.id, t.at";
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final int trucks;
 
   /** The side of a square that holds the trucks of one view. */
   private final double viewDegrees;
 
-  public Trucks(Scale scale) {
+  public Trucks(WorkloadSize scale) {
     this.scale = scale;
     trucks = (int) scale.edges();
     viewDegrees = DEGREES * Math.sqrt((double) TRUCKS_IN_VIEW / trucks);

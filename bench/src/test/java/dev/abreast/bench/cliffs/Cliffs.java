@@ -2,9 +2,9 @@ package dev.abreast.bench.cliffs;
 
 import static java.util.Comparator.comparingDouble;
 
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.WorkloadFolder;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.generated.Generated;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,7 +94,7 @@ final class Cliffs implements Callable<Integer> {
       for (long seed = Long.parseLong(seeds.group(1)); seed <= last; seed++) {
         var workload =
             new Generated(
-                new Scale(edges, consoles > 0 ? consoles : (int) (edges / 500), rate, seed));
+                new WorkloadSize(edges, consoles > 0 ? consoles : (int) (edges / 500), rate, seed));
         System.out.println();
         workload.describe().forEach(System.out::println);
         replay("seed " + seed, workload);
@@ -115,7 +115,8 @@ final class Cliffs implements Callable<Integer> {
   /** Has the engine compiled, so that the first workload isn't charged for that. */
   private void warmUp() throws IOException {
     var settings = new Replay.Settings(30_000, rate, batch, Duration.ofSeconds(3), 1);
-    try (var replay = new Replay("", new Generated(new Scale(100_000, 200, rate, 0)), settings)) {
+    try (var replay =
+        new Replay("", new Generated(new WorkloadSize(100_000, 200, rate, 0)), settings)) {
       replay.run(Cost.WHOLE);
     }
   }

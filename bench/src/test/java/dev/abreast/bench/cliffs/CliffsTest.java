@@ -3,9 +3,9 @@ package dev.abreast.bench.cliffs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.bench.workload.Payments;
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.WorkloadFolder;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.WorkloadWriter;
 import dev.abreast.bench.workload.generated.Generated;
 import java.io.IOException;
@@ -54,8 +54,8 @@ class CliffsTest {
     }
   }
 
-  private static Scale scale(long seed) {
-    return new Scale(500 * CONSOLES, CONSOLES, SETTINGS.commitsPerSecond(), seed);
+  private static WorkloadSize scale(long seed) {
+    return new WorkloadSize(500 * CONSOLES, CONSOLES, SETTINGS.commitsPerSecond(), seed);
   }
 
   private static Cost whole(Workload workload) throws IOException {

@@ -23,10 +23,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WorkloadsTest {
-  private static final Scale SMALL = new Scale(5000, 6, 20, 7);
+  private static final WorkloadSize SMALL = new WorkloadSize(5000, 6, 20, 7);
   private static final int COMMITS = 20_000;
 
-  static Stream<Function<Scale, Workload>> workloads() {
+  static Stream<Function<WorkloadSize, Workload>> workloads() {
     return Stream.of(
         Freight::new,
         Freight::guarded,
@@ -41,8 +41,8 @@ class WorkloadsTest {
 
   @ParameterizedTest
   @MethodSource("workloads")
-  void hasTheEdgesAskedFor(Function<Scale, Workload> kind) {
-    Stream<Commit> graph = kind.apply(new Scale(400_000, 1000, 100, 1)).graph();
+  void hasTheEdgesAskedFor(Function<WorkloadSize, Workload> kind) {
+    Stream<Commit> graph = kind.apply(new WorkloadSize(400_000, 1000, 100, 1)).graph();
 
     assertThat(
             graph
@@ -54,7 +54,7 @@ class WorkloadsTest {
 
   @ParameterizedTest
   @MethodSource("workloads")
-  void everyCommitAppliesInOrderAndEveryQueryAnswers(Function<Scale, Workload> kind) {
+  void everyCommitAppliesInOrderAndEveryQueryAnswers(Function<WorkloadSize, Workload> kind) {
     Workload workload = kind.apply(SMALL);
     try (Store store = new Store(workload)) {
       workload.commits().limit(COMMITS).forEach(step -> store.apply(step.commit()));
@@ -67,7 +67,7 @@ class WorkloadsTest {
   @ParameterizedTest
   @MethodSource("workloads")
   void readsBackFromItsFolderAsTheSameSeedMakesIt(
-      Function<Scale, Workload> kind, @TempDir Path path) throws IOException {
+      Function<WorkloadSize, Workload> kind, @TempDir Path path) throws IOException {
     Workload again = kind.apply(SMALL);
     WorkloadFolder folder = new WorkloadFolder(path);
     for (boolean gzip : new boolean[] {false, true}) {
@@ -85,7 +85,7 @@ class WorkloadsTest {
     int edges = 20_000;
     assertThat(
             LongStream.concat(LongStream.rangeClosed(0, 100), LongStream.range(200, 240))
-                .mapToObj(seed -> new Scale(edges, edges / 500, 100, seed))
+                .mapToObj(seed -> new WorkloadSize(edges, edges / 500, 100, seed))
                 .map(scale -> scale.seed() == 0 ? new Payments(scale) : new Generated(scale))
                 .map(workload ->
                     workload
@@ -99,7 +99,7 @@ class WorkloadsTest {
   void seedsFrom200OnDrawPathsPointsTimesAndLabels() {
     assertThat(
             LongStream.range(200, 230)
-                .mapToObj(seed -> new Generated(new Scale(5000, 6, 20, seed)))
+                .mapToObj(seed -> new Generated(new WorkloadSize(5000, 6, 20, seed)))
                 .flatMap(Workload::groups)
                 .flatMap(group -> group.members().keySet().stream()))
         .contains("cheapest", "fewestRoads", "separation", "blockers", "circle", "box", "closest")

@@ -26,7 +26,7 @@ final class Call<T extends Response> extends Operation {
   private final byte[] request;
   private final Class<T> answerType;
   private @Nullable RetryKey retryKey;
-  private @Nullable Turn turn;
+  private @Nullable OpenCommit turn;
   private Environment.Timer timeout = Environment.Timer.NONE;
   private @Nullable Long firstSentHereMillis;
   private @Nullable Failure lastRefusal;
@@ -45,9 +45,9 @@ final class Call<T extends Response> extends Operation {
   }
 
   /** A commit that has no retry key gets the next of {@code writer}, and applies in its turn. */
-  void begin(Turn.Writer writer) {
+  void begin(OpenCommit.Writer writer) {
     if (answerType == Response.Committed.class && retryKey == null) {
-      turn = new Turn(writer, this);
+      turn = new OpenCommit(writer, this);
       retryKey = turn.key;
     }
     timeout = session.environment.schedule(session.timeoutMillis, this::timeOut);

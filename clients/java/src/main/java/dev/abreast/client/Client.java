@@ -45,13 +45,13 @@ public final class Client implements AutoCloseable {
 
   private final Session session;
   private final Runnable release;
-  private final Turn.Writer writer;
+  private final OpenCommit.Writer writer;
 
   Client(Environment environment, ClientOptions options, Runnable release) {
     this.release = release;
     var name = new byte[12];
     environment.random().nextBytes(name);
-    writer = new Turn.Writer("w-" + HexFormat.of().formatHex(name));
+    writer = new OpenCommit.Writer("w-" + HexFormat.of().formatHex(name));
     session = new Session(environment, options);
     environment.execute(session.link::start);
   }

@@ -21,24 +21,24 @@ abstract sealed class Operation permits Call, Subscription {
   boolean paused;
 
   /** Present if it has a node evaluate queries. */
-  final @Nullable Suspicion suspicion;
+  final @Nullable QueryQuarantine quarantine;
 
   Operation(Session session, boolean hasQueries) {
     this.session = session;
-    suspicion = hasQueries ? new Suspicion(session.environment) : null;
+    quarantine = hasQueries ? new QueryQuarantine(session.environment) : null;
   }
 
   /** The node is done evaluating its queries. */
   void markAnswered() {
-    if (suspicion != null) {
-      suspicion.onAnswered();
+    if (quarantine != null) {
+      quarantine.onAnswered();
     }
   }
 
   /** The node has been given queries to evaluate. */
   void markWorking() {
-    if (suspicion != null) {
-      suspicion.onStarted();
+    if (quarantine != null) {
+      quarantine.onStarted();
     }
   }
 

@@ -28,7 +28,7 @@ final class Session implements Link.Listener {
 
   final Environment environment;
   final Link link;
-  final Delay delay;
+  final PushDelay delay;
   final long timeoutMillis;
 
   private final Consumer<ConnectionState> onConnection;
@@ -45,7 +45,7 @@ final class Session implements Link.Listener {
     this.environment = environment;
     timeoutMillis = options.timeoutMillis();
     link = new Link(environment, options, this);
-    delay = new Delay(environment, this::probe);
+    delay = new PushDelay(environment, this::probe);
     onConnection = options.onConnection();
   }
 
@@ -126,7 +126,7 @@ final class Session implements Link.Listener {
     if (node == null || !isDue || !operations.contains(operation)) {
       return false;
     }
-    long holdMillis = operation.suspicion == null ? 0 : operation.suspicion.holdMillis(node);
+    long holdMillis = operation.quarantine == null ? 0 : operation.quarantine.holdMillis(node);
     if (holdMillis > 0) {
       startIn(holdMillis, operation);
       return false;
@@ -312,8 +312,8 @@ final class Session implements Link.Listener {
 
   private static void interrupt(Operation operation, String reason, Link.@Nullable Loss loss) {
     operation.cancelRetry();
-    if (operation.suspicion != null) {
-      operation.suspicion.onDisconnected(loss);
+    if (operation.quarantine != null) {
+      operation.quarantine.onDisconnected(loss);
     }
     operation.onDisconnected(reason);
   }

@@ -60,7 +60,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommitCodec {
   private Map<String, Integer> namePlaces = new HashMap<>();
   private final Bytes names = new Bytes();
-  private final Listing vertices = new Listing();
+  private final CommitVertices vertices = new CommitVertices();
   private final Bytes steps = new Bytes(128);
   private final Bytes content = new Bytes(0);
   private final Bytes header = new Bytes();

@@ -3,7 +3,7 @@ package dev.abreast.graph;
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.checkpoint.CheckpointLoader;
-import dev.abreast.graph.index.Filing;
+import dev.abreast.graph.index.IndexKeyLayout;
 import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.store.Effects;
@@ -228,11 +228,11 @@ public final class Graph implements AutoCloseable {
    *     indexes that it may, or {@code compacted} if it is closed
    */
   public boolean buildIndex(IndexDefinition definition) {
-    Filing filing = store.indexes.filingOf(definition);
+    IndexKeyLayout keyLayout = store.indexes.filingOf(definition);
     Optional<PropertyIndex> unfinished =
         lock.get(() -> {
           store.horizon.checkRevision(revision());
-          return Optional.ofNullable(store.indexes.findOrStart(definition, filing))
+          return Optional.ofNullable(store.indexes.findOrStart(definition, keyLayout))
               .filter(index -> !index.addSlice(revision()));
         });
     unfinished.ifPresent(index -> index.readSlice(store.history.pinNewest()));

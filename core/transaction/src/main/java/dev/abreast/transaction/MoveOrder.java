@@ -7,7 +7,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
-import dev.abreast.cypher.syntax.Refusals;
+import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,7 +48,7 @@ final class MoveOrder {
 
   static List<Move> of(Clause.Match match) {
     if (match.hops().stream().anyMatch(hop -> hop.search() != null)) {
-      throw Refusals.searchInCommit();
+      throw UnsupportedCypher.searchInCommit();
     }
     MoveOrder order = new MoveOrder(match);
     order.addTests();

@@ -113,7 +113,7 @@ final class Run {
       case Clause.Unwind unwind ->
           rows.forEach(row -> attempt(unwind, () -> unwind(unwind, row, output)));
       case Clause.Aggregate aggregate ->
-          output.addAll(Groups.aggregate(this, aggregate, rows, start));
+          output.addAll(Aggregator.aggregate(this, aggregate, rows, start));
       case Clause.Slice(var _, var order, var skip, var limit) ->
           sorted(rows, order).stream()
               .skip(skip == null ? 0 : count(skip, start))

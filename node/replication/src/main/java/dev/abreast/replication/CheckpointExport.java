@@ -3,7 +3,7 @@ package dev.abreast.replication;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
-import dev.abreast.replication.feed.Host;
+import dev.abreast.replication.feed.FeedHost;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A thread that writes a checkpoint for a peer, and waits whenever the peer has no room. */
-final class CheckpointExport implements Host.Export, WritableByteChannel {
+final class CheckpointExport implements FeedHost.Export, WritableByteChannel {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointExport.class);
 

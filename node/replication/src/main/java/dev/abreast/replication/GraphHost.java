@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
-import dev.abreast.replication.feed.Host;
-import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.feed.ClientLoad;
+import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.GuardViews;
@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Holds the node's present graph, and tells the server and the feed when it is replaced. */
-final class GraphHost implements Host {
+final class GraphHost implements FeedHost {
   private static final Logger LOG = LoggerFactory.getLogger(GraphHost.class);
   private static final long LEAST_RING_BYTES = 192 << 20;
 
@@ -102,7 +102,7 @@ final class GraphHost implements Host {
   }
 
   @Override
-  public Load load() {
+  public ClientLoad load() {
     return listener.load();
   }
 

@@ -3,8 +3,8 @@ package dev.abreast.replication;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.FeedStats;
-import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.NodeStatus;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
@@ -41,7 +41,7 @@ public interface Replication extends AutoCloseable {
     void onBlock(Block block);
 
     /** How busy the node is. It is asked twice a second. */
-    Load load();
+    ClientLoad load();
 
     /** As {@link Voter.Listener#openViews}. */
     default @Nullable GuardViews openViews(byte[] commit) {
@@ -109,7 +109,7 @@ public interface Replication extends AutoCloseable {
   /** Null until the node has joined a cluster. */
   @Nullable String clusterId();
 
-  /** As {@link dev.abreast.replication.feed.Host#epoch}. */
+  /** As {@link dev.abreast.replication.feed.FeedHost#epoch}. */
   long epoch();
 
   /**

@@ -55,7 +55,7 @@ final class RunningNode implements Replication {
   private final GraphHost host;
   private final Backing backing;
   private final Feed feed;
-  private final Inbox inbox;
+  private final RequestQueue inbox;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   private RunningNode(
@@ -70,7 +70,7 @@ final class RunningNode implements Replication {
     this.host = host;
     this.backing = backing;
     feed = backing.feed();
-    inbox = new Inbox(feed, network);
+    inbox = new RequestQueue(feed, network);
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(null));
   }
 

@@ -16,7 +16,7 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
-import dev.abreast.replication.feed.Load;
+import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
@@ -381,8 +381,8 @@ class ReplicationTest {
     public void onBlock(Block block) {}
 
     @Override
-    public Load load() {
-      return Load.IDLE;
+    public ClientLoad load() {
+      return ClientLoad.IDLE;
     }
   }
 }

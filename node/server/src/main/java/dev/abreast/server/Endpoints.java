@@ -65,17 +65,21 @@ final class Endpoints {
 
   private List<Route> ownRoutes() {
     Backup backup = new Backup(backend);
-    Definer definer = new Definer(backend, this::apply);
+    DefinitionEndpoints definitionEndpoints = new DefinitionEndpoints(backend, this::apply);
     return List.of(
         new Route(POST, "/v1/commit", Role.CONSOLE, this::commit),
         new Route(POST, "/v1/query", Role.CONSOLE, this::query),
-        new Route(GET, "/v1/definitions", Role.ADMIN, _ -> definer.list()),
-        new Route(POST, "/v1/definitions", Role.ADMIN, body -> definer.define(body.bytes(), false)),
+        new Route(GET, "/v1/definitions", Role.ADMIN, _ -> definitionEndpoints.list()),
+        new Route(
+            POST,
+            "/v1/definitions",
+            Role.ADMIN,
+            body -> definitionEndpoints.define(body.bytes(), false)),
         new Route(
             POST,
             "/v1/definitions/replace",
             Role.ADMIN,
-            body -> definer.define(body.bytes(), true)),
+            body -> definitionEndpoints.define(body.bytes(), true)),
         new Route(GET, "/v1/status", Role.METRICS, _ -> aside(this::status)),
         new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),

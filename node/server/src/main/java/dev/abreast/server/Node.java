@@ -8,13 +8,13 @@ import dev.abreast.replication.ReplicationConfig;
 import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
-import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Provider;
 import dev.abreast.server.access.Secret;
 import dev.abreast.server.access.Tokens;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.ClientPort;
-import dev.abreast.server.port.Traffic;
+import dev.abreast.server.port.PortCounters;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -34,7 +34,7 @@ public final class Node implements AutoCloseable {
   private static final int RESERVED_FILES = 300;
 
   private final Threads threads = new Threads(Runtime.getRuntime().availableProcessors());
-  private final Traffic traffic;
+  private final PortCounters traffic;
   private final Replication replication;
   private final ClientPort port;
 
@@ -64,9 +64,9 @@ public final class Node implements AutoCloseable {
     ClientPort.requireEpoll();
     Certificates certificates = security.tls() == null ? null : new Certificates(security.tls());
     PeerSecurity peers = peerSecurity(security);
-    Gate gate = gate(security);
+    AccessCheck gate = gate(security);
     PrometheusRegistry registry = new PrometheusRegistry();
-    traffic = new Traffic(maxConnections(), security.subjectConnections(), registry);
+    traffic = new PortCounters(maxConnections(), security.subjectConnections(), registry);
 
     Heap heap = new Heap();
     LiveOptions limits =
@@ -75,7 +75,7 @@ public final class Node implements AutoCloseable {
       limits = limits.withPacing(LiveOptions.Pacing.ONE_CORE);
       threads.every(Priorities.SWEEP_MILLIS, Priorities::lowerBackground);
     }
-    Coupling coupling = new Coupling(limits, traffic);
+    ReplicationBridge bridge = new ReplicationBridge(limits, traffic);
     replication =
         Replication.start(
             new ReplicationConfig(
@@ -88,9 +88,9 @@ public final class Node implements AutoCloseable {
                 peers,
                 config.history(),
                 clockMillis),
-            coupling);
+            bridge);
     LiveEngine engine =
-        coupling.startEngine(replication, threads.host(clockMillis), threads.guardThread());
+        bridge.startEngine(replication, threads.host(clockMillis), threads.guardThread());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     WarmUp warmUp =
@@ -155,7 +155,7 @@ public final class Node implements AutoCloseable {
     LOG.info("Stopped");
   }
 
-  private Gate gate(NodeConfig.Security security) throws IOException {
+  private AccessCheck gate(NodeConfig.Security security) throws IOException {
     InstantSource clock = InstantSource.system();
     Provider provider =
         security.provider() == null ? null : new Provider(security.provider(), clock);
@@ -163,7 +163,7 @@ public final class Node implements AutoCloseable {
       threads.every(Provider.TIMER_MILLIS, provider::refresh);
     }
     Secret secret = security.secret();
-    return new Gate(
+    return new AccessCheck(
         secret == null ? null : new Tokens(secret, security.audience(), provider, clock),
         security.allowedOrigins());
   }

@@ -5,13 +5,13 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
-import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.access.Secret;
 import dev.abreast.server.access.Tokens;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.ClientPort;
-import dev.abreast.server.port.Traffic;
+import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.warm.Rehearsal;
 import dev.abreast.server.warm.ScratchCluster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -51,7 +51,7 @@ final class WarmUp {
 
   private final Replication replication;
   private final LiveEngine engine;
-  private final Traffic traffic;
+  private final PortCounters traffic;
   private final long largeGraph;
   private final int rounds;
   private final LongSupplier nanoTime;
@@ -63,7 +63,7 @@ final class WarmUp {
   WarmUp(
       Replication replication,
       LiveEngine engine,
-      Traffic traffic,
+      PortCounters traffic,
       long largeGraph,
       int rounds,
       LongSupplier nanoTime) {
@@ -144,12 +144,12 @@ final class WarmUp {
   static int rehearse(LiveOptions limits, Rehearsal.Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
     var threads = new Threads(Runtime.getRuntime().availableProcessors());
-    var traffic = new Traffic(SCRATCH_CONNECTIONS, SCRATCH_CONNECTIONS, new PrometheusRegistry());
-    var coupling = new Coupling(limits, traffic);
-    var cluster = new ScratchCluster(coupling, threads.pool("warm-up-apply", 1));
+    var traffic =
+        new PortCounters(SCRATCH_CONNECTIONS, SCRATCH_CONNECTIONS, new PrometheusRegistry());
+    var bridge = new ReplicationBridge(limits, traffic);
+    var cluster = new ScratchCluster(bridge, threads.pool("warm-up-apply", 1));
     LiveEngine engine =
-        coupling.startEngine(
-            cluster, threads.host(System::currentTimeMillis), threads.guardThread());
+        bridge.startEngine(cluster, threads.host(System::currentTimeMillis), threads.guardThread());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
     var tokens = new Tokens(Secret.random(), InstantSource.system());
     var backend =
@@ -157,7 +157,7 @@ final class WarmUp {
             "warm-up",
             cluster,
             engine,
-            new Gate(tokens, Set.of()),
+            new AccessCheck(tokens, Set.of()),
             traffic,
             threads.background(engine.context.work));
     try (var port = new ClientPort(backend, threads.socketThreads())) {

@@ -6,7 +6,7 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.protocol.RequestJson;
-import dev.abreast.server.port.Traffic;
+import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.warm.Rehearsal;
 import dev.abreast.server.warm.ScratchCluster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -22,11 +22,11 @@ class WarmUpTest {
   private static final LiveOptions LIMITS = LiveOptions.forHeap(1L << 30);
 
   private final Threads threads = new Threads(2);
-  private final Traffic traffic = new Traffic(100, 100, new PrometheusRegistry());
-  private final Coupling coupling = new Coupling(LIMITS, traffic);
-  private final ScratchCluster node = new ScratchCluster(coupling, Runnable::run);
+  private final PortCounters traffic = new PortCounters(100, 100, new PrometheusRegistry());
+  private final ReplicationBridge bridge = new ReplicationBridge(LIMITS, traffic);
+  private final ScratchCluster node = new ScratchCluster(bridge, Runnable::run);
   private final LiveEngine engine =
-      coupling.startEngine(node, threads.host(() -> 0), threads.guardThread());
+      bridge.startEngine(node, threads.host(() -> 0), threads.guardThread());
   private final WarmUp warmUp = new WarmUp(node, engine, traffic, 2, 1, () -> 0);
 
   @AfterEach
@@ -46,12 +46,12 @@ class WarmUpTest {
     addVertex(1);
     addVertex(2);
     assertThat(traffic.isWarmingUp()).isTrue();
-    assertThat(coupling.load().full()).isTrue();
+    assertThat(bridge.load().full()).isTrue();
 
     warmUp.runIfDue();
 
     assertThat(traffic.isWarmingUp()).isFalse();
-    assertThat(coupling.load().full()).isFalse();
+    assertThat(bridge.load().full()).isFalse();
     assertThat(node.graph().revision()).isEqualTo(2);
   }
 

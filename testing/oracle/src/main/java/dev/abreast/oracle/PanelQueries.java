@@ -33,11 +33,11 @@ final class PanelQueries {
   }
 
   private String anchor() {
-    String label = ":" + dice.pick(World.LABELS);
+    String label = ":" + dice.pick(TinySchema.LABELS);
     return switch (dice.below(6)) {
       case 0 -> "";
       case 1, 2 -> label;
-      case 3 -> label + " {n: " + dice.below(World.NUMBERS) + "}";
+      case 3 -> label + " {n: " + dice.below(TinySchema.NUMBERS) + "}";
       default -> label + " {id: " + dice.below(3) + "}";
     };
   }
@@ -51,7 +51,7 @@ final class PanelQueries {
     }
     if (dice.chance(12)) {
       String other = vertex();
-      text.append(" MATCH (%s:%s)".formatted(other, dice.pick(World.LABELS)));
+      text.append(" MATCH (%s:%s)".formatted(other, dice.pick(TinySchema.LABELS)));
       text.append(" WHERE %s.n > %s.n - 2 AND %s.n <= %s.n".formatted(other, key, other, key));
       return;
     }
@@ -71,7 +71,7 @@ final class PanelQueries {
       text.append(
           dice.chance(8)
               ? dice.pick(vertices)
-              : vertex() + dice.maybe(30, () -> ":" + dice.pick(World.LABELS)));
+              : vertex() + dice.maybe(30, () -> ":" + dice.pick(TinySchema.LABELS)));
       text.append(')');
     }
   }

@@ -68,7 +68,7 @@ final class QueryWriter {
     String vertex = freshName();
     Part match =
         new Part(
-            "MATCH (" + vertex + ":" + dice.pick(World.LABELS) + ")",
+            "MATCH (" + vertex + ":" + dice.pick(TinySchema.LABELS) + ")",
             Names.NONE.with(clock, Kind.CLOCK).with(vertex, Kind.VERTEX));
     spend(1);
     importedClock = clock;

@@ -35,7 +35,7 @@ public final class RandomCommits {
   /** Commits with compound values, which are times and points, need the second feature level. */
   public RandomCommits(long seed, boolean hasCompounds) {
     dice = new Dice(seed);
-    properties = hasCompounds ? World.WITH_COMPOUNDS : World.PROPERTIES;
+    properties = hasCompounds ? TinySchema.WITH_COMPOUNDS : TinySchema.PROPERTIES;
   }
 
   /** From now on, some puts add or remove a label. That needs the second feature level. */
@@ -48,8 +48,8 @@ public final class RandomCommits {
   public Commit population(long timeMillis) {
     List<Change> changes = new ArrayList<>();
     List<VertexId> vertices = new ArrayList<>();
-    for (String label : World.LABELS) {
-      for (Object id : World.IDS) {
+    for (String label : TinySchema.LABELS) {
+      for (Object id : TinySchema.IDS) {
         if (vertices.isEmpty() || dice.chance(85)) {
           vertices.add(new VertexId(label, id));
           changes.add(new Change.Put(vertices.getLast(), everything(timeMillis)));
@@ -82,7 +82,7 @@ public final class RandomCommits {
     if (!(change instanceof Change.Put(var vertex, var update)) || !dice.chance(labelPercent)) {
       return change;
     }
-    String label = dice.pick(World.LABELS);
+    String label = dice.pick(TinySchema.LABELS);
     Map<String, Boolean> labels = Map.of(label, label.equals(vertex.label()) || dice.chance(60));
     return new Change.Put(
         vertex,
@@ -132,7 +132,7 @@ public final class RandomCommits {
   }
 
   private VertexId anyVertex() {
-    return new VertexId(dice.pick(World.LABELS), dice.pick(World.IDS));
+    return new VertexId(dice.pick(TinySchema.LABELS), dice.pick(TinySchema.IDS));
   }
 
   private VertexId someVertex(NaiveGraph graph) {
@@ -148,7 +148,7 @@ public final class RandomCommits {
   }
 
   private EdgeId edge(VertexId from, VertexId to) {
-    return new EdgeId(from, dice.pick(World.TYPES), to, dice.pick("", "", "", "k", "j"));
+    return new EdgeId(from, dice.pick(TinySchema.TYPES), to, dice.pick("", "", "", "k", "j"));
   }
 
   private EdgePattern pattern(EdgeId edge) {
@@ -186,20 +186,20 @@ public final class RandomCommits {
   private Object value(String property, long time) {
     return switch (property) {
       case "n" -> number();
-      case "f" -> dice.pick(World.FLOATS);
-      case "s" -> dice.pick(World.STRINGS);
+      case "f" -> dice.pick(TinySchema.FLOATS);
+      case "s" -> dice.pick(TinySchema.STRINGS);
       case "l" -> Stream.generate(this::number).limit(dice.below(4)).toList();
       case "t" -> time + dice.below(4000) - 1000;
       case "d" ->
           Temporals.ofEpochMillis(
               time + dice.pick(List.of(1L, 1L, 3_000L, 60_000L)) * (dice.below(4000) - 1000),
-              dice.pick(World.ZONES));
+              dice.pick(TinySchema.ZONES));
       case "p" -> Point.geographic(dice.below(3), 178 + dice.below(5));
-      default -> dice.pick(World.MIXED);
+      default -> dice.pick(TinySchema.MIXED);
     };
   }
 
   private Long number() {
-    return (long) dice.below(World.NUMBERS);
+    return (long) dice.below(TinySchema.NUMBERS);
   }
 }

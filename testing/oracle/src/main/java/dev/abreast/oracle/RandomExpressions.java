@@ -50,7 +50,7 @@ final class RandomExpressions {
                   + dice.pick(" = 'A:1'", " IN ['B:0', \"A:'1'\", 2]")
               : property(names, dice.pick("n", "n", "m", "id")) + " = " + small();
       case 4 ->
-          property(names, dice.pick(World.PROPERTIES))
+          property(names, dice.pick(TinySchema.PROPERTIES))
               + dice.pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");
       case 5 -> property(names, dice.pick("n", "id", "m")) + " IN " + integers();
       case 6 -> property(names, "n") + dice.pick(" = ", " <> ", " <= ") + of(Kind.NUMBER, names, 0);
@@ -147,7 +147,8 @@ final class RandomExpressions {
     return switch (dice.below(depth <= 0 ? 3 : 8)) {
       case 0, 1 -> property(names, "s");
       case 2 -> oneOf(names, Kind.STRING, property(names, "s"), Kind.EDGE, "type(%s)");
-      case 3 -> "(" + string(names, less) + " + " + query.constant(dice.pick(World.STRINGS)) + ")";
+      case 3 ->
+          "(" + string(names, less) + " + " + query.constant(dice.pick(TinySchema.STRINGS)) + ")";
       case 4 -> dice.pick("toUpper(", "reverse(", "trim(") + string(names, less) + ")";
       case 5 -> "toString(" + number(names, less) + ")";
       case 6 ->
@@ -254,7 +255,7 @@ final class RandomExpressions {
     if (entities.isEmpty()) {
       List<String> numbers = names.of(Kind.NUMBER);
       return switch (property) {
-        case "s" -> query.constant(dice.pick(World.STRINGS));
+        case "s" -> query.constant(dice.pick(TinySchema.STRINGS));
         case "l" -> "(" + integers() + ")";
         default -> numbers.isEmpty() ? small() : dice.pick(numbers);
       };
@@ -275,6 +276,6 @@ final class RandomExpressions {
   }
 
   private String integers() {
-    return query.constant(List.of((long) dice.below(2), 2L, (long) dice.below(World.NUMBERS)));
+    return query.constant(List.of((long) dice.below(2), 2L, (long) dice.below(TinySchema.NUMBERS)));
   }
 }

@@ -170,7 +170,7 @@ final class RandomPaths {
   private String node(String name, int idPercent) {
     return "("
         + name
-        + dice.maybe(85, () -> ":" + dice.pick(World.LABELS))
+        + dice.maybe(85, () -> ":" + dice.pick(TinySchema.LABELS))
         + dice.maybe(idPercent, () -> " {id: " + dice.below(3) + "}")
         + ")";
   }

@@ -66,12 +66,12 @@ final class RandomPatterns {
       case 0, 1 -> "n: " + query.expressions().small();
       case 2 -> "m: " + query.constant(dice.pick(List.<Object>of(1L, 1.0, 2L)));
       case 3 -> "id: " + query.constant(dice.pick(List.<Object>of(1.0, "1")));
-      default -> "id: " + query.constant(dice.pick(World.IDS));
+      default -> "id: " + query.constant(dice.pick(TinySchema.IDS));
     };
   }
 
   private String label() {
-    return dice.chance(8) ? dice.pick(":A|B", ":A|B", ":A:!C") : ":" + dice.pick(World.LABELS);
+    return dice.chance(8) ? dice.pick(":A|B", ":A|B", ":A:!C") : ":" + dice.pick(TinySchema.LABELS);
   }
 
   private String edge(boolean mayName) {

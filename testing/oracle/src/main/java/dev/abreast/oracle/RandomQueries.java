@@ -64,6 +64,6 @@ public final class RandomQueries {
   /** A query with a few tokens changed. Most are refused, and the rest are often odd. */
   public Member nextDamaged() {
     Member whole = dice.chance(15) ? nextOfPaths() : next();
-    return new Member(Damage.to(whole.query(), dice), whole.params());
+    return new Member(QueryMutator.to(whole.query(), dice), whole.params());
   }
 }

@@ -73,7 +73,7 @@ final class RandomTimes {
 
   /** The revision's time as a datetime, perhaps in a zone, and perhaps moved. */
   String ticking() {
-    String zone = "timezone: '" + dice.pick(World.ZONES) + "'";
+    String zone = "timezone: '" + dice.pick(TinySchema.ZONES) + "'";
     if (!mayUseClock) {
       return shifted("datetime({epochMillis: 1800000000000, " + zone + "})");
     }
@@ -85,7 +85,7 @@ final class RandomTimes {
         "datetime({epochMillis: "
             + property.apply("t")
             + ", timezone: '"
-            + dice.pick(World.ZONES)
+            + dice.pick(TinySchema.ZONES)
             + "'})";
     return shifted(storedOr("d", made));
   }

@@ -65,7 +65,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
         applied.outcomes().equals(entry.applied().outcomes()),
         () -> node + " decides " + applied.outcomes() + ", not " + entry.applied().outcomes());
     if (applied.block() != null) {
-      node.coupling.onBlock(applied.block());
+      node.bridge.onBlock(applied.block());
       node.feedThread.execute(() -> ((VoterFeed) node.feed).onBlock(applied.block()));
     }
   }
@@ -90,7 +90,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
     unappliedBytes -= block.bytes().length;
     if (!cluster.has(Bug.SKIPS_A_BLOCK) || cluster.network.random.nextInt(100) > 0) {
       graph.replay(block);
-      node.coupling.onBlock(block);
+      node.bridge.onBlock(block);
     }
   }
 
@@ -154,7 +154,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
     cluster.trace(node + " loads revision " + head.revision());
     unannounced++;
     graph = next;
-    node.coupling.onGraph(next);
+    node.bridge.onGraph(next);
     node.feedThread.execute(() -> {
       announce.accept(head);
       unannounced--;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
-import dev.abreast.replication.feed.Host;
+import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.feed.SimNetwork;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * A real checkpoint on its way to a replica. It is marked at once, and written while commits go on.
  */
-final class Copy implements Host.Export {
+final class Copy implements FeedHost.Export {
   private static final int CHUNK_BYTES = 1024;
   private static final long CHUNK_NANOS = MILLISECONDS.toNanos(20);
 

@@ -22,63 +22,63 @@ final class KnownWatchFaultsTest {
   private static final String LOADS = "MATCH (l:Load) RETURN l.id";
 
   /** The one voter is node 0. Two replicas follow. */
-  private static Stage stage() {
-    return new Stage(Settings.plain(1, 2));
+  private static ScriptedCluster script() {
+    return new ScriptedCluster(Settings.plain(1, 2));
   }
 
   @Test
   void aGroupThatMovesToANodeBehindItWaitsAndNeverGoesBack() {
-    try (Stage stage = new Stage(Settings.plain(3, 1))) {
-      User user = stage.connect(2, 3);
-      Watched group = stage.watch(user, LOADS);
-      SimulatedNode first = stage.nodeOf(user);
-      stage.cluster.nodes.stream()
+    try (ScriptedCluster script = new ScriptedCluster(Settings.plain(3, 1))) {
+      User user = script.connect(2, 3);
+      Watched group = script.watch(user, LOADS);
+      SimulatedNode first = script.nodeOf(user);
+      script.cluster.nodes.stream()
           .skip(1)
           .filter(node -> !node.equals(first))
           .forEach(node -> node.applier.thread.stall(5_000));
-      long added = stage.commit("{'put':['Load',1]}");
-      assertThat(stage.rows(group)).isEqualTo("[[1]]");
+      long added = script.commit("{'put':['Load',1]}");
+      assertThat(script.rows(group)).isEqualTo("[[1]]");
 
-      stage.cluster.network.partition(
-          Set.of(first.port.address, stage.node(0).port.address), false);
+      script.cluster.network.partition(
+          Set.of(first.port.address, script.node(0).port.address), false);
       first.sockets.forEach(SimulatedSocket::reset);
-      stage.cluster.run(3_000);
+      script.cluster.run(3_000);
 
       assertThat(group.shown().revision()).isEqualTo(added);
       assertThat(group.shown().isLive()).isFalse();
-      assertThat(stage.rows(group)).isEqualTo("[[1]]");
+      assertThat(script.rows(group)).isEqualTo("[[1]]");
     }
   }
 
   @Test
   void anEmptyDeltaNeverOvertakesAChangeThatASlowMemberStillOwes() {
-    try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow())) {
-      Watched group = stage.watch(stage.connect(1), LOADS, "RETURN 1");
+    try (ScriptedCluster script = new ScriptedCluster(Settings.plain(1, 1).withEveryViewSlow())) {
+      Watched group = script.watch(script.connect(1), LOADS, "RETURN 1");
       long before = group.shown().revision();
 
-      stage.node(1).slowLane.stall(6_000);
-      stage.node(1).workers.stall(6_000);
-      group.sync(stage.commit("{'put':['Load',1]}", "{'put':['Load',2]}"));
-      stage.commitElsewhereFor(5_500);
+      script.node(1).slowLane.stall(6_000);
+      script.node(1).workers.stall(6_000);
+      group.sync(script.commit("{'put':['Load',1]}", "{'put':['Load',2]}"));
+      script.commitElsewhereFor(5_500);
 
       assertThat(group.shown().revision()).isEqualTo(before);
       assertThat(group.shown().isLive()).isFalse();
-      assertThat(stage.rows(group)).isEqualTo("[[1], [2]]");
+      assertThat(script.rows(group)).isEqualTo("[[1], [2]]");
     }
   }
 
   @Test
   void aResumeAfterAnEmptyDeltaRepeatsNoChange() {
-    try (Stage stage = stage()) {
-      Watched group = stage.watch(stage.connect(1), LOADS);
-      stage.commit("{'put':['Load',1]}");
-      stage.commit();
-      assertThat(stage.rows(group)).isEqualTo("[[1]]");
+    try (ScriptedCluster script = script()) {
+      Watched group = script.watch(script.connect(1), LOADS);
+      script.commit("{'put':['Load',1]}");
+      script.commit();
+      assertThat(script.rows(group)).isEqualTo("[[1]]");
 
-      stage.node(1).sockets.forEach(SimulatedSocket::reset);
-      stage.commit("{'put':['Load',2]}");
+      script.node(1).sockets.forEach(SimulatedSocket::reset);
+      script.commit("{'put':['Load',2]}");
 
-      assertThat(stage.rows(group)).isEqualTo("[[1], [2]]");
+      assertThat(script.rows(group)).isEqualTo("[[1], [2]]");
       assertThat(group.snapshots()).isOne();
     }
   }
@@ -86,58 +86,58 @@ final class KnownWatchFaultsTest {
   @ParameterizedTest(name = "history begins {0} after the delete")
   @ValueSource(ints = {-1, 0, 1})
   void aDeleteAtTheEdgeOfHistoryReachesAConsoleThatResumes(int offset) {
-    try (Stage stage = stage()) {
-      stage.commit("{'put':['Load',1]}");
-      User user = stage.connect(1);
-      Watched group = stage.watch(user, LOADS);
+    try (ScriptedCluster script = script()) {
+      script.commit("{'put':['Load',1]}");
+      User user = script.connect(1);
+      Watched group = script.watch(user, LOADS);
       user.machine.process.pause();
-      stage.node(1).sockets.forEach(SimulatedSocket::reset);
-      stage.cluster.run(500);
-      long edge = stage.commit("{'delete':['Load',1]}") + offset;
-      Graph graph = stage.node(1).applier.graph();
+      script.node(1).sockets.forEach(SimulatedSocket::reset);
+      script.cluster.run(500);
+      long edge = script.commit("{'delete':['Load',1]}") + offset;
+      Graph graph = script.node(1).applier.graph();
       while (graph.oldestRevision() < edge) {
-        stage.cluster.run(450);
-        stage.commit();
+        script.cluster.run(450);
+        script.commit();
       }
       assertThat(graph.oldestRevision()).isEqualTo(edge);
 
       user.machine.process.resume();
 
-      assertThat(stage.rows(group)).isEqualTo("[]");
+      assertThat(script.rows(group)).isEqualTo("[]");
     }
   }
 
   @Test
   void aRestartAfterAllDataAndHistoryHaveGoneKeepsTheRevision() {
-    try (Stage stage = stage()) {
-      stage.commit("{'put':['Load',1]}");
-      stage.commit("{'delete':['Load',1]}");
-      stage.cluster.run(5_000);
-      long last = stage.commit();
+    try (ScriptedCluster script = script()) {
+      script.commit("{'put':['Load',1]}");
+      script.commit("{'delete':['Load',1]}");
+      script.cluster.run(5_000);
+      long last = script.commit();
 
-      Disk disk = stage.node(0).kill();
+      Disk disk = script.node(0).kill();
 
       try (Graph graph = disk.load(GraphOptions.DEFAULT)) {
         assertThat(graph.revision()).isEqualTo(last);
         assertThat(graph.apply(0, Commit.of()))
-            .isEqualTo(new Committed(last + 1, stage.cluster.model.newest().timeMillis()));
+            .isEqualTo(new Committed(last + 1, script.cluster.model.newest().timeMillis()));
       }
     }
   }
 
   @Test
   void hundredsOfGroupsOnOneSlowSocketAllKeepMoving() {
-    try (Stage stage = stage()) {
-      User user = stage.connect(1);
+    try (ScriptedCluster script = script()) {
+      User user = script.connect(1);
       List<Watched> groups =
-          Stream.generate(() -> stage.watch(user, "MATCH (e:Elsewhere) RETURN e.n"))
+          Stream.generate(() -> script.watch(user, "MATCH (e:Elsewhere) RETURN e.n"))
               .limit(300)
               .toList();
-      long before = stage.cluster.revision();
+      long before = script.cluster.revision();
 
       // Less than a tenth of what the groups would send.
-      stage.node(1).sockets.forEach(connection -> connection.throttle(5));
-      stage.commitElsewhereFor(4_000);
+      script.node(1).sockets.forEach(connection -> connection.throttle(5));
+      script.commitElsewhereFor(4_000);
 
       assertThat(groups).allMatch(group -> group.shown().revision() > before + 10);
     }
@@ -145,68 +145,69 @@ final class KnownWatchFaultsTest {
 
   @Test
   void commitsAreAcknowledgedWhileEveryViewOfTheirNodeIsStuck() {
-    try (Stage stage = stage()) {
-      Watched group = stage.watch(stage.connect(0), LOADS);
-      SimulatedNode node = stage.node(0);
+    try (ScriptedCluster script = script()) {
+      Watched group = script.watch(script.connect(0), LOADS);
+      SimulatedNode node = script.node(0);
       node.sockets.getLast().stall(60_000);
       List.of(node.coordinator, node.workers, node.slowLane).forEach(pool -> pool.stall(60_000));
 
-      long added = stage.commit("{'put':['Load',1]}");
-      stage.commitElsewhereFor(5_000);
+      long added = script.commit("{'put':['Load',1]}");
+      script.commitElsewhereFor(5_000);
 
-      assertThat(stage.cluster.checker.acknowledgedRevision()).isGreaterThan(added + 45);
+      assertThat(script.cluster.checker.acknowledgedRevision()).isGreaterThan(added + 45);
       assertThat(group.shown().revision()).isLessThan(added);
     }
   }
 
   @Test
   void idleGroupsCrossARollingRestartWithNoSnapshot() {
-    try (Stage stage = new Stage(Settings.plain(3, 0).withHistoryMillis(8_000))) {
-      stage.commit("{'put':['Load',1]}");
+    try (ScriptedCluster script =
+        new ScriptedCluster(Settings.plain(3, 0).withHistoryMillis(8_000))) {
+      script.commit("{'put':['Load',1]}");
       List<Watched> groups =
-          Stream.generate(() -> stage.watch(stage.connect(0, 1, 2), LOADS)).limit(30).toList();
+          Stream.generate(() -> script.watch(script.connect(0, 1, 2), LOADS)).limit(30).toList();
 
       for (int node = 0; node < 3; node++) {
-        stage.commitElsewhereFor(10_000);
-        stage.restart(node);
+        script.commitElsewhereFor(10_000);
+        script.restart(node);
       }
 
       assertThat(groups)
-          .allMatch(group -> stage.rows(group).equals("[[1]]") && group.snapshots() == 1);
+          .allMatch(group -> script.rows(group).equals("[[1]]") && group.snapshots() == 1);
     }
   }
 
   @Test
   void aModifiedGroupIsStaleWhileItsNodeIsDownAndThenGoesOnUnasked() {
-    try (Stage stage = stage()) {
-      Watched group = stage.watch(stage.connect(1), "RETURN 1");
+    try (ScriptedCluster script = script()) {
+      Watched group = script.watch(script.connect(1), "RETURN 1");
       group.modify(Map.of(group.panel(0), new Member(LOADS)), List.of());
-      stage.await(() -> group.shown().rows(group.panel(0)).isEmpty());
+      script.await(() -> group.shown().rows(group.panel(0)).isEmpty());
 
-      stage.node(1).kill();
-      stage.cluster.run(1_000);
+      script.node(1).kill();
+      script.cluster.run(1_000);
       assertThat(group.shown().isLive()).isFalse();
-      stage.restart(1);
-      stage.await(() -> group.shown().isLive());
-      long added = stage.commit("{'put':['Load',1]}");
-      stage.cluster.run(100);
+      script.restart(1);
+      script.await(() -> group.shown().isLive());
+      long added = script.commit("{'put':['Load',1]}");
+      script.cluster.run(100);
 
       assertThat(group.shown().revision()).isEqualTo(added);
-      assertThat(stage.rows(group)).isEqualTo("[[1]]");
+      assertThat(script.rows(group)).isEqualTo("[[1]]");
     }
   }
 
   @Test
   void aReplicaWithAStuckReaderKeepsNoMoreHistoryThanItsVoter() {
-    try (Stage stage = new Stage(Settings.plain(1, 1).withEveryViewSlow())) {
-      Watched group = stage.watch(stage.connect(1), "MATCH (e:Elsewhere) RETURN e.n");
-      SimulatedNode replica = stage.node(1);
+    try (ScriptedCluster script = new ScriptedCluster(Settings.plain(1, 1).withEveryViewSlow())) {
+      Watched group = script.watch(script.connect(1), "MATCH (e:Elsewhere) RETURN e.n");
+      SimulatedNode replica = script.node(1);
       replica.slowLane.stall(40_000);
       replica.workers.stall(40_000);
 
-      stage.commitElsewhereFor(30_000);
+      script.commitElsewhereFor(30_000);
 
-      GraphStats voters = stage.node(0).applier.graph().stats();
+      GraphStats voters = script.node(0).applier.graph().stats();
       GraphStats replicas = replica.applier.graph().stats();
       assertThat(replica.applier.graph().oldestRevision())
           .isGreaterThan(group.shown().revision() + 200);

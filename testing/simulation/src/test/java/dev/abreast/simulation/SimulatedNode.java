@@ -17,13 +17,13 @@ import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.feed.VoterFeed;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
-import dev.abreast.server.Coupling;
-import dev.abreast.server.access.Gate;
+import dev.abreast.server.ReplicationBridge;
+import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.Background;
+import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.port.SimulatedSocket;
 import dev.abreast.server.port.SimulatedSocketThread;
-import dev.abreast.server.port.Traffic;
 import dev.abreast.transaction.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   final Applier applier;
   final Feed feed;
   final LiveEngine engine;
-  final Coupling coupling;
+  final ReplicationBridge bridge;
   private final Cluster cluster;
   private final SimulatedReplication replication;
   private final List<SimulatedSocketThread> sessionThreads = new ArrayList<>();
@@ -71,14 +71,19 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     applier = new Applier(cluster, this, disk);
     replication = new SimulatedReplication(cluster, this);
     feed = newFeed(disk);
-    var traffic = new Traffic(Integer.MAX_VALUE, 1, new PrometheusRegistry());
-    coupling = new Coupling(cluster.settings.live(), traffic);
-    coupling.onGraph(applier.graph());
-    engine = coupling.startEngine(replication, threadsAndClocks(), new Pool(process, 1));
+    var traffic = new PortCounters(Integer.MAX_VALUE, 1, new PrometheusRegistry());
+    bridge = new ReplicationBridge(cluster.settings.live(), traffic);
+    bridge.onGraph(applier.graph());
+    engine = bridge.startEngine(replication, threadsAndClocks(), new Pool(process, 1));
     var background = new Background(workers, workers, workers, engine.context.work);
     var backend =
         new Backend(
-            address.host(), replication, engine, new Gate(null, Set.of()), traffic, background);
+            address.host(),
+            replication,
+            engine,
+            new AccessCheck(null, Set.of()),
+            traffic,
+            background);
     while (socketThreads.size() < SOCKET_THREADS) {
       socketThreads.add(new Pool(process, 1));
       sessionThreads.add(

@@ -6,10 +6,10 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
+import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.feed.FeedStats;
-import dev.abreast.replication.feed.Host;
-import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.NodeStatus;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
@@ -23,7 +23,7 @@ import java.util.function.LongConsumer;
 /**
  * The real feed and graph of one node, as the server sees them. An operator's calls are left out.
  */
-final class SimulatedReplication implements Replication, Host {
+final class SimulatedReplication implements Replication, FeedHost {
   private final Cluster cluster;
   private final SimulatedNode node;
   private long epoch;
@@ -129,8 +129,8 @@ final class SimulatedReplication implements Replication, Host {
   }
 
   @Override
-  public Load load() {
-    return node.coupling.load();
+  public ClientLoad load() {
+    return node.bridge.load();
   }
 
   @Override

@@ -13,12 +13,13 @@ final class Backups {
   private Backups() {}
 
   /** The bytes of a backup that holds every commit acknowledged so far. */
-  static InputStream download(Connection connection) throws IOException, InterruptedException {
+  static InputStream download(ConnectionOptions connection)
+      throws IOException, InterruptedException {
     return connection.download("/v1/backup");
   }
 
   /** The same, loaded into this process. */
-  static Graph fetch(Connection connection) throws IOException, InterruptedException {
+  static Graph fetch(ConnectionOptions connection) throws IOException, InterruptedException {
     try (InputStream in = download(connection)) {
       return Graph.read(Channels.newChannel(in), GraphOptions.DEFAULT);
     }

@@ -30,7 +30,7 @@ final class BenchOptions {
   private static final int MOST_SOCKETS = 19_000;
   private static final int SPARE_FILES = 300;
 
-  @Mixin private Connection connection = new Connection();
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Option(names = "--workload", paramLabel = "W", description = "The workload folder.")
   private @Nullable Path workload;

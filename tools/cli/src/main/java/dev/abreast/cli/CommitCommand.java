@@ -58,7 +58,7 @@ final class CommitCommand implements Callable<Integer> {
 
   @Mixin private Format format;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {

@@ -6,7 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.abreast.model.AbreastException;
 import dev.abreast.server.Status;
-import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.page.PageFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,7 +26,7 @@ final class ControlRoom implements AutoCloseable {
 
   private final HttpServer server;
   private final LocalCluster cluster;
-  private final Gate gate = new Gate(null, Set.of());
+  private final AccessCheck gate = new AccessCheck(null, Set.of());
 
   ControlRoom(int port, LocalCluster cluster) throws IOException {
     this.cluster = cluster;

@@ -1,7 +1,7 @@
 package dev.abreast.cli;
 
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Workload.Step;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.freight.Freight;
 import dev.abreast.bench.workload.freight.Panel;
 import dev.abreast.cli.LocalCluster.Layout;
@@ -72,7 +72,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Freight freight = new Freight(new Scale(EDGES, DESKS, rate, 1));
+    Freight freight = new Freight(new WorkloadSize(EDGES, DESKS, rate, 1));
     int first = port != null ? port : Ports.findFree(DEFAULT_PORT, PORTS);
     Layout layout = new Layout(VOTERS, 0, first);
     Ports.requireFree(first, PORTS);

@@ -23,7 +23,7 @@ final class ExplainCommand implements Callable<Integer> {
 
   @Mixin private Format format;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {

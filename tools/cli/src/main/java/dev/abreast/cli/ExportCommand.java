@@ -35,7 +35,7 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--backup", paramLabel = "FILE", description = "Read this, and not a cluster.")
   private @Nullable Path backup;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

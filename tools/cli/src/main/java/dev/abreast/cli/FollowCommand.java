@@ -57,7 +57,7 @@ final class FollowCommand implements Callable<Integer> {
   @Option(names = "--drop", description = "Remove the slot and the publication, and end.")
   private boolean drop;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -91,7 +91,7 @@ final class ImportCommand implements Callable<Integer> {
       description = "Check the files and say what they hold, but load nothing.")
   private boolean dryRun;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {

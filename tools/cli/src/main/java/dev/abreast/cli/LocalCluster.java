@@ -65,7 +65,7 @@ final class LocalCluster implements AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(
-                Connection.trusting(
+                ConnectionOptions.trusting(
                     SslContextBuilder.forClient()
                         .trustManager(InsecureTrustManagerFactory.INSTANCE)))
             .build();

@@ -29,7 +29,7 @@ final class Notices {
   private final CompletableFuture<List<Notice>> notices;
 
   /** Starts to ask, beside whatever the command does next. */
-  Notices(Connection connection, Map<String, Member> members, Freshness freshness) {
+  Notices(ConnectionOptions connection, Map<String, Member> members, Freshness freshness) {
     // A node knows which names it has now, but not which it had.
     notices =
         members.isEmpty() || freshness instanceof Freshness.Exactly
@@ -39,7 +39,7 @@ final class Notices {
                 .completeOnTimeout(List.of(), TIMEOUT_SECONDS, SECONDS);
   }
 
-  Notices(Connection connection, Map<String, Member> members) {
+  Notices(ConnectionOptions connection, Map<String, Member> members) {
     this(connection, members, new Freshness.Latest());
   }
 
@@ -71,7 +71,7 @@ final class Notices {
   }
 
   private static List<Notice> ask(
-      Connection connection, Map<String, Member> members, Freshness freshness) {
+      ConnectionOptions connection, Map<String, Member> members, Freshness freshness) {
     Map<String, Member> texts = new LinkedHashMap<>(members);
     texts.replaceAll((_, member) -> member.withParams(Map.of()));
     var request =

@@ -33,7 +33,7 @@ final class QueryCommand implements Callable<Integer> {
 
   @Mixin private Format format;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {

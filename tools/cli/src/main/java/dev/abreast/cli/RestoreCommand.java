@@ -33,7 +33,7 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Make this empty folder the first voter's, which is far faster than --url.")
   private @Nullable Path data;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {

@@ -22,7 +22,7 @@ final class ViewsCommand implements Callable<Integer> {
 
   @Mixin private Format format;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

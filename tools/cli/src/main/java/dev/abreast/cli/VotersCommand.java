@@ -38,7 +38,7 @@ final class VotersCommand implements Callable<Integer> {
       description = "The voter's advertised address.")
   private Address voter;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

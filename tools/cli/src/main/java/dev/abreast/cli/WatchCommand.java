@@ -43,7 +43,7 @@ final class WatchCommand implements Callable<Integer> {
 
   @Mixin private Format format;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
   private @Nullable GroupState shown;

@@ -3,11 +3,11 @@ package dev.abreast.cli;
 import dev.abreast.bench.workload.Payments;
 import dev.abreast.bench.workload.Retail;
 import dev.abreast.bench.workload.Routes;
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Social;
 import dev.abreast.bench.workload.Transfers;
 import dev.abreast.bench.workload.Trucks;
 import dev.abreast.bench.workload.Workload;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.WorkloadWriter;
 import dev.abreast.bench.workload.freight.Freight;
 import dev.abreast.bench.workload.freight.Reach;
@@ -86,7 +86,7 @@ final class WorkloadCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--commits is negative: " + commits);
     }
     int perSecond = rate != null ? rate : Math.clamp(commits / SHORTEST_RUN_SECONDS, 1, USUAL_RATE);
-    Scale scale = new Scale(edges, consoles, perSecond, seed);
+    WorkloadSize scale = new WorkloadSize(edges, consoles, perSecond, seed);
     Workload workload =
         switch (kind) {
           case FREIGHT -> new Freight(scale);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lsn the end, in PostgreSQL's log, of the last transaction that has applied. It is below 0
  *     while no copy is whole, and then differs for each attempt
  * @param isEdited whether the user gave the mapping
- * @param facts the lines of the {@link Fact}s that the copy relies on
+ * @param facts the lines of the {@link CatalogAssumption}s that the copy relies on
  */
 record Bookmark(long lsn, Mapping mapping, boolean isEdited, List<String> facts) {
   static final String LABEL = "AbreastFollower";

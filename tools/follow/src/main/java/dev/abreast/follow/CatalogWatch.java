@@ -3,7 +3,7 @@ package dev.abreast.follow;
 import static dev.abreast.follow.Postgres.texts;
 import static java.util.stream.Collectors.joining;
 
-import dev.abreast.follow.Fact.Kind;
+import dev.abreast.follow.CatalogAssumption.Kind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A transaction may go to the graph only after a {@link #check} that began after it was read.
  * The check looks at the catalog in a snapshot that shows the transaction, and so shows any change
- * that came before it or with it. If the {@link Fact}s still hold there, there was none.
+ * that came before it or with it. If the {@link CatalogAssumption}s still hold there, there was
+ * none.
  */
 final class CatalogWatch {
   /** A server that takes longer to answer a question about its catalog counts as lost. */
@@ -73,7 +74,7 @@ final class CatalogWatch {
 
   private final Map<Long, String> tablesByOid = new HashMap<>();
   private final Set<EnumValue> enumValues = new HashSet<>();
-  private List<Fact> facts = List.of();
+  private List<CatalogAssumption> facts = List.of();
   private List<String> relied;
   private boolean hasNewFacts;
   private String stampQuery = STAMP.formatted("");
@@ -119,7 +120,7 @@ final class CatalogWatch {
     }
     unchecked.clear();
     if (!stamp.digest().equals(digest)) {
-      List<Fact> found = Fact.read(connection, publication, mapping);
+      List<CatalogAssumption> found = CatalogAssumption.read(connection, publication, mapping);
       requireNoneLost(found);
       requireHarmless(found);
       relyOn(found);
@@ -135,7 +136,7 @@ final class CatalogWatch {
   List<Long> partitionsOf(Table table) {
     return facts.stream()
         .filter(fact -> fact.kind() == Kind.PARTITION && fact.table().equals(table.relation.name()))
-        .map(Fact::oid)
+        .map(CatalogAssumption::oid)
         .toList();
   }
 
@@ -180,8 +181,8 @@ final class CatalogWatch {
     }
   }
 
-  private void requireNoneLost(List<Fact> found) {
-    Set<String> holding = new HashSet<>(Fact.lines(found));
+  private void requireNoneLost(List<CatalogAssumption> found) {
+    Set<String> holding = new HashSet<>(CatalogAssumption.lines(found));
     List<String> lost =
         relied.stream()
             .filter(line -> !holding.contains(line))
@@ -197,17 +198,18 @@ final class CatalogWatch {
       String article = Kind.PARTITION.starts(lost.getFirst()) ? "a " : "the ";
       throw CannotFollow.withoutNewCopy(
           article
-              + Fact.subjectOf(lost.getFirst())
+              + CatalogAssumption.subjectOf(lost.getFirst())
               + " has been dropped or changed since the copy");
     }
   }
 
-  private void requireHarmless(List<Fact> found) throws SQLException {
+  private void requireHarmless(List<CatalogAssumption> found) throws SQLException {
     Set<String> known = new HashSet<>(relied);
-    List<Fact> added = found.stream().filter(fact -> !known.contains(fact.line())).toList();
+    List<CatalogAssumption> added =
+        found.stream().filter(fact -> !known.contains(fact.line())).toList();
     Set<String> rewritten = new HashSet<>();
     added.stream().filter(fact -> fact.kind() == Kind.FILE).forEach(f -> rewritten.add(f.table()));
-    for (Fact fact : added) {
+    for (CatalogAssumption fact : added) {
       // ALTER COLUMN ... USING leaves no other trace.
       if (fact.kind() == Kind.VERSION && rewritten.contains(fact.table())) {
         throw CannotFollow.withoutNewCopy(
@@ -225,12 +227,12 @@ final class CatalogWatch {
     }
   }
 
-  private void relyOn(List<Fact> found) {
+  private void relyOn(List<CatalogAssumption> found) {
     facts = found;
-    List<String> lines = Fact.lines(found);
+    List<String> lines = CatalogAssumption.lines(found);
     hasNewFacts |= !lines.equals(relied);
     relied = lines;
-    for (Fact fact : found) {
+    for (CatalogAssumption fact : found) {
       if (fact.kind() == Kind.TABLE || fact.kind() == Kind.PARTITION) {
         tablesByOid.put(fact.oid(), fact.table());
       } else if (fact.kind() == Kind.ENUM_VALUE) {

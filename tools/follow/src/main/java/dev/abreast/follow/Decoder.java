@@ -26,12 +26,12 @@ final class Decoder {
   @SuppressWarnings("ArrayRecordComponent") // Layouts are never compared.
   private record Layout(Table table, int[] places) {}
 
-  private final Schema schema;
+  private final MappingResolver schema;
   private final CatalogWatch watch;
   private final Consumer<String> notes;
   private final Map<Long, Layout> layouts = new HashMap<>();
 
-  Decoder(Schema schema, CatalogWatch watch, Consumer<String> notes) {
+  Decoder(MappingResolver schema, CatalogWatch watch, Consumer<String> notes) {
     this.schema = schema;
     this.watch = watch;
     this.notes = notes;

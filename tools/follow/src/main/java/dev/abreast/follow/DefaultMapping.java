@@ -33,7 +33,7 @@ final class DefaultMapping {
       throws SQLException {
     DefaultMapping maker = new DefaultMapping(connection, notes);
     for (Relation table : catalog.tables().values()) {
-      String obstacle = Schema.obstacle(table);
+      String obstacle = MappingResolver.obstacle(table);
       if (obstacle == null) {
         maker.usable.put(table.name(), table);
       } else {
@@ -99,8 +99,8 @@ final class DefaultMapping {
   /** The foreign keys that can be edges. */
   private List<ForeignKey> edgeKeys(Relation table) {
     return table.foreignKeys().stream()
-        .filter(key -> usable.containsKey(key.table()) && Schema.isToKey(key, target(key)))
-        .filter(key -> Schema.named(table, key.name()).size() == 1)
+        .filter(key -> usable.containsKey(key.table()) && MappingResolver.isToKey(key, target(key)))
+        .filter(key -> MappingResolver.named(table, key.name()).size() == 1)
         .filter(key ->
             table.columns().values().stream()
                 .noneMatch(column -> column.isGenerated() && key.columns().contains(column.name())))
@@ -110,7 +110,7 @@ final class DefaultMapping {
   /** Its key is its two foreign keys, and nothing refers to its rows. */
   private boolean isJoinTable(Relation table, List<ForeignKey> keys) {
     return keys.size() == 2
-        && Schema.makeUpKey(table, keys.getFirst(), keys.getLast())
+        && MappingResolver.makeUpKey(table, keys.getFirst(), keys.getLast())
         && usable.values().stream()
             .flatMap(other -> other.foreignKeys().stream())
             .noneMatch(key -> key.table().equals(table.name()));
@@ -135,7 +135,8 @@ final class DefaultMapping {
     for (Column column : table.columns().values()) {
       String name = column.name();
       if (column.isGenerated()) {
-        notes.accept("Left out: " + table.name() + "." + name + " " + Schema.GENERATED + ".");
+        notes.accept(
+            "Left out: " + table.name() + "." + name + " " + MappingResolver.GENERATED + ".");
       } else if (!leftOut.contains(name)) {
         properties.put(name, name.equals("id") ? unused(name, taken) : name);
       }

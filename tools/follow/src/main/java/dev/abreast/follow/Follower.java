@@ -133,7 +133,8 @@ public final class Follower {
       throw CannotFollow.withoutNewCopy("the graph was copied with another mapping");
     }
     CatalogWatch watch = new CatalogWatch(connection, slot.name, bookmark);
-    Schema schema = new Schema(bookmark.mapping(), Catalog.read(connection), notes);
+    MappingResolver schema =
+        new MappingResolver(bookmark.mapping(), Catalog.read(connection), notes);
     if (slot.confirmedLsn() == null) {
       throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
     }
@@ -155,7 +156,7 @@ public final class Follower {
       lastTrouble = "";
       Sender sender = new Sender(client, slot.name, lsn, false);
       Decoder decoder = new Decoder(schema, watch, notes);
-      new Relay(slot, stream, decoder, watch, sender, graph).run();
+      new SlotForwarder(slot, stream, decoder, watch, sender, graph).run();
     }
   }
 
@@ -172,7 +173,7 @@ public final class Follower {
         options.mapping() != null
             ? options.mapping()
             : DefaultMapping.of(connection, catalog, notes);
-    Schema schema = new Schema(mapping, catalog, notes);
+    MappingResolver schema = new MappingResolver(mapping, catalog, notes);
     if (old == null && !mustRecopy) {
       requireUnused(slot, mapping);
     }
@@ -203,7 +204,8 @@ public final class Follower {
       if (!Catalog.read(reading).tables().values().containsAll(relations(schema))) {
         throw new SQLException("a table changed as the copy began", "40001");
       }
-      List<String> facts = Fact.lines(Fact.read(reading, slot.name, mapping));
+      List<String> facts =
+          CatalogAssumption.lines(CatalogAssumption.read(reading, slot.name, mapping));
       Bookmark bookmark =
           new Bookmark(made.getConsistentPoint().asLong(), mapping, isEdited, facts);
       for (String label : Mapping.labels(claim.mapping(), mapping)) {
@@ -217,7 +219,7 @@ public final class Follower {
     }
   }
 
-  private static List<Catalog.Relation> relations(Schema schema) {
+  private static List<Catalog.Relation> relations(MappingResolver schema) {
     return schema.tables.values().stream().map(table -> table.relation).toList();
   }
 

@@ -13,7 +13,7 @@ final class EdgeLayout implements CsvSource.Layout {
   private final Header header;
   private final VertexCatalog catalog;
   private final EdgeCensus edges;
-  private final Ends.Found ends;
+  private final EndColumns.Found ends;
   private final boolean rowsAreVertices;
 
   /** Empty where each row has its own, in {@link #typeColumn}. */
@@ -28,7 +28,7 @@ final class EdgeLayout implements CsvSource.Layout {
   /** {@code givenType} is the one on the command line, or empty. */
   EdgeLayout(
       Header header,
-      Ends.Found ends,
+      EndColumns.Found ends,
       boolean rowsAreVertices,
       String givenType,
       EdgeCensus edges,
@@ -38,7 +38,7 @@ final class EdgeLayout implements CsvSource.Layout {
     this.rowsAreVertices = rowsAreVertices;
     this.edges = edges;
     catalog = edges.vertices();
-    for (Ends.End end : List.of(ends.from(), ends.to())) {
+    for (EndColumns.End end : List.of(ends.from(), ends.to())) {
       end.labels().forEach(label -> catalog.declareIdType(label, end.ids()));
     }
     type = givenType;
@@ -81,8 +81,8 @@ final class EdgeLayout implements CsvSource.Layout {
     return List.of(
         "  edges go from %s to %s%s"
             .formatted(
-                Ends.describe(ends.from()),
-                Ends.describe(ends.to()),
+                EndColumns.describe(ends.from()),
+                EndColumns.describe(ends.to()),
                 keyColumn == null ? "" : ", with the key " + TextFile.shown(keyColumn.text())));
   }
 
@@ -110,7 +110,7 @@ final class EdgeLayout implements CsvSource.Layout {
         && (Column.isNothing(ends.to().ids().text(row)) || ends.from().ids().text(row).isEmpty());
   }
 
-  private @Nullable VertexId vertex(Ends.End end, Row row) {
+  private @Nullable VertexId vertex(EndColumns.End end, Row row) {
     String id = end.ids().text(row);
     VertexId vertex = id.isEmpty() ? null : catalog.vertex(end.labels(), id);
     if (vertex == null && !edges.skipsDangling()) {

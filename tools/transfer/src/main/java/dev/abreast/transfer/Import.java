@@ -126,12 +126,15 @@ public final class Import {
   }
 
   private void addEdges(
-      CsvTable table, String type, boolean rowsAreVertices, Function<Ends, Ends.Found> find) {
+      CsvTable table,
+      String type,
+      boolean rowsAreVertices,
+      Function<EndColumns, EndColumns.Found> find) {
     edgeSources.add(
         new CsvSource(
             table,
             header -> {
-              Ends.Found ends = find.apply(new Ends(header, catalog));
+              EndColumns.Found ends = find.apply(new EndColumns(header, catalog));
               return new EdgeLayout(header, ends, rowsAreVertices, type, edges, input.dialect());
             }));
   }

@@ -1,6 +1,6 @@
 package dev.abreast.bench.workload.freight;
 
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.model.VertexId;
 
 /**
@@ -27,7 +27,7 @@ final class Company {
   /** A million, and a margin for the uneven spread of loads over depots. */
   private static final int EXPENSIVE_PATHS = 1_020_000;
 
-  final Scale scale;
+  final WorkloadSize scale;
   final int dispatchers;
 
   /** Not counting the hubs, whose numbers follow. */
@@ -40,7 +40,7 @@ final class Company {
   final int depotsPerPlanner;
   private final int depotsPerRegion;
 
-  Company(Scale scale) {
+  Company(WorkloadSize scale) {
     this.scale = scale;
     int wanted = scale.consoles() == 0 ? DISPATCHERS_WITHOUT_CONSOLES : scale.consoles();
     dispatchers = (int) Math.min(wanted, scale.edges() / MIN_EDGES_PER_DISPATCHER);

@@ -1,7 +1,7 @@
 package dev.abreast.bench.workload.freight;
 
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Workload;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
@@ -17,22 +17,22 @@ public final class Freight implements Workload {
   private static final int CONSOLES_PER_SLOW = 100;
   private static final int MEAN_OPTIONAL_PANELS = 3;
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final boolean guardsByQuery;
   private final Company company;
 
-  public Freight(Scale scale) {
+  public Freight(WorkloadSize scale) {
     this(scale, false);
   }
 
-  private Freight(Scale scale, boolean guardsByQuery) {
+  private Freight(WorkloadSize scale, boolean guardsByQuery) {
     this.scale = scale;
     this.guardsByQuery = guardsByQuery;
     company = new Company(scale);
   }
 
   /** The same graph, consoles and changes, with a guard by query on every ordinary commit. */
-  public static Freight guarded(Scale scale) {
+  public static Freight guarded(WorkloadSize scale) {
     return new Freight(scale, true);
   }
 

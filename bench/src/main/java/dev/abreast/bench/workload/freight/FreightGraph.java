@@ -8,7 +8,7 @@ import static dev.abreast.bench.workload.freight.Company.depot;
 import static dev.abreast.bench.workload.freight.Company.dispatcher;
 
 import dev.abreast.bench.workload.Changes;
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
@@ -37,7 +37,7 @@ final class FreightGraph {
   }
 
   Stream<Commit> commits() {
-    Scale scale = company.scale;
+    WorkloadSize scale = company.scale;
     Fleet fleet = new Fleet(company);
     int allDepots = company.depots + Company.NETWORKS;
     return Changes.inOrder(

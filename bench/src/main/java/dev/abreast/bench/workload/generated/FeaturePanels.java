@@ -14,7 +14,7 @@ import static dev.abreast.bench.workload.generated.Panel.Scope.ANYWHERE;
 import static dev.abreast.bench.workload.generated.Panel.Scope.BOARD;
 import static dev.abreast.bench.workload.generated.Panel.Scope.TENANT;
 
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.generated.Panel.Parameters;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +28,13 @@ final class FeaturePanels {
   private final Panels panels;
   private final Schema schema;
 
-  private FeaturePanels(Scale scale, Schema schema) {
+  private FeaturePanels(WorkloadSize scale, Schema schema) {
     this.panels = new Panels(scale, schema);
     this.schema = schema;
   }
 
   /** Those of each of the four features. */
-  static List<List<Panel>> byFeature(Scale scale, Schema schema) {
+  static List<List<Panel>> byFeature(WorkloadSize scale, Schema schema) {
     return Stream.<Consumer<FeaturePanels>>of(
             FeaturePanels::addPaths,
             FeaturePanels::addPoints,

@@ -6,8 +6,8 @@ import static dev.abreast.bench.workload.Changes.put;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.bench.workload.Changes;
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Workload;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.generated.Mix.Shown;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -24,13 +24,13 @@ import java.util.stream.Stream;
 
 /** The workload that a seed draws. A hot commit changes the notice of three consoles in five. */
 public final class Generated implements Workload {
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final Schema schema;
   private final Items items;
   private final List<Shown> shown = new ArrayList<>();
   private final Mix mix;
 
-  public Generated(Scale scale) {
+  public Generated(WorkloadSize scale) {
     this.scale = scale;
     schema = new Schema(scale);
     Panels.fixed(scale, schema).forEach(panel -> shown.add(new Shown(panel, 1)));

@@ -4,7 +4,7 @@ import static dev.abreast.bench.workload.Changes.add;
 import static dev.abreast.bench.workload.Changes.label;
 import static dev.abreast.bench.workload.Changes.put;
 
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.model.Change;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
@@ -32,13 +32,13 @@ final class Items {
   private static final String URGENT = "Urgent";
   private static final int NEEDS_WITHIN = 20;
 
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final Schema schema;
 
   /** The facets that every item has as properties. */
   private final List<Facet> properties = new ArrayList<>(Facet.SORTABLE);
 
-  Items(Scale scale, Schema schema, Mix mix) {
+  Items(WorkloadSize scale, Schema schema, Mix mix) {
     properties.add(Facet.PLACE);
     Stream.of(Facet.POSITION, Facet.DEADLINE).filter(mix::has).forEach(properties::add);
     this.scale = scale;

@@ -2,7 +2,7 @@ package dev.abreast.bench.workload.generated;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +32,11 @@ final class Mix {
 
   private final Map<Facet, Integer> weights = new EnumMap<>(Facet.class);
   private final int totalWeight;
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final Schema schema;
   private final List<Shown> shown;
 
-  Mix(Scale scale, Schema schema, List<Shown> shown) {
+  Mix(WorkloadSize scale, Schema schema, List<Shown> shown) {
     this.scale = scale;
     this.schema = schema;
     this.shown = shown;

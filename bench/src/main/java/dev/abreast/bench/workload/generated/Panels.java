@@ -19,7 +19,7 @@ import static dev.abreast.bench.workload.generated.Panel.Scope.BOARD;
 import static dev.abreast.bench.workload.generated.Panel.Scope.TENANT;
 import static java.lang.Math.min;
 
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.generated.Panel.Parameters;
 import dev.abreast.bench.workload.generated.Panel.Scope;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import java.util.SplittableRandom;
 
 /** Every panel that a seed may draw, in the forms that this seed gives them. */
 final class Panels {
-  private final Scale scale;
+  private final WorkloadSize scale;
   private final Schema schema;
   private final SplittableRandom random;
   final List<Panel> all = new ArrayList<>();
@@ -42,7 +42,7 @@ final class Panels {
   final double inTenant;
   final double open;
 
-  Panels(Scale scale, Schema schema) {
+  Panels(WorkloadSize scale, Schema schema) {
     this.scale = scale;
     this.schema = schema;
     random = scale.random("panels", 0);
@@ -53,7 +53,7 @@ final class Panels {
     open = schema.openShare;
   }
 
-  static List<Panel> optional(Scale scale, Schema schema) {
+  static List<Panel> optional(WorkloadSize scale, Schema schema) {
     Panels panels = new Panels(scale, schema);
     panels.addListsOfABoard();
     panels.addSums();
@@ -66,14 +66,14 @@ final class Panels {
   }
 
   /** The panels that ask for what is near a point. */
-  static List<Panel> places(Scale scale, Schema schema) {
+  static List<Panel> places(WorkloadSize scale, Schema schema) {
     Panels panels = new Panels(scale, schema);
     panels.addPlaces();
     return panels.all;
   }
 
   /** What every console has: the hot commit's notice, and its board's count of changes. */
-  static List<Panel> fixed(Scale scale, Schema schema) {
+  static List<Panel> fixed(WorkloadSize scale, Schema schema) {
     Panels panels = new Panels(scale, schema);
     panels.add(
         "notice",

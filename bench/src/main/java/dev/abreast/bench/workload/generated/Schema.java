@@ -1,7 +1,7 @@
 package dev.abreast.bench.workload.generated;
 
 import dev.abreast.bench.workload.Changes;
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.Zipf;
 import dev.abreast.model.Change;
 import dev.abreast.model.DateTime;
@@ -109,7 +109,7 @@ final class Schema {
   private final Zipf tagPopularity;
   private final Zipf kindPopularity;
 
-  Schema(Scale scale) {
+  Schema(WorkloadSize scale) {
     SplittableRandom random = scale.random("schema", 0);
     teamSize = random.nextInt(2, 9);
     boardsPerTenant = logUniform(random, 3, AUDIENCE / teamSize);
@@ -197,7 +197,7 @@ final class Schema {
   }
 
   /** Each of a user's follows is of one of two others, and moves between them. */
-  int followed(Scale scale, int user, int nth, boolean isSecond) {
+  int followed(WorkloadSize scale, int user, int nth, boolean isSecond) {
     long slot = ((long) user * follows + nth) * 2 + (isSecond ? 1 : 0);
     return skewed(scale.random("followed", slot), users, followSkew);
   }

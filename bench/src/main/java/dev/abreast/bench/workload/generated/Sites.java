@@ -1,7 +1,7 @@
 package dev.abreast.bench.workload.generated;
 
 import dev.abreast.bench.workload.Changes;
-import dev.abreast.bench.workload.Scale;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.model.Change;
 import dev.abreast.model.VertexId;
 import java.util.List;
@@ -26,7 +26,7 @@ final class Sites {
   private final boolean hasFloatCosts;
   private final int mostCost;
 
-  Sites(Scale scale, boolean exist) {
+  Sites(WorkloadSize scale, boolean exist) {
     SplittableRandom random = scale.random("sites", 0);
     side = exist ? (int) Math.sqrt((double) scale.edges() / EDGES_A_SITE) : 0;
     span = Math.min(random.nextInt(4, 21), side / 2);

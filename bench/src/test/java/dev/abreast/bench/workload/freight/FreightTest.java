@@ -5,11 +5,11 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.abreast.bench.workload.Scale;
 import dev.abreast.bench.workload.Store;
 import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Step;
 import dev.abreast.bench.workload.Workload.Tag;
+import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Guard;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FreightTest {
-  private final Freight full = new Freight(new Scale(200_000_000, 40_000, 30_000, 1));
+  private final Freight full = new Freight(new WorkloadSize(200_000_000, 40_000, 30_000, 1));
 
   @Test
   void fullScaleConsolesHaveTheStatedMembersAndTags() {
@@ -65,7 +65,7 @@ class FreightTest {
   void anExpensiveMemberHasAMillionPathsEvenOnASmallGraph() {
     Map<VertexId, Long> loadsTo = new HashMap<>();
     long[] paths = {0};
-    new Freight(new Scale(500_000, 1000, 100, 1))
+    new Freight(new WorkloadSize(500_000, 1000, 100, 1))
         .graph()
         .flatMap(commit -> commit.changes().stream())
         .forEach(change -> {
@@ -81,7 +81,7 @@ class FreightTest {
   @Test
   void theCountOfChangedGroupsIsWhatTheQueriesShow() {
     int commits = 1000;
-    Freight freight = new Freight(new Scale(8000, 20, 150, 3));
+    Freight freight = new Freight(new WorkloadSize(8000, 20, 150, 3));
     List<Group> groups = freight.groups().toList();
     long changedByOrdinary = 0;
     long changedByHot = 0;
@@ -106,7 +106,7 @@ class FreightTest {
 
   @Test
   void theGuardedFormMakesTheSameChangesUnderAQueryEach() {
-    Scale scale = new Scale(8000, 20, 150, 3);
+    WorkloadSize scale = new WorkloadSize(8000, 20, 150, 3);
     List<Step> guarded = Freight.guarded(scale).commits().limit(1000).toList();
 
     assertThat(guarded.stream().map(step -> step.commit().changes()))
@@ -123,7 +123,7 @@ class FreightTest {
     Member reroutes = Panel.REROUTES.member(0);
     Member unlimited = new Member(reroutes.query().replace("LIMIT 10", ""), reroutes.params());
 
-    try (Store store = new Store(new Freight(new Scale(5000, 12, 20, 3)))) {
+    try (Store store = new Store(new Freight(new WorkloadSize(5000, 12, 20, 3)))) {
       assertThat(store.read(unlimited).rows()).hasSizeGreaterThan(1000);
     }
   }

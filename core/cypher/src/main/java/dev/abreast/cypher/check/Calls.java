@@ -13,7 +13,7 @@ import dev.abreast.cypher.grammar.CypherParser.ReduceAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.SubqueryAtomContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
-import dev.abreast.cypher.syntax.Refusals;
+import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
@@ -107,7 +107,7 @@ final class Calls {
     if (isAggregate(syntax)) {
       return aggregateValue(syntax, scope);
     }
-    Refusals.checkFunction(syntax.getStart().getText(), Position.of(syntax));
+    UnsupportedCypher.checkFunction(syntax.getStart().getText(), Position.of(syntax));
     if (syntax.DISTINCT() != null) {
       throw Position.of(syntax).bad(label(syntax) + " is no aggregate, so it takes no DISTINCT");
     }

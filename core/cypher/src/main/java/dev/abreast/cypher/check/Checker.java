@@ -8,7 +8,7 @@ import dev.abreast.cypher.grammar.CypherParser.QueryContext;
 import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
-import dev.abreast.cypher.syntax.Refusals;
+import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class Checker {
     List<WritingQuery.Step> writes = new ArrayList<>();
     Body body = Branch.checkWriting(checker, syntax, writes);
     if (!checker.patterns.longChains.isEmpty()) {
-      throw Refusals.searchInCommit();
+      throw UnsupportedCypher.searchInCommit();
     }
     return new WritingQuery(checker.finish(body), List.copyOf(writes));
   }

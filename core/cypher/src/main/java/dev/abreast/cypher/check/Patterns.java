@@ -22,7 +22,7 @@ import dev.abreast.cypher.grammar.CypherParser.WhereContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
-import dev.abreast.cypher.syntax.Refusals;
+import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -112,7 +112,7 @@ final class Patterns {
       return link;
     }
     if (length(link.group().relationship()) != null) {
-      throw Refusals.quantifiedPattern(Position.of(link));
+      throw UnsupportedCypher.quantifiedPattern(Position.of(link));
     }
     return link.group().relationship();
   }
@@ -280,7 +280,7 @@ final class Patterns {
       DetailContext detail = syntax.detail();
       Hop.Length length = length(link);
       if (chosen == null && link.group() != null) {
-        throw Refusals.quantifiedPattern(Position.of(link));
+        throw UnsupportedCypher.quantifiedPattern(Position.of(link));
       }
       if (chosen == null && detail != null && detail.cost() != null) {
         throw misplacedCost(Position.of(detail.cost()));

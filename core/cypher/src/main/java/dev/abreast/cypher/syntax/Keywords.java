@@ -89,7 +89,7 @@ import org.antlr.v4.runtime.misc.IntervalSet;
  * an operand. So the grammar needs no more lookahead, and other queries keep their errors.
  */
 final class Keywords {
-  private static final IntervalSet NAME = Tokens.firstOf(RULE_name);
+  private static final IntervalSet NAME = Tokenizer.firstOf(RULE_name);
   private static final IntervalSet LITERAL = new IntervalSet(TRUE, FALSE, NULL);
 
   /** The keywords that may stand where an operand is due, and come before it. */
@@ -178,7 +178,7 @@ final class Keywords {
                 && !(type == OPEN_BRACE && BEFORE_SUBQUERY.contains(type(i - 1)));
       } else if (!isOperandDue) {
         isOperandDue = !BEFORE_KEYWORD.contains(type);
-      } else if (isName || Tokens.VARIABLE.contains(type) || LITERAL.contains(type)) {
+      } else if (isName || Tokenizer.VARIABLE.contains(type) || LITERAL.contains(type)) {
         isOperandDue = false;
       } else if (isOperand(i)) {
         isOperandDue = false;
@@ -250,6 +250,6 @@ final class Keywords {
   }
 
   private int type(int index) {
-    return Tokens.type(tokens, index);
+    return Tokenizer.type(tokens, index);
   }
 }

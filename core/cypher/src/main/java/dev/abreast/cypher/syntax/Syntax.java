@@ -45,7 +45,7 @@ public final class Syntax {
       throw new Position(1, 1)
           .tooMany(QueryLimits.TEXT_CHARS, "characters; pass data as parameters");
     }
-    List<CommonToken> tokens = Tokens.of(text);
+    List<CommonToken> tokens = Tokenizer.of(text);
     CypherParser parser = new ShallowParser(new CommonTokenStream(new ListTokenSource(tokens)));
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());
@@ -59,7 +59,7 @@ public final class Syntax {
 
   private static AbreastException explain(RecognitionException error, List<CommonToken> tokens) {
     Token found = error.getOffendingToken();
-    Refusals.checkStop(tokens, found.getTokenIndex());
+    UnsupportedCypher.checkStop(tokens, found.getTokenIndex());
     String what =
         found.getType() == Token.EOF ? "end of the query" : Literals.quote(found.getText());
     return Position.of(found).bad("unexpected " + what + expectation(error));

@@ -49,7 +49,7 @@ public final class Components {
     if (value instanceof IsoDuration length) {
       return ofDuration(length, key);
     }
-    Moment moment = Moment.of(value);
+    TemporalParts moment = TemporalParts.of(value);
     if (moment.date() != null && OF_DATE.containsKey(key)) {
       return moment.date().getLong(OF_DATE.get(key));
     }

@@ -106,7 +106,7 @@ public final class Durations {
   public static IsoDuration between(Object from, Object to, Units units) {
     DateTime start = completed(from, to);
     DateTime end = completed(to, from);
-    boolean hasDates = Moment.of(from).date() != null && Moment.of(to).date() != null;
+    boolean hasDates = TemporalParts.of(from).date() != null && TemporalParts.of(to).date() != null;
     long months = 0;
     long days = 0;
     if (hasDates && units != Units.SECONDS) {
@@ -147,14 +147,14 @@ public final class Durations {
     if (value instanceof DateTime time) {
       return time;
     }
-    Moment own = Moment.of(value);
-    Moment theirs = Moment.of(other);
+    TemporalParts own = TemporalParts.of(value);
+    TemporalParts theirs = TemporalParts.of(other);
     LocalDate date =
         own.date() != null
             ? own.date()
             : Objects.requireNonNullElse(theirs.date(), LocalDate.EPOCH);
     return (DateTime)
-        new Moment(date, own.time(), own.zone() != null ? own.zone() : theirs.zone())
+        new TemporalParts(date, own.time(), own.zone() != null ? own.zone() : theirs.zone())
             .as(CompoundType.DATE_TIME);
   }
 

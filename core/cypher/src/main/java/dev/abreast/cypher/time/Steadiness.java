@@ -29,7 +29,7 @@ public final class Steadiness {
 
   /** What is read from its calendar or its hour: until its midnight. */
   public static long ofCalendar(Object ticking) {
-    return Math.ceilDiv(DAY_NANOS - Moment.of(ticking).needTime().toNanoOfDay(), 1_000_000);
+    return Math.ceilDiv(DAY_NANOS - TemporalParts.of(ticking).needTime().toNanoOfDay(), 1_000_000);
   }
 
   /** Its sum with a duration, apart from what {@link #of} says of that sum. */
@@ -49,9 +49,9 @@ public final class Steadiness {
     if (ticking instanceof DateTime time && fixed instanceof DateTime other) {
       return untilTransition(Zone.of(other), time);
     }
-    Moment other = Moment.of(fixed);
+    TemporalParts other = TemporalParts.of(fixed);
     boolean isAsGiven =
-        Moment.of(ticking).date() != null && other.date() != null && other.zone() == null;
+        TemporalParts.of(ticking).date() != null && other.date() != null && other.zone() == null;
     return isAsGiven ? FOR_EVER : 1;
   }
 

@@ -37,7 +37,7 @@ final class TemporalText {
 
   /** {@code fallback} is the zone of a text that names none. */
   static Object parse(CompoundType type, String text, Zone fallback) {
-    if (!Moment.hasDate(type)) {
+    if (!TemporalParts.hasDate(type)) {
       return withTime(type, null, text, text, fallback);
     }
     int split = text.indexOf('T');
@@ -47,7 +47,7 @@ final class TemporalText {
       throw unreadable(type, text);
     }
     return split < 0
-        ? new Moment(date(date), null, fallback).as(type)
+        ? new TemporalParts(date(date), null, fallback).as(type)
         : withTime(type, date(date), text.substring(split), text, fallback);
   }
 
@@ -91,12 +91,12 @@ final class TemporalText {
     ZoneOffset offset = parts.group("offset") == null ? null : Zone.offset(parts.group("offset"));
     String name = parts.group("zone") == null ? null : Zone.parse(parts.group("zone")).name();
     if (offset == null && name == null) {
-      return new Moment(date, time, fallback).as(type);
+      return new TemporalParts(date, time, fallback).as(type);
     }
-    if (!Moment.hasZone(type)) {
+    if (!TemporalParts.hasZone(type)) {
       throw unreadable(type, whole);
     }
-    Object value = new Moment(date, time, new Zone(name, offset)).as(type);
+    Object value = new TemporalParts(date, time, new Zone(name, offset)).as(type);
     if (offset != null && value instanceof DateTime at && !at.offset().equals(offset)) {
       throw new DateTimeException(
           "the offset of " + quoted(whole) + " is not that of its zone at that time");
@@ -110,7 +110,8 @@ final class TemporalText {
 
   private static DateTimeException unreadable(CompoundType type, String text) {
     Object example =
-        new Moment(LocalDate.of(2027, 1, 5), LocalTime.of(14, 30), Zone.parse("+01:00")).as(type);
+        new TemporalParts(LocalDate.of(2027, 1, 5), LocalTime.of(14, 30), Zone.parse("+01:00"))
+            .as(type);
     return new DateTimeException(
         quoted(text) + " is no " + type.function() + ", which looks like '" + example + "'");
   }

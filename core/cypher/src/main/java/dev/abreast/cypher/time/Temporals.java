@@ -52,22 +52,22 @@ public final class Temporals {
         fields.finish();
         yield value;
       }
-      default -> CompoundType.of(source) == type ? source : Moment.of(source).as(type);
+      default -> CompoundType.of(source) == type ? source : TemporalParts.of(source).as(type);
     };
   }
 
   /** The start of the unit that a value is in, as a value of the type, with some fields changed. */
   public static Object truncate(CompoundType type, String unit, Object value, Map<?, ?> changes) {
-    Moment start = truncated(Moment.of(value), unit.toLowerCase(Locale.ROOT), type);
+    TemporalParts start = truncated(TemporalParts.of(value), unit.toLowerCase(Locale.ROOT), type);
     Fields fields = new Fields(changes);
-    LocalDate date = Moment.hasDate(type) ? fields.date(start.needDate()) : null;
+    LocalDate date = TemporalParts.hasDate(type) ? fields.date(start.needDate()) : null;
     LocalTime time =
         type == CompoundType.DATE
             ? null
             : fields.time(start.needTime(), start.needTime().getNano());
-    Zone zone = Moment.hasZone(type) ? fields.zone() : null;
+    Zone zone = TemporalParts.hasZone(type) ? fields.zone() : null;
     fields.finish();
-    return new Moment(date, time, zone != null ? zone : start.zone()).as(type);
+    return new TemporalParts(date, time, zone != null ? zone : start.zone()).as(type);
   }
 
   private static DateTime at(long millis, Zone zone) {
@@ -87,38 +87,39 @@ public final class Temporals {
               Math.addExact(time.local().getNano(), fields.integer("nanosecond", 0)));
       return Objects.requireNonNullElse(fields.zone(), Zone.UTC).at(time);
     }
-    Moment both = selected(fields, "datetime", null);
+    TemporalParts both = selected(fields, "datetime", null);
     LocalDate date = null;
-    if (Moment.hasDate(type)) {
-      Moment base = selected(fields, "date", both);
+    if (TemporalParts.hasDate(type)) {
+      TemporalParts base = selected(fields, "date", both);
       date = fields.date(base == null ? null : base.needDate());
     }
     if (type == CompoundType.DATE) {
       return Objects.requireNonNull(date);
     }
-    Moment base = selected(fields, "time", both);
+    TemporalParts base = selected(fields, "time", both);
     if (base == null && date == null) {
       fields.need("hour");
     }
     LocalTime time = fields.time(base == null ? null : base.needTime(), 0);
     Zone from = base == null ? null : base.zone();
-    Zone to = Moment.hasZone(type) ? fields.zone() : null;
+    Zone to = TemporalParts.hasZone(type) ? fields.zone() : null;
     if (from == null || to == null) {
-      return new Moment(date, time, from != null ? from : to).as(type);
+      return new TemporalParts(date, time, from != null ? from : to).as(type);
     }
     // A time that has a zone keeps its instant in another.
-    Object inOldZone = new Moment(date, time, from).as(type);
+    Object inOldZone = new TemporalParts(date, time, from).as(type);
     return inOldZone instanceof DateTime at
         ? to.at(at)
         : ((OffsetTime) inOldZone).withOffsetSameInstant(to.fixed());
   }
 
-  private static @Nullable Moment selected(Fields fields, String name, @Nullable Moment otherwise) {
+  private static @Nullable TemporalParts selected(
+      Fields fields, String name, @Nullable TemporalParts otherwise) {
     Object value = otherwise != null ? null : fields.take(name);
-    return value == null ? otherwise : Moment.of(value);
+    return value == null ? otherwise : TemporalParts.of(value);
   }
 
-  private static Moment truncated(Moment value, String unit, CompoundType type) {
+  private static TemporalParts truncated(TemporalParts value, String unit, CompoundType type) {
     ChronoUnit ofTime =
         switch (unit) {
           case "day" -> ChronoUnit.DAYS;
@@ -130,15 +131,15 @@ public final class Temporals {
           default -> null;
         };
     if (ofTime == ChronoUnit.DAYS) {
-      return new Moment(value.date(), LocalTime.MIDNIGHT, value.zone());
+      return new TemporalParts(value.date(), LocalTime.MIDNIGHT, value.zone());
     }
-    if ((ofTime == null && !Moment.hasDate(type))
+    if ((ofTime == null && !TemporalParts.hasDate(type))
         || (ofTime != null && type == CompoundType.DATE)) {
       throw noUnit(unit);
     }
     return ofTime == null
-        ? new Moment(truncated(value.needDate(), unit), LocalTime.MIDNIGHT, value.zone())
-        : new Moment(value.date(), value.needTime().truncatedTo(ofTime), value.zone());
+        ? new TemporalParts(truncated(value.needDate(), unit), LocalTime.MIDNIGHT, value.zone())
+        : new TemporalParts(value.date(), value.needTime().truncatedTo(ofTime), value.zone());
   }
 
   private static LocalDate truncated(LocalDate date, String unit) {

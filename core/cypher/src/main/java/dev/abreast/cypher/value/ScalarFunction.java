@@ -225,8 +225,8 @@ public enum ScalarFunction {
       case E -> Math.E;
       case IS_NAN -> Double.isNaN(in.real(0));
 
-      case TO_LOWER -> Bounds.checked(Cases.lower(in.text(0)));
-      case TO_UPPER -> Bounds.checked(Cases.upper(in.text(0)));
+      case TO_LOWER -> Bounds.checked(LetterCase.lower(in.text(0)));
+      case TO_UPPER -> Bounds.checked(LetterCase.upper(in.text(0)));
       case TRIM -> in.text(0).strip();
       case LTRIM -> in.text(0).stripLeading();
       case RTRIM -> in.text(0).stripTrailing();

@@ -32,17 +32,17 @@ final class StringsTest {
   @ValueSource(strings = {"ΟΔΥΣΣΕΥΣ Σ ΑΣ. Α\u0301Σ, ΑΣ'Β", "İstanbul Straße ǰ", "a𐐀𐐨", ""})
   void casesAgreeWithTheJdk(String word) {
     String text = (word + " ").repeat(100);
-    assertThat(Cases.lower(text)).isEqualTo(text.toLowerCase(Locale.ROOT));
-    assertThat(Cases.upper(text)).isEqualTo(text.toUpperCase(Locale.ROOT));
+    assertThat(LetterCase.lower(text)).isEqualTo(text.toLowerCase(Locale.ROOT));
+    assertThat(LetterCase.upper(text)).isEqualTo(text.toUpperCase(Locale.ROOT));
   }
 
   /** The JDK takes quadratic time on each. */
   @Test
   void casesOfLongStringsEnd() {
     int n = 4_000_000;
-    assertThat(Cases.upper("ß".repeat(n)).length()).isEqualTo(2 * n);
-    assertThat(Cases.lower("İ".repeat(n)).length()).isEqualTo(2 * n);
-    assertThat(Cases.lower("Σ".repeat(n)).substring(n - 2)).isEqualTo("σς");
+    assertThat(LetterCase.upper("ß".repeat(n)).length()).isEqualTo(2 * n);
+    assertThat(LetterCase.lower("İ".repeat(n)).length()).isEqualTo(2 * n);
+    assertThat(LetterCase.lower("Σ".repeat(n)).substring(n - 2)).isEqualTo("σς");
   }
 
   private static String mostlyA(SplittableRandom random, int length) {

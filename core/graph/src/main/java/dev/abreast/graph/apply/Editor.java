@@ -63,7 +63,7 @@ final class Editor {
    *
    * @param limit null for changes that the voters have already accepted
    */
-  @Nullable Failure apply(EncodedCommit commit, long revision, @Nullable Limit limit) {
+  @Nullable Failure apply(EncodedCommit commit, long revision, @Nullable GraphLimit limit) {
     begin(commit.changeCount);
     Failure failure = applyChanges(commit, 0, revision);
     return failure != null ? failure : end(revision, limit);
@@ -89,7 +89,7 @@ final class Editor {
   }
 
   /** Keeps the step, or undoes it if it is past the limit. */
-  @Nullable Failure end(long revision, @Nullable Limit limit) {
+  @Nullable Failure end(long revision, @Nullable GraphLimit limit) {
     if (limit != null && limit.isExceededByStep()) {
       store.undoStep();
       return limit.refuseGrowth(revision);

@@ -76,7 +76,7 @@ final class Queries {
   /** The index of the commit's change that is running. */
   private int index;
 
-  Queries(Store store, Finder finder, Editor editor, Limit limit) {
+  Queries(Store store, Finder finder, Editor editor, GraphLimit limit) {
     this.store = store;
     this.editor = editor;
     share = new LogShare(store.registers.get(Register.QUERY_DEBT), MOST_DEBT);

@@ -37,12 +37,12 @@ final class QueryIndexes {
 
   private final Store store;
   private final LogShare share;
-  private final Limit limit;
+  private final GraphLimit limit;
 
   /** For each index: how many vertices have been paid for, or {@link #READY}. */
   private final Map<Index, Long> paid = new LinkedHashMap<>();
 
-  QueryIndexes(Store store, LogShare share, Limit limit) {
+  QueryIndexes(Store store, LogShare share, GraphLimit limit) {
     this.limit = limit;
     this.store = store;
     this.share = share;

@@ -176,7 +176,7 @@ public final class RetryTable {
    * The answer that the commit's key gives it, or null: then {@link #remember} must follow, unless
    * the outcome is transient.
    */
-  @Nullable Outcome lookUp(EncodedCommit commit, Limit limit) {
+  @Nullable Outcome lookUp(EncodedCommit commit, GraphLimit limit) {
     currentWriter = names.activate(commit, limit.hasRoomForName());
     if (currentWriter == 0) {
       return limit.refuseName();

@@ -34,7 +34,7 @@ record StagedBody(byte[] block, int from, int to) {
   }
 
   /** As {@link Editor#apply}. A failure's index counts the changes of all parts. */
-  @Nullable Failure apply(Editor editor, long revision, @Nullable Limit limit) {
+  @Nullable Failure apply(Editor editor, long revision, @Nullable GraphLimit limit) {
     EncodedCommit part = new EncodedCommit();
     int changeCount = 0;
     for (int at = from + HEADER_BYTES; at < to; at = part.guardsAt) {

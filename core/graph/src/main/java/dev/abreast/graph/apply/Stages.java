@@ -44,12 +44,12 @@ final class Stages {
   }
 
   private final Registers registers;
-  private final Limit limit;
+  private final GraphLimit limit;
 
   /** The stage that has waited longest for a part comes first. */
   private final SequencedMap<String, Held> stages = new LinkedHashMap<>();
 
-  Stages(Registers registers, Limit limit) {
+  Stages(Registers registers, GraphLimit limit) {
     this.registers = registers;
     this.limit = limit;
     for (Bytes in = new Bytes(0).wrap(registers.get(Register.STAGES)); in.hasMore(); ) {

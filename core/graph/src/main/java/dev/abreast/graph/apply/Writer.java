@@ -38,7 +38,7 @@ public final class Writer {
           ErrorCode.UNAVAILABLE, "a later commit reached the leader first; nothing was applied");
 
   public final RetryTable retries;
-  public final Limit limit;
+  public final GraphLimit limit;
   public final DefinitionHistory definitions;
 
   private final Store store;
@@ -71,7 +71,7 @@ public final class Writer {
     this.clockMillis = clockMillis;
     revision = store.history.head().revision();
     digest = store.history.head().digest();
-    limit = new Limit(store, retries.names);
+    limit = new GraphLimit(store, retries.names);
     origins = new Origins(store.registers.get(Register.ORIGINS));
     definitions = new DefinitionHistory(store);
     Finder finder = new Finder(store);
@@ -284,7 +284,7 @@ public final class Writer {
     return outcome;
   }
 
-  private Outcome change(StagedBody staged, @Nullable Limit within) {
+  private Outcome change(StagedBody staged, @Nullable GraphLimit within) {
     store.history.trimWithinBlock();
     Failure failure = staged.apply(editor, revision, within);
     return failure != null
@@ -292,7 +292,7 @@ public final class Writer {
         : addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
   }
 
-  private Outcome change(EncodedCommit commit, @Nullable Limit within) {
+  private Outcome change(EncodedCommit commit, @Nullable GraphLimit within) {
     store.history.trimWithinBlock();
     Failure failure = commit.isDefinition() ? definitions.apply(commit, revision + 1) : null;
     failure = failure != null ? failure : editor.apply(commit, revision, within);

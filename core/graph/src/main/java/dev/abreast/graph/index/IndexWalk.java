@@ -21,29 +21,29 @@ public final class IndexWalk {
   private long @Nullable [] corners;
 
   /** The ends of what is left, which are both included. */
-  private final Entry first = new Entry();
+  private final IndexEntry first = new IndexEntry();
 
-  private final Entry last = new Entry();
-  private final Entry fence = new Entry();
+  private final IndexEntry last = new IndexEntry();
+  private final IndexEntry fence = new IndexEntry();
   private boolean hasMore;
 
   /** Those whose value has the same hash as this one. */
   public void openValue(PropertyIndex of, Object value) {
-    of.filing.file(value, null, 0, first);
+    of.keyLayout.file(value, null, 0, first);
     last.set(first).vertex = Integer.MAX_VALUE;
     open(of, false, null);
   }
 
   public void openInterval(PropertyIndex of, Interval interval, boolean backwards) {
-    Filing.InOrder.first(interval, first);
-    Filing.InOrder.last(interval, last);
+    IndexKeyLayout.InOrder.first(interval, first);
+    IndexKeyLayout.InOrder.last(interval, last);
     open(of, backwards, null);
   }
 
   public void openBoxes(PropertyIndex of, List<Interval.Box> boxes) {
     ZOrder.at(0, first);
     ZOrder.at(ZOrder.END - 1, last).vertex = Integer.MAX_VALUE;
-    open(of, false, ((ZOrder) of.filing).corners(boxes));
+    open(of, false, ((ZOrder) of.keyLayout).corners(boxes));
   }
 
   private void open(PropertyIndex of, boolean backwards, long @Nullable [] boxes) {
@@ -78,7 +78,7 @@ public final class IndexWalk {
 
   private void takeLeaf(StoreSnapshot snapshot) {
     PropertyIndex own = requireNonNull(index);
-    Entry start = descends ? last : first;
+    IndexEntry start = descends ? last : first;
     hasMore = false;
     for (own.read(own.root, snapshot, page); page.isInner(); ) {
       int child = page.countUpTo(start) - 1;
@@ -111,7 +111,7 @@ public final class IndexWalk {
   }
 
   private boolean skipToBox(long[] boxes) {
-    long square = Entry.number(first.key.data, 0, first.key.length, ZOrder.KEY_BYTES);
+    long square = IndexEntry.number(first.key.data, 0, first.key.length, ZOrder.KEY_BYTES);
     long next = ZOrder.next(boxes, square);
     if (next != square && next != ZOrder.END) {
       ZOrder.at(next, first);

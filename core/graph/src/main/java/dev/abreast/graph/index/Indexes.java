@@ -66,8 +66,8 @@ public final class Indexes {
 
   private final List<PropertyIndex> all = new ArrayList<>();
   private final PagedLog moves;
-  private final Entry from = new Entry();
-  private final Entry to = new Entry();
+  private final IndexEntry from = new IndexEntry();
+  private final IndexEntry to = new IndexEntry();
   private long stepStart;
   private long nowMillis;
 
@@ -102,21 +102,21 @@ public final class Indexes {
   public PropertyIndex keep(Name label, Name property) {
     var definition = IndexDefinition.ofValues(label, property);
     PropertyIndex index = current(definition);
-    index = index == null ? start(definition, new Filing.ByHash()) : index;
+    index = index == null ? start(definition, new IndexKeyLayout.ByHash()) : index;
     index.isKept = true;
     return index;
   }
 
   /** For any thread: how an index files or is to file. A new box index takes a sample for that. */
-  public Filing filingOf(IndexDefinition definition) {
+  public IndexKeyLayout filingOf(IndexDefinition definition) {
     PropertyIndex index = current(definition);
     if (index != null) {
-      return index.filing;
+      return index.keyLayout;
     }
     if (definition.isOfBoxes()) {
       return new ZOrder(definition, store.history.pinNewest());
     }
-    return definition.isOfValues() ? new Filing.ByHash() : new Filing.InOrder();
+    return definition.isOfValues() ? new IndexKeyLayout.ByHash() : new IndexKeyLayout.InOrder();
   }
 
   /** For any thread, as {@link dev.abreast.graph.IndexLookups#miss}. */
@@ -135,7 +135,7 @@ public final class Indexes {
    * @throws AbreastException {@code too_expensive} if all places are taken by indexes in use, or
    *     the memory has no room for it
    */
-  public @Nullable PropertyIndex findOrStart(IndexDefinition definition, Filing filing) {
+  public @Nullable PropertyIndex findOrStart(IndexDefinition definition, IndexKeyLayout keyLayout) {
     PropertyIndex index = current(definition);
     if (index != null && !index.isKept && !index.isBuilt() && !hasRoom(0)) {
       index.drop();
@@ -155,7 +155,7 @@ public final class Indexes {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
     }
-    return start(definition, filing);
+    return start(definition, keyLayout);
   }
 
   private boolean hasRoom(long moreBytes) {
@@ -181,7 +181,7 @@ public final class Indexes {
               && index.usedMillis == millis;
       if (isUsed
           && !index.isWorn
-          && index.filing instanceof ZOrder squares
+          && index.keyLayout instanceof ZOrder squares
           && index.movesSinceCheck * MOVES_A_CHECK
               > newest.estimates().vertices(definition.label())) {
         index.movesSinceCheck = 0;
@@ -224,10 +224,11 @@ public final class Indexes {
       List<Field> fields = index.definition.fields();
       Names.Entry first = nameOf(fields.getFirst());
       Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
-      boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0 && index.filing instanceof Filing.InOrder;
+      boolean comesOrGoes =
+          (mask & Keys.EXISTENCE) != 0 && index.keyLayout instanceof IndexKeyLayout.InOrder;
       if (comesOrGoes || ((bitOf(first) | bitOf(second)) & mask) != 0) {
         boolean had =
-            index.filing.file(
+            index.keyLayout.file(
                 oldValue(first, vertex, before, after),
                 oldValue(second, vertex, before, after),
                 vertex,
@@ -264,7 +265,7 @@ public final class Indexes {
     if (comesOrGoes && index.definition.fields().getFirst().property() == null) {
       from.set(to);
     }
-    has = has && (!(index.filing instanceof Filing.InOrder) || newest.hasVertex(vertex));
+    has = has && (!(index.keyLayout instanceof IndexKeyLayout.InOrder) || newest.hasVertex(vertex));
     if (comesOrGoes || had != has || (has && from.compareTo(to) != 0)) {
       index.move(vertex, had ? from : null, has ? to : null);
     }
@@ -283,8 +284,8 @@ public final class Indexes {
             .allMatch(field -> field.property() == null || nameOf(field) != null);
   }
 
-  private PropertyIndex start(IndexDefinition definition, Filing filing) {
-    var index = new PropertyIndex(store, definition, filing, cells, editor);
+  private PropertyIndex start(IndexDefinition definition, IndexKeyLayout keyLayout) {
+    var index = new PropertyIndex(store, definition, keyLayout, cells, editor);
     Name label = definition.label();
     byLabel.put(label, Stream.concat(Stream.of(index), of(label).stream()).toList());
     index.position = all.size();

@@ -69,15 +69,15 @@ final class Page {
 
   /** The first bytes of a key. */
   long number(int index, int length) {
-    return Entry.number(bytes.data, at(index), at(index) + width, length);
+    return IndexEntry.number(bytes.data, at(index), at(index) + width, length);
   }
 
-  Entry copy(int index, Entry out) {
+  IndexEntry copy(int index, IndexEntry out) {
     return out.set(bytes.data, at(index), at(index) + width, vertex(index));
   }
 
   /** How many entries are at most this one. */
-  int countUpTo(Entry entry) {
+  int countUpTo(IndexEntry entry) {
     int low = isInner ? 1 : 0;
     for (int high = count; low < high; ) {
       int middle = (low + high) >>> 1;
@@ -90,12 +90,12 @@ final class Page {
     return low;
   }
 
-  int compare(Entry entry, int index) {
+  int compare(IndexEntry entry, int index) {
     return entry.compareTo(bytes.data, at(index), width, vertex(index));
   }
 
   /** A leaf ignores the child. */
-  void insert(int index, Entry entry, int child) {
+  void insert(int index, IndexEntry entry, int child) {
     if (entry.key.length > width) {
       widen(entry.key.length);
     }

@@ -21,7 +21,7 @@ final class PageEditor {
   private final Cells cells;
   private final List<Step> path = new ArrayList<>(List.of(new Step()));
   private final Page right = new Page();
-  private final Entry separator = new Entry();
+  private final IndexEntry separator = new IndexEntry();
   private int root = NO_TREE;
   private int depth;
   private boolean isChanged;
@@ -40,7 +40,7 @@ final class PageEditor {
     return cell;
   }
 
-  void add(int tree, Entry entry) {
+  void add(int tree, IndexEntry entry) {
     boolean appends = tree == root && isAtEnd && isAfterAll(entry, path.get(depth).page);
     Page leaf = appends ? path.get(depth).page : seek(tree, entry);
     int index = appends ? leaf.count() : leaf.countUpTo(entry);
@@ -53,7 +53,7 @@ final class PageEditor {
     }
   }
 
-  void remove(int tree, Entry entry) {
+  void remove(int tree, IndexEntry entry) {
     Page leaf = seek(tree, entry);
     int index = leaf.countUpTo(entry) - 1;
     if (index >= 0 && leaf.compare(entry, index) == 0) {
@@ -67,7 +67,7 @@ final class PageEditor {
     save(false);
   }
 
-  private Page seek(int tree, Entry entry) {
+  private Page seek(int tree, IndexEntry entry) {
     if (tree != root || !leafIsFor(entry)) {
       flush();
       root = tree;
@@ -88,7 +88,7 @@ final class PageEditor {
   }
 
   /** The lowest page that has a bound on either side has the tightest. */
-  private boolean leafIsFor(Entry entry) {
+  private boolean leafIsFor(IndexEntry entry) {
     boolean isBelowNext = false;
     boolean isAboveLast = false;
     for (int level = depth - 1; level >= 0 && !(isBelowNext && isAboveLast); level--) {
@@ -104,7 +104,7 @@ final class PageEditor {
     return true;
   }
 
-  private static boolean isAfterAll(Entry entry, Page leaf) {
+  private static boolean isAfterAll(IndexEntry entry, Page leaf) {
     return leaf.count() > 0 && leaf.compare(entry, leaf.count() - 1) > 0;
   }
 

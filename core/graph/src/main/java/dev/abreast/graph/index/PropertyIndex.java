@@ -13,11 +13,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the vertices of one label by one or two of their values: a B-tree of {@link Entry}s, with
- * keys that its {@link Filing} makes. It belongs to this node alone, and no checkpoint holds it.
+ * Finds the vertices of one label by one or two of their values: a B-tree of {@link IndexEntry}s,
+ * with keys that its {@link IndexKeyLayout} makes. It belongs to this node alone, and no checkpoint
+ * holds it.
  *
- * <p>Commits keep it up to date from the start, while a {@link Build} adds the vertices that were
- * there before. Nobody reads it until that ends, so until then it keeps no history.
+ * <p>Commits keep it up to date from the start, while a {@link IndexBuild} adds the vertices that
+ * were there before. Nobody reads it until that ends, so until then it keeps no history.
  */
 public final class PropertyIndex {
   /** How many vertices the writer adds in one slice. */
@@ -31,7 +32,7 @@ public final class PropertyIndex {
   }
 
   final IndexDefinition definition;
-  final Filing filing;
+  final IndexKeyLayout keyLayout;
   final int root;
 
   // For the writer.
@@ -47,14 +48,18 @@ public final class PropertyIndex {
   private final Cells cells;
   private final PageEditor editor;
   private final AtomicReference<Use> use = new AtomicReference<>(Use.USED);
-  private volatile @Nullable Build build = new Build(this);
+  private volatile @Nullable IndexBuild build = new IndexBuild(this);
   private volatile long builtAtRevision = Long.MAX_VALUE;
 
   PropertyIndex(
-      Store store, IndexDefinition definition, Filing filing, Cells cells, PageEditor editor) {
+      Store store,
+      IndexDefinition definition,
+      IndexKeyLayout keyLayout,
+      Cells cells,
+      PageEditor editor) {
     this.store = store;
     this.definition = definition;
-    this.filing = filing;
+    this.keyLayout = keyLayout;
     this.cells = cells;
     this.editor = editor;
     cells.keepHistory(false);
@@ -73,7 +78,7 @@ public final class PropertyIndex {
    * @param revision the writer's newest, which it may not have published yet
    */
   public boolean buildSlice(long revision) {
-    Build own = build;
+    IndexBuild own = build;
     if (own != null) {
       own.read(StoreSnapshot.ofWriter(store), VERTICES_IN_SLICE, true);
     }
@@ -82,7 +87,7 @@ public final class PropertyIndex {
 
   /** For any thread: gets more vertices ready, from a revision that is no older than the index. */
   public void readSlice(StoreSnapshot graph) {
-    Build own = build;
+    IndexBuild own = build;
     if (own != null) {
       own.read(graph, 2 * VERTICES_IN_SLICE, false);
     }
@@ -90,7 +95,7 @@ public final class PropertyIndex {
 
   /** As {@link #buildSlice}, but only with vertices that are ready. */
   public boolean addSlice(long revision) {
-    Build own = build;
+    IndexBuild own = build;
     if (own == null) {
       return true;
     }
@@ -137,15 +142,15 @@ public final class PropertyIndex {
   }
 
   /** Fills in the entry of a vertex that exists, or returns false if it has none. */
-  boolean file(Snapshot graph, int vertex, Entry out) {
+  boolean file(Snapshot graph, int vertex, IndexEntry out) {
     Field last = definition.fields().getLast();
     Object second = definition.isOfBoxes() ? last.read(graph, vertex) : null;
-    return filing.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
+    return keyLayout.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
   }
 
   /** Replaces the entry of a vertex. The old one need not be there. */
-  void move(int vertex, @Nullable Entry from, @Nullable Entry to) {
-    Build own = build;
+  void move(int vertex, @Nullable IndexEntry from, @Nullable IndexEntry to) {
+    IndexBuild own = build;
     if (own != null) {
       own.moved.set(vertex);
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * hold about equally many vertices whatever its units are. A vertex's key is its <em>square</em>:
  * the numbers of its two stripes, with their bits interleaved. Square 0 is for {@link Axis#ODD}.
  */
-final class ZOrder implements Filing {
+final class ZOrder implements IndexKeyLayout {
   static final int KEY_BYTES = Integer.BYTES;
 
   /** Above every square. */
@@ -46,7 +46,7 @@ final class ZOrder implements Filing {
   }
 
   @Override
-  public boolean file(@Nullable Object first, @Nullable Object second, int vertex, Entry out) {
+  public boolean file(@Nullable Object first, @Nullable Object second, int vertex, IndexEntry out) {
     long x = firstAxis.of(first);
     long y = secondAxis.of(second);
     boolean isOdd = firstAxis.hasOddValues() && (x == Axis.ODD || y == Axis.ODD);
@@ -54,7 +54,7 @@ final class ZOrder implements Filing {
     return first != null && second != null;
   }
 
-  static Entry at(long square, Entry out) {
+  static IndexEntry at(long square, IndexEntry out) {
     return out.start(square << Integer.SIZE, KEY_BYTES).finish(0);
   }
 

@@ -40,7 +40,7 @@ final class Child implements Connection.Handler {
   private final Kind kind;
   private final @Nullable Follow follow;
   private final @Nullable Address address;
-  private final Pacer relay;
+  private final RateLimitedAction relay;
   private long sentRevision;
   private long creditBytes;
   private @Nullable Confirm lastAsked;
@@ -59,7 +59,7 @@ final class Child implements Connection.Handler {
     this.connection = connection;
     this.kind = kind;
     this.follow = follow;
-    relay = new Pacer(feed.environment, this::relay);
+    relay = new RateLimitedAction(feed.environment, this::relay);
     sentRevision = follow == null ? 0 : follow.head().revision();
     connection.handWith(this);
   }
@@ -79,7 +79,7 @@ final class Child implements Connection.Handler {
         : null;
   }
 
-  /** A follower's {@link Host#epoch}, or 0. */
+  /** A follower's {@link FeedHost#epoch}, or 0. */
   long epoch() {
     return kind == Kind.FOLLOWER && lastAsked != null ? lastAsked.epoch() : 0;
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class CopyOut implements Connection.Handler {
   private final Feed feed;
   private final Connection connection;
-  private Host.@Nullable Export export;
+  private FeedHost.@Nullable Export export;
 
   CopyOut(Feed feed, Connection connection) {
     this.feed = feed;

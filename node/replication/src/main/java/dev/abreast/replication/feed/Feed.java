@@ -37,7 +37,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
   final Environment environment;
-  final Host host;
+  final FeedHost host;
   final FeedOptions options;
   final BlockRing ring;
   final Forwarder forwarder;
@@ -59,7 +59,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   private volatile @Nullable Summary subtree;
   private volatile FeedStats stats = new FeedStats(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
-  Feed(Environment environment, Host host, FeedOptions options) {
+  Feed(Environment environment, FeedHost host, FeedOptions options) {
     this.environment = environment;
     this.host = host;
     this.options = options;

@@ -60,7 +60,7 @@ final class Forwarder {
   private record Flight(List<Batch> batches, long sentNanos) {}
 
   private final Environment environment;
-  private final Pacer pacer;
+  private final RateLimitedAction pacer;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
   private @Nullable Upstream upstream;
@@ -74,7 +74,7 @@ final class Forwarder {
 
   Forwarder(Environment environment) {
     this.environment = environment;
-    pacer = new Pacer(environment, this::flush);
+    pacer = new RateLimitedAction(environment, this::flush);
     routeChangedNanos = environment.nanoTime();
   }
 

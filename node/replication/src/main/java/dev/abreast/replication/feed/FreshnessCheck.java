@@ -34,9 +34,9 @@ final class FreshnessCheck {
   private record Mark(long sentNanos, Confirmation leader, boolean corroborates) {}
 
   private final Environment environment;
-  private final Host host;
+  private final FeedHost host;
   private final BlockRing ring;
-  private final Pacer pacer;
+  private final RateLimitedAction pacer;
   private final ArrayDeque<Request> open = new ArrayDeque<>();
 
   /** Answers that the ring has yet to reach, and then those that the graph has yet to. */
@@ -58,11 +58,11 @@ final class FreshnessCheck {
   private volatile long appliedNanos;
   private volatile boolean keptUp;
 
-  FreshnessCheck(Environment environment, Host host, BlockRing ring) {
+  FreshnessCheck(Environment environment, FeedHost host, BlockRing ring) {
     this.environment = environment;
     this.host = host;
     this.ring = ring;
-    pacer = new Pacer(environment, this::send);
+    pacer = new RateLimitedAction(environment, this::send);
     confirmedNanos = environment.nanoTime() - NEVER;
     heardNanos = confirmedNanos;
     appliedNanos = confirmedNanos;

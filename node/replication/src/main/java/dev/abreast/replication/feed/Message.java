@@ -16,7 +16,7 @@ sealed interface Message {
    * @param asGuest whether it will take blocks, to catch up, from a node with no place for it
    * @param maxDepth the deepest place that it wants
    * @param gapNanos the least time that it wants between batches of blocks
-   * @param epoch its {@link Host#epoch}
+   * @param epoch its {@link FeedHost#epoch}
    * @param blockBytes the largest block that it takes, or 0 from release 0.2.0, which takes any
    */
   record Follow(
@@ -51,7 +51,7 @@ sealed interface Message {
    *
    * @param urgent whether a client waits, and not only a measurement of lag
    * @param head where the asker's history ends, or null from 0.2.0
-   * @param epoch the asker's {@link Host#epoch}
+   * @param epoch the asker's {@link FeedHost#epoch}
    */
   record Confirm(long id, boolean urgent, @Nullable Head head, long epoch) implements Message {}
 

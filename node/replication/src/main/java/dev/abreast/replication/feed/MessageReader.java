@@ -127,7 +127,7 @@ final class MessageReader {
         number(),
         integer(),
         integer(),
-        new Load(integer(), integer(), flag()));
+        new ClientLoad(integer(), integer(), flag()));
   }
 
   private Lead lead() {

@@ -16,4 +16,4 @@ public record NodeStatus(
     long lagMillis,
     int depth,
     int children,
-    Load load) {}
+    ClientLoad load) {}

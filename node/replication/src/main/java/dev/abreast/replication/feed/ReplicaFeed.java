@@ -74,7 +74,8 @@ public final class ReplicaFeed extends Feed {
   private volatile @Nullable String activity = "the graph to load from disk";
 
   /** The node does nothing until {@link #onGraph} says where its history ends. */
-  public ReplicaFeed(Environment environment, Host host, FeedOptions options, ReplicaStore store) {
+  public ReplicaFeed(
+      Environment environment, FeedHost host, FeedOptions options, ReplicaStore store) {
     super(environment, host, options);
     this.store = store;
   }

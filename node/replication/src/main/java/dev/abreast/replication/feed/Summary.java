@@ -44,7 +44,7 @@ public record Summary(
 
   static Summary of(NodeStatus node, RandomGenerator random) {
     boolean replica = node.role() == Role.REPLICA;
-    Load load = node.load();
+    ClientLoad load = node.load();
     return new Summary(
         replica ? 1 : 0,
         node.ready() ? 1 : 0,

@@ -17,13 +17,14 @@ public final class VoterFeed extends Feed {
    */
   private volatile @Nullable Leadership leadership;
 
-  private final Pacer lookout;
+  private final RateLimitedAction lookout;
   private long nextDialNanos;
 
-  public VoterFeed(Environment environment, Host host, FeedOptions options, Consensus consensus) {
+  public VoterFeed(
+      Environment environment, FeedHost host, FeedOptions options, Consensus consensus) {
     super(environment, host, options);
     this.consensus = consensus;
-    lookout = new Pacer(environment, this::lookForForeignVoters);
+    lookout = new RateLimitedAction(environment, this::lookForForeignVoters);
     nextDialNanos = environment.nanoTime();
   }
 

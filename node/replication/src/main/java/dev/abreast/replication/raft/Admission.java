@@ -47,7 +47,7 @@ final class Admission {
   private final Set<Address> askedForBarrier = new HashSet<>();
   private final Map<Address, String> silences = new HashMap<>();
   private Map<Address, VoterStatus> previous = Map.of();
-  private volatile @Nullable Position floor;
+  private volatile @Nullable LogPosition floor;
   private volatile String reason = "asking the other voters what this one may have missed";
 
   Admission(
@@ -69,8 +69,8 @@ final class Admission {
   }
 
   /** Whether this voter may back a candidate whose log ends here. */
-  boolean allows(Position candidate) {
-    Position known = floor;
+  boolean allows(LogPosition candidate) {
+    LogPosition known = floor;
     return known != null && !candidate.isBelow(known);
   }
 
@@ -87,12 +87,12 @@ final class Admission {
     transport.call(
         leader,
         Transport.Channel.CONTROL,
-        Wire.Ask.BARRIER,
+        RaftMessages.Ask.BARRIER,
         BARRIER_TIMEOUT_MILLIS,
         answer -> {
           askedForBarrier.remove(leader);
           // Once admitted, this voter may have helped to commit it, and it proves nothing.
-          if (answer instanceof Position barrier && !admitted.isDone()) {
+          if (answer instanceof LogPosition barrier && !admitted.isDone()) {
             admit(new Admit(barrier.term(), barrier, status.voters(), status.clusterId()));
           }
         });
@@ -103,11 +103,11 @@ final class Admission {
       transport.call(
           holder,
           Transport.Channel.CONTROL,
-          new Wire.Redeem(left.number(), status.nonce()),
+          new RaftMessages.Redeem(left.number(), status.nonce()),
           ANSWER_TIMEOUT_MILLIS,
           answer -> {
             unaskedHolders.remove(holder);
-            if (answer == Wire.Done.DONE) {
+            if (answer == RaftMessages.Done.DONE) {
               honoured.add(holder);
             }
             if (honoured.containsAll(left.holders()) && !admitted.isDone()) {
@@ -152,7 +152,7 @@ final class Admission {
       VoterStatus status = own.get();
       if (allows(status.position())) {
         // From here on the voter's own log is all that it has to stand up for.
-        floor = Position.NONE;
+        floor = LogPosition.NONE;
         return;
       }
       if (token != null && !beganAdmitted) {
@@ -168,7 +168,7 @@ final class Admission {
         transport.call(
             voter,
             Transport.Channel.CONTROL,
-            Wire.Ask.STATUS,
+            RaftMessages.Ask.STATUS,
             ANSWER_TIMEOUT_MILLIS,
             answer -> hear(voter, answer));
       }

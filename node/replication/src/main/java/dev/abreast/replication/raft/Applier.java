@@ -32,7 +32,7 @@ final class Applier extends StateMachineAdapter {
   private final Events events;
   private boolean preloaded;
   private boolean published;
-  private volatile Position applied = Position.NONE;
+  private volatile LogPosition applied = LogPosition.NONE;
   private volatile boolean stopping;
   private volatile @Nullable Thread checkpointWriter;
 
@@ -45,7 +45,7 @@ final class Applier extends StateMachineAdapter {
     void onFollowing(@Nullable Address leader);
 
     /** An entry that this voter proposed has committed. */
-    void onCommitted(Position entry);
+    void onCommitted(LogPosition entry);
 
     void onFatal(Throwable cause);
   }
@@ -53,14 +53,14 @@ final class Applier extends StateMachineAdapter {
   /** Goes through JRaft with an entry. JRaft runs it only if the entry fails. */
   static final class Ticket implements Closure {
     private final Proposal proposal;
-    private volatile Position position = Position.NONE;
+    private volatile LogPosition position = LogPosition.NONE;
 
     Ticket(Proposal proposal) {
       this.proposal = proposal;
     }
 
     /** Where the entry is, once it has committed. */
-    Position position() {
+    LogPosition position() {
       return position;
     }
 
@@ -86,7 +86,7 @@ final class Applier extends StateMachineAdapter {
     this.snapshots = snapshots;
     this.schedule = schedule;
     this.events = events;
-    preloaded = !disk.checkpointPosition().equals(Position.NONE);
+    preloaded = !disk.checkpointPosition().equals(LogPosition.NONE);
   }
 
   /** Whether the log so far has named the cluster. For the apply thread. */
@@ -95,7 +95,7 @@ final class Applier extends StateMachineAdapter {
   }
 
   /** The last entry or checkpoint that the state machine was given. */
-  Position applied() {
+  LogPosition applied() {
     return applied;
   }
 
@@ -130,7 +130,8 @@ final class Applier extends StateMachineAdapter {
     Capture state = machine.capture();
     schedule.onCut(state.wholeBytes());
     Thread thread =
-        Threads.named("checkpoint").newThread(() -> done.run(save(writer.getCurrentMeta(), state)));
+        DaemonThreads.named("checkpoint")
+            .newThread(() -> done.run(save(writer.getCurrentMeta(), state)));
     checkpointWriter = thread;
     thread.start();
   }
@@ -145,7 +146,7 @@ final class Applier extends StateMachineAdapter {
       published = true;
       machine.publish();
       schedule.onCut(reader.checkpoint().fileBytes());
-      applied = Position.of(reader.load());
+      applied = LogPosition.of(reader.load());
       return true;
     } catch (IOException | RuntimeException | Error e) {
       events.onFatal(e);
@@ -184,10 +185,10 @@ final class Applier extends StateMachineAdapter {
   private void apply(Iterator entries) throws IOException {
     long startNanos = System.nanoTime();
     ByteBuffer entry = entries.getData().slice();
-    Position position = new Position(entries.getTerm(), entries.getIndex());
+    LogPosition position = new LogPosition(entries.getTerm(), entries.getIndex());
     Ticket ticket = (Ticket) entries.done();
-    if (OwnEntry.is(entry)) {
-      join(OwnEntry.clusterId(entry));
+    if (ControlEntry.is(entry)) {
+      join(ControlEntry.clusterId(entry));
     }
     if (ticket != null) {
       // Followers apply this entry, and the next one travels, while it is applied here.
@@ -195,7 +196,7 @@ final class Applier extends StateMachineAdapter {
       events.onCommitted(position);
       ticket.proposal.onCommitted();
     }
-    if (!OwnEntry.is(entry)) {
+    if (!ControlEntry.is(entry)) {
       applyToMachine(position.index(), entry, ticket == null ? null : ticket.proposal);
     }
     applied = position;

@@ -31,7 +31,7 @@ final class ChangeGate {
   private final RaftDisk disk;
   private final Transport transport;
   private final Supplier<Membership> membership;
-  private final Map<Address, Position> matched = new ConcurrentHashMap<>();
+  private final Map<Address, LogPosition> matched = new ConcurrentHashMap<>();
 
   /** JRaft has only a few appends to each voter unanswered, which bounds these queues. */
   private final Map<Address, Queue<Append>> held = new HashMap<>();
@@ -71,7 +71,9 @@ final class ChangeGate {
 
   private void release(Address to) {
     for (Append failed = sendWhatMayGo(to); failed != null; failed = sendWhatMayGo(to)) {
-      failed.onAnswer().accept(Wire.refusal("a majority of the other voters lacks the entry"));
+      failed
+          .onAnswer()
+          .accept(RaftMessages.refusal("a majority of the other voters lacks the entry"));
     }
   }
 
@@ -98,24 +100,24 @@ final class ChangeGate {
   private boolean mayGo(Address to, Append append) {
     AppendEntriesRequest request = append.request();
     List<Address> staying = append.members().staying();
-    long end = Position.endOf(request).index();
+    long end = LogPosition.endOf(request).index();
     if (staying.contains(to)
         || request.getEntriesCount() == 0
         || end <= request.getCommittedIndex()) {
       return true;
     }
     // As with a commit, only an entry of the leader's own term is safe from being overwritten.
-    Position needed = new Position(request.getTerm(), end);
+    LogPosition needed = new LogPosition(request.getTerm(), end);
     matched.put(self, disk.position());
     return staying.stream()
-            .filter(voter -> !matched.getOrDefault(voter, Position.NONE).isBelow(needed))
+            .filter(voter -> !matched.getOrDefault(voter, LogPosition.NONE).isBelow(needed))
             .count()
         >= Peers.majorityOf(staying);
   }
 
   private void call(Address to, Append append) {
     // The request's buffer is large, and need not live until the answer.
-    Position end = Position.endOf(append.request());
+    LogPosition end = LogPosition.endOf(append.request());
     boolean hasEntries = append.request().getEntriesCount() > 0;
     Consumer<Object> done = append.onAnswer();
     transport.call(

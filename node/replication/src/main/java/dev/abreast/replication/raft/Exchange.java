@@ -40,8 +40,8 @@ final class Exchange implements RpcPlugin.Outbox {
   private final Transport transport;
   private final Executor workers;
   private final Consumer<Throwable> onFatal;
-  private final Supplier<Position> applied;
-  private final Steering steering;
+  private final Supplier<LogPosition> applied;
+  private final JraftOverrides overrides;
   private final ChangeGate gate;
   private final ElectionTimeout timeout = new ElectionTimeout();
   private final Object heartbeatAnswers = new Object();
@@ -52,7 +52,11 @@ final class Exchange implements RpcPlugin.Outbox {
   private volatile long silentTerm = -1;
   private volatile long abstainUntilNanos = System.nanoTime();
 
-  Exchange(RunningRaft.Parts parts, NodeImpl node, Steering steering, Supplier<Position> applied) {
+  Exchange(
+      RunningRaft.Parts parts,
+      NodeImpl node,
+      JraftOverrides overrides,
+      Supplier<LogPosition> applied) {
     self = parts.config().self();
     disk = parts.disk();
     admission = parts.admission();
@@ -60,9 +64,9 @@ final class Exchange implements RpcPlugin.Outbox {
     workers = parts.workers();
     onFatal = parts.onFatal();
     this.node = node;
-    this.steering = steering;
+    this.overrides = overrides;
     this.applied = applied;
-    gate = new ChangeGate(self, disk, transport, steering::membership);
+    gate = new ChangeGate(self, disk, transport, overrides::membership);
   }
 
   ElectionTimeout timeout() {
@@ -97,12 +101,12 @@ final class Exchange implements RpcPlugin.Outbox {
     Consumer<Object> onAnswer = answer -> workers.execute(() -> callback.complete(answer, null));
     Transport.Channel channel = Transport.Channel.CONTROL;
     switch (request) {
-      case RequestVoteRequest vote when !mayStand() || !mayBack(Position.of(vote)) -> {
-        onAnswer.accept(Wire.refusal("this voter may not stand yet"));
+      case RequestVoteRequest vote when !mayStand() || !mayBack(LogPosition.of(vote)) -> {
+        onAnswer.accept(RaftMessages.refusal("this voter may not stand yet"));
         return;
       }
       case AppendEntriesRequest append when isSilentIn(append.getTerm()) -> {
-        onAnswer.accept(Wire.refusal("this voter has resigned"));
+        onAnswer.accept(RaftMessages.refusal("this voter has resigned"));
         return;
       }
       case AppendEntriesRequest append when append.hasData() || append.getEntriesCount() > 0 -> {
@@ -135,30 +139,30 @@ final class Exchange implements RpcPlugin.Outbox {
 
     switch (request) {
       case AppendEntriesRequest append -> append(append, done);
-      case RequestVoteRequest vote when !mayBack(Position.of(vote)) ->
-          reply.accept(Wire.refusal("the candidate is below this voter's floor"));
+      case RequestVoteRequest vote when !mayBack(LogPosition.of(vote)) ->
+          reply.accept(RaftMessages.refusal("the candidate is below this voter's floor"));
       // JRaft's leader would back a rival whenever its slowest follower was late.
       case RequestVoteRequest vote when vote.getPreVote() && node.isLeader(false) ->
-          reply.accept(Wire.refusal("this voter leads"));
+          reply.accept(RaftMessages.refusal("this voter leads"));
       case RequestVoteRequest vote when vote.getPreVote() ->
-          aside(done, () -> node.handlePreVoteRequest(steering.fromAKnownVoter(vote)));
+          aside(done, () -> node.handlePreVoteRequest(overrides.fromAKnownVoter(vote)));
       case RequestVoteRequest vote -> aside(done, () -> node.handleRequestVoteRequest(vote));
       case TimeoutNowRequest stand when mayStand() ->
           aside(done, () -> node.handleTimeoutNowRequest(stand, done));
       // JRaft takes a second offer for a retry, and throws if the first is already being loaded.
       case InstallSnapshotRequest offer when !installing.getAndSet(true) -> install(offer, reply);
-      default -> reply.accept(Wire.refusal("this voter can't do that now"));
+      default -> reply.accept(RaftMessages.refusal("this voter can't do that now"));
     }
   }
 
   /** Starts an election with no pre-vote, unless {@code term} has ended. */
   void stand(long term) {
-    receive(steering.orderToStand(term), _ -> {});
+    receive(overrides.orderToStand(term), _ -> {});
   }
 
   /** Tells the followers that an entry of this leader's has committed, behind the entry itself. */
-  void announce(Position committed, List<Address> voters) {
-    AppendEntriesRequest notice = steering.commitNotice(committed);
+  void announce(LogPosition committed, List<Address> voters) {
+    AppendEntriesRequest notice = overrides.commitNotice(committed);
     for (Address voter : voters) {
       if (transport.isOpen(voter, Transport.Channel.BULK)) {
         transport.tell(voter, Transport.Channel.BULK, notice);
@@ -170,15 +174,15 @@ final class Exchange implements RpcPlugin.Outbox {
    * A fetched checkpoint lifts the floor once it is on disk, but JRaft votes by its old log until
    * the checkpoint has loaded. The floor is read first, so that one of the two always holds.
    */
-  private boolean mayBack(Position candidate) {
+  private boolean mayBack(LogPosition candidate) {
     return admission.allows(candidate)
         && !candidate.isBelow(disk.checkpointPosition())
         && !candidate.isBelow(applied.get());
   }
 
   private void append(AppendEntriesRequest append, RpcRequestClosure done) {
-    Position own = applied.get();
-    Position contradiction = contradiction(append, own);
+    LogPosition own = applied.get();
+    LogPosition contradiction = contradiction(append, own);
     // A deposed leader may well hold entries that never committed.
     if (contradiction != null && append.getTerm() >= disk.vote().term()) {
       onFatal.accept(
@@ -190,21 +194,22 @@ final class Exchange implements RpcPlugin.Outbox {
     }
     timeout.note(append);
     if (append.getEntriesCount() > 0) {
-      steering.makeRoomFor(append, disk.log());
+      overrides.makeRoomFor(append, disk.log());
     }
-    answer(done, node.handleAppendEntriesRequest(steering.sparingTheApplyQueue(append), done));
+    answer(done, node.handleAppendEntriesRequest(overrides.sparingTheApplyQueue(append), done));
   }
 
   /**
    * The last entry that an append names up to the applied one, if no log could hold both. JRaft
    * would acknowledge it unread.
    */
-  private static @Nullable Position contradiction(AppendEntriesRequest append, Position applied) {
+  private static @Nullable LogPosition contradiction(
+      AppendEntriesRequest append, LogPosition applied) {
     long overlap = Math.min(applied.index() - append.getPrevLogIndex(), append.getEntriesCount());
     if (overlap < 0) {
       return null;
     }
-    Position theirs = Position.in(append, (int) overlap);
+    LogPosition theirs = LogPosition.in(append, (int) overlap);
     boolean fits =
         theirs.index() == applied.index()
             ? theirs.term() == applied.term()
@@ -234,7 +239,7 @@ final class Exchange implements RpcPlugin.Outbox {
 
   /** On a late pre-vote, JRaft would depose a leader that it has begun to follow since it asked. */
   private Object unlessLed(Object preVote) {
-    return node.getLeaderId() == null ? preVote : Wire.refusal("there is a leader now");
+    return node.getLeaderId() == null ? preVote : RaftMessages.refusal("there is a leader now");
   }
 
   /** Runs one of JRaft's handlers that waits for the disk. */

@@ -40,7 +40,7 @@ final class FastFailover {
   private final Map<Address, Report> reports = new HashMap<>();
   private long nextKeepAliveNanos = System.nanoTime();
 
-  private record Report(Address voter, Wire.LeaderLost loss, long heardNanos) {}
+  private record Report(Address voter, RaftMessages.LeaderLost loss, long heardNanos) {}
 
   /** {@code stand} starts an election, unless the term that it is given has ended. */
   FastFailover(
@@ -69,7 +69,7 @@ final class FastFailover {
     for (Address voter : voters.get()) {
       if (!voter.equals(self) && !voter.equals(leader)) {
         for (Transport.Channel channel : Transport.Channel.values()) {
-          transport.call(voter, channel, Wire.KEEP_ALIVE, KEEP_ALIVE_MILLIS, _ -> {});
+          transport.call(voter, channel, RaftMessages.KEEP_ALIVE, KEEP_ALIVE_MILLIS, _ -> {});
         }
       }
     }
@@ -80,7 +80,7 @@ final class FastFailover {
     transport.after(
         SETTLE_MILLIS,
         () -> {
-          Wire.LeaderLost loss = new Wire.LeaderLost(term, disk.position());
+          RaftMessages.LeaderLost loss = new RaftMessages.LeaderLost(term, disk.position());
           for (Address voter : voters.get()) {
             if (voter.equals(self)) {
               onReport(self, loss);
@@ -91,7 +91,7 @@ final class FastFailover {
         });
   }
 
-  void onReport(Address voter, Wire.LeaderLost loss) {
+  void onReport(Address voter, RaftMessages.LeaderLost loss) {
     reports.put(voter, new Report(voter, loss, System.nanoTime()));
     boolean allIn = current(loss.term()).size() >= voters.get().size() - 1;
     transport.after(allIn ? 0 : SETTLE_MILLIS, () -> decide(loss.term()));

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new cluster from a stopped node's folder. The folder ends up with a new cluster id, no
- * log, and a checkpoint at {@link Position#FOUNDING} that names no voters: those it is next started
- * with become the cluster's, and get the checkpoint as any voter that is behind would.
+ * log, and a checkpoint at {@link LogPosition#FOUNDING} that names no voters: those it is next
+ * started with become the cluster's, and get the checkpoint as any voter that is behind would.
  */
 public final class Founding {
   private Founding() {}
@@ -41,14 +41,14 @@ public final class Founding {
       trouble = e.getMessage();
     }
     try (RaftDisk disk = new RaftDisk(folder, machine, machine::onFatal)) {
-      if (folder.clusterId() == null || disk.position().equals(Position.NONE)) {
+      if (folder.clusterId() == null || disk.position().equals(LogPosition.NONE)) {
         throw new IOException(
             Objects.requireNonNullElse(disk.damage(), trouble)
                 + ". Recover from another node's folder, or restore a backup");
       }
       for (long i = disk.checkpointPosition().index() + 1; i <= disk.position().index(); i++) {
         LogEntry entry = Objects.requireNonNull(disk.log().read(i));
-        if (!LogRecord.isConfiguration(entry) && !OwnEntry.is(entry.getData())) {
+        if (!LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData())) {
           machine.apply(entry.getData().slice(), null, () -> {});
         }
       }
@@ -58,11 +58,11 @@ public final class Founding {
 
   /** Makes this state the start of a new cluster, and returns that cluster's id. */
   public static String found(DataFolder folder, Checkpoints.Body state) throws IOException {
-    String clusterId = OwnEntry.newClusterId();
+    String clusterId = ControlEntry.newClusterId();
     SnapshotMeta label =
         SnapshotMeta.newBuilder()
-            .setLastIncludedTerm(Position.FOUNDING.term())
-            .setLastIncludedIndex(Position.FOUNDING.index())
+            .setLastIncludedTerm(LogPosition.FOUNDING.term())
+            .setLastIncludedIndex(LogPosition.FOUNDING.index())
             .build();
     folder.checkpoints().write(clusterId, label.toByteArray(), state);
     // Until the last step the checkpoint's id differs from the folder's, and no voter starts on it.
@@ -71,7 +71,7 @@ public final class Founding {
       Files.delete(file);
     }
     try (VoteFile vote = RaftDisk.openVote(folder)) {
-      vote.vote(Position.FOUNDING.term(), "");
+      vote.vote(LogPosition.FOUNDING.term(), "");
       vote.setWhole(true);
     }
     folder.reassign(clusterId);

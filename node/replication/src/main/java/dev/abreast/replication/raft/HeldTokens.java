@@ -14,13 +14,13 @@ import java.util.Set;
  * may call it.
  */
 final class HeldTokens {
-  private final Map<Address, Wire.Deposit> unspent = new HashMap<>();
+  private final Map<Address, RaftMessages.Deposit> unspent = new HashMap<>();
 
   /** Only the process that has spent a token may hear again that it did. */
-  private final Map<Address, Wire.Redeem> redeemed = new HashMap<>();
+  private final Map<Address, RaftMessages.Redeem> redeemed = new HashMap<>();
 
   /** Takes a token if its owner and this voter, which has caught up, agree on the voters. */
-  synchronized boolean take(Address owner, Wire.Deposit deposit, Membership members) {
+  synchronized boolean take(Address owner, RaftMessages.Deposit deposit, Membership members) {
     if (!agree(deposit, members) || !members.voters().contains(owner)) {
       return false;
     }
@@ -29,8 +29,8 @@ final class HeldTokens {
   }
 
   /** Once the voters have changed, a majority of them may do without every holder. */
-  synchronized boolean redeem(Address owner, Wire.Redeem claim, Membership members) {
-    Wire.Deposit deposit = unspent.remove(owner);
+  synchronized boolean redeem(Address owner, RaftMessages.Redeem claim, Membership members) {
+    RaftMessages.Deposit deposit = unspent.remove(owner);
     if (deposit != null && deposit.token() == claim.token() && agree(deposit, members)) {
       redeemed.put(owner, claim);
     }
@@ -42,9 +42,9 @@ final class HeldTokens {
     if (unspent.isEmpty()) {
       return;
     }
-    if (request == Wire.Ask.STATUS) {
+    if (request == RaftMessages.Ask.STATUS) {
       unspent.remove(from);
-    } else if (request == Wire.Ask.BARRIER || mayHoldABarrier(request)) {
+    } else if (request == RaftMessages.Ask.BARRIER || mayHoldABarrier(request)) {
       unspent.clear();
     }
   }
@@ -53,10 +53,10 @@ final class HeldTokens {
     return request instanceof InstallSnapshotRequest
         || (request instanceof AppendEntriesRequest append
             && append.getEntriesList().stream()
-                .anyMatch(entry -> entry.getDataLen() == OwnEntry.BARRIER_BYTES));
+                .anyMatch(entry -> entry.getDataLen() == ControlEntry.BARRIER_BYTES));
   }
 
-  private static boolean agree(Wire.Deposit deposit, Membership members) {
+  private static boolean agree(RaftMessages.Deposit deposit, Membership members) {
     return members.outgoing().isEmpty()
         && Set.copyOf(members.voters()).equals(Set.copyOf(deposit.voters()));
   }

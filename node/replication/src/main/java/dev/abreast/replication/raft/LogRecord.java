@@ -79,7 +79,7 @@ final class LogRecord {
   static void put(ByteBuffer into, LogEntry entry, ByteBuffer payload, int unflushed) {
     put(
         into,
-        Position.of(entry),
+        LogPosition.of(entry),
         unflushed,
         isConfiguration(entry) ? CONFIGURATION : DATA,
         payload);
@@ -87,7 +87,7 @@ final class LogRecord {
 
   static ByteBuffer seal(long nextIndex) {
     ByteBuffer seal = ByteBuffer.allocate(HEADER_BYTES);
-    put(seal, new Position(0, nextIndex), 0, SEAL, ByteBuffer.allocate(0));
+    put(seal, new LogPosition(0, nextIndex), 0, SEAL, ByteBuffer.allocate(0));
     return seal.flip();
   }
 
@@ -130,7 +130,7 @@ final class LogRecord {
   }
 
   private static void put(
-      ByteBuffer into, Position position, int unflushed, byte kind, ByteBuffer payload) {
+      ByteBuffer into, LogPosition position, int unflushed, byte kind, ByteBuffer payload) {
     int start = into.position();
     into.putInt(0).putInt(payload.remaining()).putLong(position.index()).putLong(position.term());
     into.putInt(unflushed).put(kind).put(payload);

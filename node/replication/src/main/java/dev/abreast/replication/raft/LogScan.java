@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 record LogScan(
     List<Segment> kept, List<Segment> dropped, long nextNumber, @Nullable String damage) {
   /** Reads and checks every record, and changes nothing. */
-  static LogScan of(Path folder, Position checkpoint) throws IOException {
+  static LogScan of(Path folder, LogPosition checkpoint) throws IOException {
     List<Path> files = Disk.list(folder, Segment.NAMES);
     List<Segment> all = new ArrayList<>();
     for (Path file : files) {
@@ -62,11 +62,11 @@ record LogScan(
     return run;
   }
 
-  private static boolean contradicts(List<Segment> run, Position checkpoint) throws IOException {
+  private static boolean contradicts(List<Segment> run, LogPosition checkpoint) throws IOException {
     for (Segment segment : run) {
       LogEntry entry = segment.read(checkpoint.index());
       if (entry != null) {
-        return !Position.of(entry).equals(checkpoint);
+        return !LogPosition.of(entry).equals(checkpoint);
       }
     }
     LogEntry first = run.isEmpty() ? null : run.getFirst().read(checkpoint.index() + 1);

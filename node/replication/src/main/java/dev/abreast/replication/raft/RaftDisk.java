@@ -128,15 +128,15 @@ final class RaftDisk implements Closeable {
     checkpoint = label;
   }
 
-  Position checkpointPosition() {
+  LogPosition checkpointPosition() {
     SnapshotMeta label = checkpoint;
-    return label == null ? Position.NONE : Position.of(label);
+    return label == null ? LogPosition.NONE : LogPosition.of(label);
   }
 
   /** The end of what is durable. */
-  Position position() {
-    Position logged = log.last();
-    Position saved = checkpointPosition();
+  LogPosition position() {
+    LogPosition logged = log.last();
+    LogPosition saved = checkpointPosition();
     return logged.index() > saved.index() ? logged : saved;
   }
 

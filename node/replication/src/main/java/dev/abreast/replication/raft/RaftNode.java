@@ -43,8 +43,8 @@ public final class RaftNode implements AutoCloseable {
   private final ClusterClock clock;
   private final Transport transport;
   private final RemovalCheck removalCheck;
-  private final ExecutorService workers = Threads.onDemand("worker");
-  private final Thread keeper = Threads.named("keeper").newThread(this::run);
+  private final ExecutorService workers = DaemonThreads.onDemand("worker");
+  private final Thread keeper = DaemonThreads.named("keeper").newThread(this::run);
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final AtomicBoolean ended = new AtomicBoolean();
   private final CompletableFuture<@Nullable StopToken> token = new CompletableFuture<>();
@@ -118,15 +118,15 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Asks a node what it can do. The answer is empty if it doesn't say within a few seconds. */
-  public CompletableFuture<Optional<Abilities>> ask(Address node) {
+  public CompletableFuture<Optional<Capabilities>> ask(Address node) {
     if (node.equals(config.self())) {
-      return CompletableFuture.completedFuture(Optional.of(machine.abilities()));
+      return CompletableFuture.completedFuture(Optional.of(machine.capabilities()));
     }
     CompletableFuture<Object> answer = new CompletableFuture<>();
     transport.call(
-        node, Transport.Channel.CONTROL, Wire.Ask.STATUS, FLUSH_MILLIS, answer::complete);
+        node, Transport.Channel.CONTROL, RaftMessages.Ask.STATUS, FLUSH_MILLIS, answer::complete);
     return answer.thenApply(said ->
-        said instanceof VoterStatus status ? Optional.of(status.abilities()) : Optional.empty());
+        said instanceof VoterStatus status ? Optional.of(status.capabilities()) : Optional.empty());
   }
 
   /** Whether this voter leads a majority, and has committed entries left to apply. */
@@ -225,7 +225,7 @@ public final class RaftNode implements AutoCloseable {
     disk.repair();
     disk.appliedMark().start(Math.max(terms.floor().index(), disk.position().index()));
     disk.vote().vote(Math.max(terms.term(), disk.vote().term()), config.self().toString());
-    if (!Position.FOUNDING.isBelow(terms.floor())) {
+    if (!LogPosition.FOUNDING.isBelow(terms.floor())) {
       // A cluster that has not begun has nothing that this voter could have lost.
       disk.vote().setWhole(true);
     }
@@ -265,7 +265,7 @@ public final class RaftNode implements AutoCloseable {
         Objects.requireNonNullElse(config.folder().clusterId(), ""),
         disk.isWhole(),
         leads(),
-        machine.abilities(),
+        machine.capabilities(),
         Peers.majorityOf(members.staying()));
   }
 
@@ -297,7 +297,7 @@ public final class RaftNode implements AutoCloseable {
     if (end()) {
       token.complete(null);
       // This may be a thread of JRaft's, which holds locks and swallows whatever is thrown on it.
-      Threads.named("fatal").newThread(() -> machine.onFatal(cause)).start();
+      DaemonThreads.named("fatal").newThread(() -> machine.onFatal(cause)).start();
     }
   }
 
@@ -321,12 +321,12 @@ public final class RaftNode implements AutoCloseable {
       if (running != null) {
         running.tokens().onRequest(from, request);
       }
-      if (opened != null && request == Wire.Ask.STATUS) {
+      if (opened != null && request == RaftMessages.Ask.STATUS) {
         workers.execute(() -> reply.accept(flushedStatus(opened, running)));
       } else if (running != null) {
         running.onRequest(from, request, reply);
       } else {
-        reply.accept(Wire.refusal("it is starting"));
+        reply.accept(RaftMessages.refusal("it is starting"));
       }
     }
 
@@ -343,9 +343,9 @@ public final class RaftNode implements AutoCloseable {
       try {
         return running == null || running.flush(FLUSH_MILLIS)
             ? status(opened)
-            : Wire.refusal("its disk is slow");
+            : RaftMessages.refusal("its disk is slow");
       } catch (InterruptedException | IllegalStateException e) {
-        return Wire.refusal("it is stopping");
+        return RaftMessages.refusal("it is stopping");
       }
     }
   }

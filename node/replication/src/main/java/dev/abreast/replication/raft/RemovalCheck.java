@@ -25,7 +25,7 @@ final class RemovalCheck {
   }
 
   /** To be called a few times a second, by one thread. */
-  void tick(@Nullable Address leader, List<Address> voters, Position own) {
+  void tick(@Nullable Address leader, List<Address> voters, LogPosition own) {
     long now = System.nanoTime();
     if (leader != null) {
       laterVoters = null;
@@ -46,11 +46,11 @@ final class RemovalCheck {
     return heard == null ? own : heard;
   }
 
-  private void ask(Address voter, Position own) {
+  private void ask(Address voter, LogPosition own) {
     transport.call(
         voter,
         Transport.Channel.CONTROL,
-        Wire.Ask.STATUS,
+        RaftMessages.Ask.STATUS,
         ASK_GAP_MILLIS,
         answer -> {
           if (answer instanceof VoterStatus status && own.isBelow(status.position())) {

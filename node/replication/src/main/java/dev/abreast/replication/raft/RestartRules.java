@@ -28,7 +28,7 @@ final class RestartRules {
    * @param term it must count itself as having voted in this term
    * @param floor it may back no candidate whose log ends below this
    */
-  record Admit(long term, Position floor, List<Address> voters, String clusterId)
+  record Admit(long term, LogPosition floor, List<Address> voters, String clusterId)
       implements Verdict {}
 
   /**

@@ -46,7 +46,7 @@ final class RunningRaft {
   private final Consumer<Throwable> onFatal;
   private final List<Address> firstVoters;
   private final NodeImpl node;
-  private final Steering steering;
+  private final JraftOverrides overrides;
   private final Exchange exchange;
   private final VoterChanges changes;
   private final Snapshots snapshots;
@@ -54,7 +54,7 @@ final class RunningRaft {
   private final Applier applier;
   private final FastFailover failover;
   private final Takeover takeover;
-  private final SlowLink slowLink;
+  private final SlowLinkHandover slowLink;
   private final HeldTokens tokens = new HeldTokens();
   private volatile List<Address> voters;
   private volatile @Nullable Address followed;
@@ -92,10 +92,10 @@ final class RunningRaft {
             parts.config().checkpointLogBytes(),
             parts.machine()::logicalBytes);
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
-    steering = new Steering(self, node);
-    exchange = new Exchange(parts, node, steering, applier::applied);
+    overrides = new JraftOverrides(self, node);
+    exchange = new Exchange(parts, node, overrides, applier::applied);
     changes = new VoterChanges(parts, node, this::handOver);
-    slowLink = new SlowLink(self, transport, steering, this);
+    slowLink = new SlowLinkHandover(self, transport, overrides, this);
     failover = new FastFailover(self, disk, transport, this::voters, exchange::stand);
     takeover = new Takeover(node, disk, transport, exchange::stand);
   }
@@ -103,7 +103,7 @@ final class RunningRaft {
   void start() throws IOException {
     NodeOptions options =
         new RpcPlugin.Options(exchange, exchange.timeout(), changes::catchUpMargin);
-    Tuning.apply(options, workers);
+    JraftSettings.apply(options, workers);
     options.setFsm(applier);
     options.setInitialConf(new Configuration(Peers.ids(firstVoters)));
     options.setServiceFactory(new Stores(self, disk, snapshots, exchange::mayStand, onFatal));
@@ -192,16 +192,17 @@ final class RunningRaft {
 
   void onRequest(Address from, Object request, Consumer<Object> reply) {
     switch (request) {
-      case Wire.Ask ask when ask == Wire.Ask.REMOVAL ->
+      case RaftMessages.Ask ask when ask == RaftMessages.Ask.REMOVAL ->
           workers.execute(
-              () -> answer(changeVoter(from, false).thenApply(_ -> Wire.Done.DONE), reply));
-      case Wire.Ask _ -> answer(barrier(), reply);
-      case Wire.Deposit deposit ->
-          answer(isWhole() && tokens.take(from, deposit, steering.membership()), reply);
-      case Wire.Redeem claim -> answer(tokens.redeem(from, claim, steering.membership()), reply);
-      case Wire.Probe probe -> slowLink.onProbe(from, probe, reply);
-      case Wire.Padding _ -> reply.accept(Wire.Done.DONE);
-      case Wire.LeaderLost loss -> failover.onReport(from, loss);
+              () -> answer(changeVoter(from, false).thenApply(_ -> RaftMessages.Done.DONE), reply));
+      case RaftMessages.Ask _ -> answer(barrier(), reply);
+      case RaftMessages.Deposit deposit ->
+          answer(isWhole() && tokens.take(from, deposit, overrides.membership()), reply);
+      case RaftMessages.Redeem claim ->
+          answer(tokens.redeem(from, claim, overrides.membership()), reply);
+      case RaftMessages.Probe probe -> slowLink.onProbe(from, probe, reply);
+      case RaftMessages.Padding _ -> reply.accept(RaftMessages.Done.DONE);
+      case RaftMessages.LeaderLost loss -> failover.onReport(from, loss);
       case GetFileRequest chunk -> workers.execute(() -> reply.accept(snapshots.serve(chunk)));
       default -> exchange.receive(request, reply);
     }
@@ -263,7 +264,8 @@ final class RunningRaft {
       leadingTerm = 0;
       machine.onChange();
       // The barrier follows every commit taken so far, and shows JRaft which followers are alive.
-      var _ = commit(OwnEntry.barrier(), term).whenCompleteAsync((_, _) -> transfer(term), workers);
+      var _ =
+          commit(ControlEntry.barrier(), term).whenCompleteAsync((_, _) -> transfer(term), workers);
       transport.after(HAND_OVER_MILLIS, () -> failHandOver(done));
     }
     return handedOver.copy();
@@ -312,11 +314,11 @@ final class RunningRaft {
     machine.onChange();
   }
 
-  private CompletableFuture<Position> barrier() {
-    return commit(OwnEntry.barrier(), leadingTerm);
+  private CompletableFuture<LogPosition> barrier() {
+    return commit(ControlEntry.barrier(), leadingTerm);
   }
 
-  private CompletableFuture<Position> commit(ByteBuffer entry, long term) {
+  private CompletableFuture<LogPosition> commit(ByteBuffer entry, long term) {
     CompletableFuture<Void> committed = new CompletableFuture<>();
     Applier.Ticket ticket =
         new Applier.Ticket(
@@ -345,11 +347,12 @@ final class RunningRaft {
   }
 
   private static void answer(boolean done, Consumer<Object> reply) {
-    reply.accept(done ? Wire.Done.DONE : Wire.refusal("it holds no such token"));
+    reply.accept(done ? RaftMessages.Done.DONE : RaftMessages.refusal("it holds no such token"));
   }
 
   private static void answer(CompletableFuture<?> result, Consumer<Object> reply) {
-    var _ = result.whenComplete((at, e) -> reply.accept(e == null ? at : Wire.refusal("" + e)));
+    var _ =
+        result.whenComplete((at, e) -> reply.accept(e == null ? at : RaftMessages.refusal("" + e)));
   }
 
   private static void failHandOver(CompletableFuture<Void> handOver) {
@@ -373,8 +376,8 @@ final class RunningRaft {
         lead(term);
       } else {
         String id =
-            Objects.requireNonNullElseGet(disk.folder().clusterId(), OwnEntry::newClusterId);
-        var _ = commit(OwnEntry.naming(id), term).thenRun(() -> lead(term));
+            Objects.requireNonNullElseGet(disk.folder().clusterId(), ControlEntry::newClusterId);
+        var _ = commit(ControlEntry.naming(id), term).thenRun(() -> lead(term));
       }
     }
 
@@ -391,7 +394,7 @@ final class RunningRaft {
     }
 
     @Override
-    public void onCommitted(Position entry) {
+    public void onCommitted(LogPosition entry) {
       exchange.announce(entry, voters);
     }
 

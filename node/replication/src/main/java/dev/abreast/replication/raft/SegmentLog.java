@@ -44,7 +44,7 @@ final class SegmentLog implements LogStorage {
   private final Path folder;
   private final Consumer<Throwable> onFatal;
   private final ScheduledExecutorService housekeeper =
-      Executors.newSingleThreadScheduledExecutor(Threads.named("log-files"));
+      Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("log-files"));
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 20);
   private final NavigableMap<Long, Segment> segments = new TreeMap<>();
   private final NavigableMap<Long, LogEntry> configurations = new TreeMap<>();
@@ -55,7 +55,7 @@ final class SegmentLog implements LogStorage {
   private long recentBytes;
   private long nextNumber;
   private long firstIndex = 1;
-  private Position last = Position.NONE;
+  private LogPosition last = LogPosition.NONE;
   private @Nullable LogEnd end;
   private @Nullable Segment open;
   private @Nullable CompletableFuture<Segment> spare;
@@ -93,7 +93,7 @@ final class SegmentLog implements LogStorage {
   }
 
   /** The last entry that is durable. */
-  synchronized Position last() {
+  synchronized LogPosition last() {
     return last;
   }
 
@@ -270,7 +270,7 @@ final class SegmentLog implements LogStorage {
       while (recentBytes > RECENT_BYTES && recent.size() > 1) {
         recentBytes -= recent.pollFirstEntry().getValue().estimatedSize();
       }
-      last = Position.of(entries.getLast());
+      last = LogPosition.of(entries.getLast());
       notifyAll();
     }
   }
@@ -303,7 +303,7 @@ final class SegmentLog implements LogStorage {
   private void endAt(long index) throws IOException {
     LogEntry entry = read(index);
     synchronized (this) {
-      last = entry == null ? Position.NONE : Position.of(entry);
+      last = entry == null ? LogPosition.NONE : LogPosition.of(entry);
     }
   }
 

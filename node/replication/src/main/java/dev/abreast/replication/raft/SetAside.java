@@ -53,7 +53,7 @@ public final class SetAside implements Closeable {
   /** The state machine's entry at this index, or null if the log holds none there. */
   public @Nullable ByteBuffer entry(long index) throws IOException {
     LogEntry entry = disk.log().read(index);
-    return entry == null || LogRecord.isConfiguration(entry) || OwnEntry.is(entry.getData())
+    return entry == null || LogRecord.isConfiguration(entry) || ControlEntry.is(entry.getData())
         ? null
         : entry.getData().slice();
   }

@@ -49,7 +49,8 @@ final class Snapshots implements SnapshotStorage {
   private final Transport transport;
   private final Map<Long, Checkpoint> offered = new ConcurrentHashMap<>();
   private final long source = ThreadLocalRandom.current().nextLong();
-  private final AtomicReference<Download.@Nullable Partial> partial = new AtomicReference<>();
+  private final AtomicReference<CheckpointDownload.@Nullable Partial> partial =
+      new AtomicReference<>();
   private volatile long expectedUntilNanos = System.nanoTime();
   private volatile boolean damaged;
 
@@ -78,17 +79,17 @@ final class Snapshots implements SnapshotStorage {
   }
 
   /** Keeps what a failed download had fetched, for the next. */
-  void keep(Download.Partial fetched) {
+  void keep(CheckpointDownload.Partial fetched) {
     partial.set(fetched);
   }
 
   /** Hands over what was kept, if anything. */
-  Download.@Nullable Partial takePartial() {
+  CheckpointDownload.@Nullable Partial takePartial() {
     return partial.getAndSet(null);
   }
 
   void dropPartial() {
-    Download.Partial kept = takePartial();
+    CheckpointDownload.Partial kept = takePartial();
     if (kept != null) {
       kept.drop();
     }
@@ -96,7 +97,7 @@ final class Snapshots implements SnapshotStorage {
 
   /** To be called a few times a second. */
   void tick() {
-    Download.Partial kept = partial.get();
+    CheckpointDownload.Partial kept = partial.get();
     if (kept != null && System.nanoTime() - kept.stoppedNanos() > RESUME_NANOS) {
       dropPartial();
     }
@@ -107,16 +108,17 @@ final class Snapshots implements SnapshotStorage {
     return damaged;
   }
 
-  /** Reads the chunk that a {@link Download} asks for. */
+  /** Reads the chunk that a {@link CheckpointDownload} asks for. */
   Object serve(GetFileRequest request) {
     Checkpoint checkpoint = offered.get(request.getReaderId());
     if (checkpoint == null) {
-      return Wire.refusal("that checkpoint is no longer on offer");
+      return RaftMessages.refusal("that checkpoint is no longer on offer");
     }
     try {
       ByteBuffer chunk = checkpoint.chunk(request.getOffset());
       // The last few chunks may be served in any order.
-      boolean ending = checkpoint.chunks() - request.getOffset() <= Download.CHUNKS_IN_FLIGHT;
+      boolean ending =
+          checkpoint.chunks() - request.getOffset() <= CheckpointDownload.CHUNKS_IN_FLIGHT;
       expectedUntilNanos = System.nanoTime() + (ending ? 0 : RESUME_NANOS);
       return GetFileResponse.newBuilder()
           .setEof(request.getOffset() == checkpoint.chunks() - 1)
@@ -127,7 +129,7 @@ final class Snapshots implements SnapshotStorage {
         damaged = true;
         LOG.warn("{}. A new checkpoint will replace it.", e.getMessage());
       }
-      return Wire.refusal(e.toString());
+      return RaftMessages.refusal(e.toString());
     }
   }
 
@@ -150,7 +152,8 @@ final class Snapshots implements SnapshotStorage {
 
   @Override
   public SnapshotCopier startToCopyFrom(String offer, SnapshotCopierOptions options) {
-    Download download = new Download(Download.Offer.parse(offer), disk, transport, this);
+    CheckpointDownload download =
+        new CheckpointDownload(CheckpointDownload.Offer.parse(offer), disk, transport, this);
     download.start();
     return download;
   }
@@ -200,7 +203,7 @@ final class Snapshots implements SnapshotStorage {
     @Override
     public String generateURIForCopy() {
       offered.put(handle, checkpoint);
-      return new Download.Offer(
+      return new CheckpointDownload.Offer(
               self, handle, checkpoint.chunks(), checkpoint.clusterId(), load(), source)
           .format();
     }

@@ -30,7 +30,7 @@ public interface StateMachine {
   }
 
   /** Any thread may ask. */
-  Abilities abilities();
+  Capabilities capabilities();
 
   /** Something that {@link RaftNode} reports may have changed. Called on any thread. */
   void onChange();

@@ -39,7 +39,7 @@ record StopToken(long number, List<Address> holders, Membership members) {
     if (needed == 0 || !members.outgoing().isEmpty() || !voters.contains(self)) {
       return null;
     }
-    Wire.Deposit deposit = new Wire.Deposit(new SecureRandom().nextLong(), voters);
+    RaftMessages.Deposit deposit = new RaftMessages.Deposit(new SecureRandom().nextLong(), voters);
     CompletableFuture<@Nullable StopToken> token = new CompletableFuture<>();
     List<Address> holders = new ArrayList<>();
     List<Address> answered = new ArrayList<>(List.of(self));
@@ -54,7 +54,7 @@ record StopToken(long number, List<Address> holders, Membership members) {
           DEPOSIT_MILLIS,
           answer -> {
             answered.add(voter);
-            if (answer == Wire.Done.DONE) {
+            if (answer == RaftMessages.Done.DONE) {
               holders.add(voter);
             }
             if (holders.size() == needed) {
@@ -75,7 +75,7 @@ record StopToken(long number, List<Address> holders, Membership members) {
       ByteBuffer fields = FORMAT.readHeader(file, channel, 0);
       long number = fields.getLong();
       long term = fields.getLong();
-      Position end = new Position(fields.getLong(), fields.getLong());
+      LogPosition end = new LogPosition(fields.getLong(), fields.getLong());
       return members != null
               && disk.isWhole()
               && term == disk.vote().term()
@@ -93,7 +93,7 @@ record StopToken(long number, List<Address> holders, Membership members) {
       return;
     }
     byte[] names = Peers.list(holders).getBytes(UTF_8);
-    Position end = disk.position();
+    LogPosition end = disk.position();
     ByteBuffer fields = ByteBuffer.allocate(4 * Long.BYTES + names.length);
     fields.putLong(number).putLong(disk.vote().term()).putLong(end.term()).putLong(end.index());
     Disk.replace(fileOf(disk), FORMAT.header(fields.put(names).array()));

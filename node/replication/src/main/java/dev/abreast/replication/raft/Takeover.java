@@ -27,7 +27,7 @@ final class Takeover {
   private final Transport transport;
   private final LongConsumer stand;
   private long openTerm;
-  private Position closedAt = Position.NONE;
+  private LogPosition closedAt = LogPosition.NONE;
   private int closedAnswers;
   private boolean asking;
 
@@ -42,13 +42,13 @@ final class Takeover {
   /** To be called a few times a second, on a thread that may wait for JRaft's lock. */
   void tick() {
     PeerId leader = node.getLeaderId();
-    Position end = disk.position();
+    LogPosition end = disk.position();
     if (leader != null && !node.isLeader() && node.getLastAppliedLogIndex() == end.index()) {
       transport.after(0, () -> ask(Peers.address(leader.getEndpoint()), end));
     }
   }
 
-  private void ask(Address leader, Position applied) {
+  private void ask(Address leader, LogPosition applied) {
     if (asking || applied.term() == openTerm || applied.term() != disk.vote().term()) {
       return;
     }
@@ -56,7 +56,7 @@ final class Takeover {
     transport.call(
         leader,
         Transport.Channel.CONTROL,
-        Wire.Ask.STATUS,
+        RaftMessages.Ask.STATUS,
         ANSWER_TIMEOUT_MILLIS,
         answer -> {
           asking = false;
@@ -66,7 +66,7 @@ final class Takeover {
         });
   }
 
-  private void hear(Address leader, VoterStatus status, Position applied) {
+  private void hear(Address leader, VoterStatus status, LogPosition applied) {
     if (status.leads()) {
       openTerm = status.term();
     } else if (status.position().equals(applied)) {

@@ -72,14 +72,17 @@ final class Transport implements AutoCloseable {
     sweep();
   }
 
-  /** Sends a request. If no answer comes, {@code onAnswer} gets a {@link Wire#refusal} instead. */
+  /**
+   * Sends a request. If no answer comes, {@code onAnswer} gets a {@link RaftMessages#refusal}
+   * instead.
+   */
   void call(
       Address to, Channel channel, Object request, long timeoutMillis, Consumer<Object> onAnswer) {
     long number = calls.incrementAndGet();
     byte[][] message = encode(number, request);
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
     Call call = new Call(deadlineNanos, message[1].length, onAnswer);
-    dialler(to, channel).send(message, number, call, request instanceof Wire.Deposit);
+    dialler(to, channel).send(message, number, call, request instanceof RaftMessages.Deposit);
   }
 
   /** Sends a message that has no answer. */
@@ -124,7 +127,7 @@ final class Transport implements AutoCloseable {
   }
 
   private byte[][] encode(long call, Object message) {
-    return Wire.encode(new Wire.Frame(call, clock.ownMillis(), message));
+    return RaftMessages.encode(new RaftMessages.Frame(call, clock.ownMillis(), message));
   }
 
   private void sweep() {
@@ -153,7 +156,7 @@ final class Transport implements AutoCloseable {
       }
       if (link == null) {
         link = network.dial(route.to().raft(), this);
-        link.send(encode(0, new Wire.Hello(config.self(), route.to())));
+        link.send(encode(0, new RaftMessages.Hello(config.self(), route.to())));
         heardNanos = System.nanoTime();
       }
       link.send(message);
@@ -175,7 +178,7 @@ final class Transport implements AutoCloseable {
 
     @Override
     public void onMessage(Link from, byte[] bytes) {
-      Wire.Frame frame = Wire.decode(bytes);
+      RaftMessages.Frame frame = RaftMessages.decode(bytes);
       Call call;
       synchronized (this) {
         heardNanos = System.nanoTime();
@@ -200,7 +203,7 @@ final class Transport implements AutoCloseable {
         // itself.
         dialler(route.to(), Channel.BULK).hangUp();
       }
-      failed.forEach(call -> call.onAnswer().accept(Wire.refusal(reason)));
+      failed.forEach(call -> call.onAnswer().accept(RaftMessages.refusal(reason)));
     }
 
     void expire() {
@@ -212,14 +215,15 @@ final class Transport implements AutoCloseable {
           hangUp();
         }
       }
-      late.forEach(call -> call.onAnswer().accept(Wire.refusal("it did not answer in time")));
+      late.forEach(
+          call -> call.onAnswer().accept(RaftMessages.refusal("it did not answer in time")));
     }
   }
 
   /** Serves one link that another voter dialled. */
   private final class Acceptor implements Link.Listener {
     private final Handler handler;
-    private Wire.@Nullable Hello hello;
+    private RaftMessages.@Nullable Hello hello;
 
     Acceptor(Handler handler) {
       this.handler = handler;
@@ -227,7 +231,7 @@ final class Transport implements AutoCloseable {
 
     @Override
     public void onMessage(Link link, byte[] bytes) {
-      Wire.Frame frame = Wire.decode(bytes);
+      RaftMessages.Frame frame = RaftMessages.decode(bytes);
       long call = frame.call();
       Consumer<Object> reply =
           answer -> {
@@ -236,13 +240,14 @@ final class Transport implements AutoCloseable {
             }
           };
       if (hello == null) {
-        hello = (Wire.Hello) frame.message();
+        hello = (RaftMessages.Hello) frame.message();
         newestAcceptors.put(hello.from(), this);
       } else if (!hello.to().equals(config.self())) {
         // One node under two names would have two votes.
-        reply.accept(Wire.refusal("it calls itself " + config.self()));
-      } else if (frame.message() != Wire.Ask.STATUS && isUninvited(link, hello.from())) {
-        reply.accept(Wire.refusal("it was started with the voters " + Peers.list(config.voters())));
+        reply.accept(RaftMessages.refusal("it calls itself " + config.self()));
+      } else if (frame.message() != RaftMessages.Ask.STATUS && isUninvited(link, hello.from())) {
+        reply.accept(
+            RaftMessages.refusal("it was started with the voters " + Peers.list(config.voters())));
       } else if (!muted) {
         clock.hear(hello.from(), frame.clockMillis());
         handler.onRequest(hello.from(), frame.message(), reply);

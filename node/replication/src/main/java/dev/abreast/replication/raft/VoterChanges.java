@@ -125,7 +125,7 @@ final class VoterChanges {
     transport.call(
         voter,
         Transport.Channel.CONTROL,
-        Wire.Ask.STATUS,
+        RaftMessages.Ask.STATUS,
         EXPLANATION_MILLIS,
         answer ->
             RunningRaft.settle(
@@ -141,11 +141,15 @@ final class VoterChanges {
     CompletableFuture<Object> answer = new CompletableFuture<>();
     PeerId leader = node.getLeaderId();
     if (leader == null) {
-      answer.complete(Wire.refusal("there is no leader"));
+      answer.complete(RaftMessages.refusal("there is no leader"));
     } else {
       Address to = Peers.address(leader.getEndpoint());
       transport.call(
-          to, Transport.Channel.CONTROL, Wire.Ask.REMOVAL, REMOVAL_MILLIS, answer::complete);
+          to,
+          Transport.Channel.CONTROL,
+          RaftMessages.Ask.REMOVAL,
+          REMOVAL_MILLIS,
+          answer::complete);
     }
     return answer.thenCompose(said -> {
       if (!(said instanceof ErrorResponse refusal)) {

@@ -17,16 +17,16 @@ import java.util.List;
 record VoterStatus(
     long nonce,
     long term,
-    Position position,
+    LogPosition position,
     List<Address> voters,
     String clusterId,
     boolean whole,
     boolean leads,
-    Abilities abilities,
+    Capabilities capabilities,
     int quorum) {
 
   /** Whether it holds commits, or held some and has lost them. */
   boolean showsHistory() {
-    return Position.FOUNDING.isBelow(position) || (!whole && !clusterId.isEmpty());
+    return LogPosition.FOUNDING.isBelow(position) || (!whole && !clusterId.isEmpty());
   }
 }

@@ -10,7 +10,7 @@
  * rules. After a clean stop, a {@code StopToken} spares the voter from asking all the others.
  *
  * <p>{@code Exchange} carries JRaft's messages and refuses those that break these rules. {@code
- * Steering} lists every message that we forge or alter.
+ * JraftOverrides} lists every message that we forge or alter.
  */
 @NullMarked
 package dev.abreast.replication.raft;

@@ -49,7 +49,7 @@ final class Batcher {
           .retryAfter(100);
 
   private final RaftNode raft;
-  private final Rules rules;
+  private final StampRules rules;
   private final int maxEntriesInFlight;
   private final int maxDistantEntries;
   private final Queue<Submission> queue = new ArrayDeque<>();
@@ -105,7 +105,7 @@ final class Batcher {
     }
   }
 
-  Batcher(RaftNode raft, Rules rules, int maxEntriesInFlight) {
+  Batcher(RaftNode raft, StampRules rules, int maxEntriesInFlight) {
     this.raft = raft;
     this.rules = rules;
     this.maxEntriesInFlight = maxEntriesInFlight;

@@ -5,7 +5,7 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
-import dev.abreast.replication.raft.Abilities;
+import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
 import dev.abreast.replication.storage.Capture;
@@ -54,8 +54,8 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
-  public Abilities abilities() {
-    return new Abilities(
+  public Capabilities capabilities() {
+    return new Capabilities(
         FeatureLevel.NEWEST.number(),
         options.roomBytes(graph().stats()),
         Runtime.getRuntime().maxMemory());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Voter implements AutoCloseable {
   private final GraphMachine machine;
   private final RaftNode raft;
-  private final Rules rules;
+  private final StampRules rules;
   private final Batcher batcher;
   private final LongGuards longGuards;
 
@@ -62,7 +62,7 @@ public final class Voter implements AutoCloseable {
   private Voter(RaftConfig config, GraphOptions options, Listener listener) throws IOException {
     machine = new GraphMachine(options, listener, this::onChange);
     raft = new RaftNode(config, machine);
-    rules = new Rules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
+    rules = new StampRules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
     batcher = new Batcher(raft, rules, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
     longGuards = new LongGuards(new OwnLog(listener));

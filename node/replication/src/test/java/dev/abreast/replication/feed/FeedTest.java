@@ -188,9 +188,9 @@ class FeedTest {
   @Test
   void hintsFavourLightNodesAndLeaveOutFullOnes() {
     List<SimNode> replicas = settle(40);
-    cluster.nodes.forEach(node -> node.load = new Load(1_000, 1_000, false));
-    replicas.get(0).load = new Load(0, 0, false);
-    replicas.get(1).load = new Load(0, 0, true);
+    cluster.nodes.forEach(node -> node.load = new ClientLoad(1_000, 1_000, false));
+    replicas.get(0).load = new ClientLoad(0, 0, false);
+    replicas.get(1).load = new ClientLoad(0, 0, true);
     cluster.network.run(6_000);
     Feed asked = replicas.get(2).feed;
     assertThat(asked.summary().consoles()).isEqualTo(41_000);

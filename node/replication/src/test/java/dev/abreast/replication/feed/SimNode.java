@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** One run of a node: the real feed, over a graph that is no more than the head of its history. */
-final class SimNode implements Host, ReplicaStore, SimRaft.Machine {
+final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
   /** A checkpoint is this many chunks, each of which takes its source 100 ms. */
   private static final int COPY_CHUNKS = 20;
 
   final SimNetwork.Program process;
   final Feed feed;
   Head head;
-  Load load = Load.IDLE;
+  ClientLoad load = ClientLoad.IDLE;
   int copiesInstalled;
   long epoch;
 
@@ -91,7 +91,7 @@ final class SimNode implements Host, ReplicaStore, SimRaft.Machine {
   }
 
   @Override
-  public Load load() {
+  public ClientLoad load() {
     return load;
   }
 

@@ -52,29 +52,29 @@ class AdmissionTest extends PlayedVotersTestBase {
   @Test
   void itBacksNobodyBelowTheFloorAndDoesNotStand() throws Exception {
     Played behind = play(2);
-    behind.position = new Position(1, 3);
+    behind.position = new LogPosition(1, 3);
     startAndAwaitAdmission();
 
     behind.awaitRounds(15);
 
     assertThat(behind.requests).isEmpty();
     assertThat(behind.winsVote(2, behind.position)).isFalse();
-    assertThat(others.getLast().winsVote(2, new Position(1, 5))).isTrue();
+    assertThat(others.getLast().winsVote(2, new LogPosition(1, 5))).isTrue();
   }
 
   /** Otherwise nobody could ever be elected. */
   @Test
   void theFloorComesDownWhenItsHolderLosesIt() throws Exception {
     Played holder = play(2);
-    holder.position = new Position(1, 9);
+    holder.position = new LogPosition(1, 9);
     startAndAwaitAdmission();
-    assertThat(holder.winsVote(2, new Position(1, 5))).isFalse();
+    assertThat(holder.winsVote(2, new LogPosition(1, 5))).isFalse();
 
     holder.nonce = () -> 2;
-    holder.position = new Position(1, 5);
+    holder.position = new LogPosition(1, 5);
     holder.awaitRounds(4);
 
-    assertThat(holder.winsVote(2, new Position(1, 5))).isTrue();
+    assertThat(holder.winsVote(2, new LogPosition(1, 5))).isTrue();
   }
 
   /** That round's answers may be older than the barrier. */
@@ -84,7 +84,7 @@ class AdmissionTest extends PlayedVotersTestBase {
     var leadersRounds = new AtomicLong();
     leader.nonce =
         () -> {
-          leader.barrier = leadersRounds.incrementAndGet() < 2 ? null : new Position(3, 8);
+          leader.barrier = leadersRounds.incrementAndGet() < 2 ? null : new LogPosition(3, 8);
           return 1;
         };
     Played slow = others.getLast();
@@ -101,20 +101,20 @@ class AdmissionTest extends PlayedVotersTestBase {
 
     slow.awaitRounds(4);
 
-    assertThat(slow.winsVote(4, new Position(3, 7))).isFalse();
-    assertThat(slow.winsVote(5, new Position(3, 8))).isTrue();
+    assertThat(slow.winsVote(4, new LogPosition(3, 7))).isFalse();
+    assertThat(slow.winsVote(5, new LogPosition(3, 8))).isTrue();
   }
 
   @Test
   void aLeadersBarrierAdmitsItWhileAnotherVoterIsDown() throws Exception {
     Played leader = play(4);
     leader.term = 3;
-    leader.barrier = new Position(3, 8);
+    leader.barrier = new LogPosition(3, 8);
     others.getLast().up = false;
     startAndAwaitAdmission();
 
     assertThat(others.get(1).isFollowed(2)).isFalse();
-    assertThat(others.get(1).winsVote(4, new Position(3, 7))).isFalse();
+    assertThat(others.get(1).winsVote(4, new LogPosition(3, 7))).isFalse();
     assertThat(leader.isFollowed(3)).isTrue();
   }
 }

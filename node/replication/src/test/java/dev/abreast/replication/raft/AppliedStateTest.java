@@ -20,7 +20,7 @@ class AppliedStateTest extends PlayedVotersTestBase {
     Played leader = play(2);
     other = others.getLast();
     startInANewCluster();
-    leader.appends(2, Position.NONE, 5, Collections.nCopies(5, Entry.of(2, 1)));
+    leader.appends(2, LogPosition.NONE, 5, Collections.nCopies(5, Entry.of(2, 1)));
     await(() -> node.stats().appliedIndex() == 5);
   }
 
@@ -30,7 +30,8 @@ class AppliedStateTest extends PlayedVotersTestBase {
     var answer =
         other.send(
             other.transport,
-            other.appending(3, Position.NONE, 0, Collections.nCopies(entries, Entry.of(term, 1))));
+            other.appending(
+                3, LogPosition.NONE, 0, Collections.nCopies(entries, Entry.of(term, 1))));
 
     assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
         .isInstanceOf(DivergedException.class)
@@ -40,13 +41,14 @@ class AppliedStateTest extends PlayedVotersTestBase {
 
   @Test
   void aDeposedLeaderIsOnlyRefused() {
-    assertThat(other.appends(1, Position.NONE, 0, Collections.nCopies(5, Entry.of(1, 1))))
+    assertThat(other.appends(1, LogPosition.NONE, 0, Collections.nCopies(5, Entry.of(1, 1))))
         .isFalse();
   }
 
   @Test
   void aNewLeaderMaySendTheAppliedEntriesAgain() {
     Entry old = Entry.of(2, 1);
-    assertThat(other.appends(3, new Position(2, 3), 5, List.of(old, old, Entry.of(3, 1)))).isTrue();
+    assertThat(other.appends(3, new LogPosition(2, 3), 5, List.of(old, old, Entry.of(3, 1))))
+        .isTrue();
   }
 }

@@ -57,7 +57,7 @@ class ElectionTest extends PlayedVotersTestBase {
         asked.agree();
         heartbeats++;
         boolean backed =
-            second.winsPreVote(append.getTerm() + 1, new Position(append.getTerm(), 100));
+            second.winsPreVote(append.getTerm() + 1, new LogPosition(append.getTerm(), 100));
         assertThat(backed && self.equals(node.leader())).isFalse();
       } else {
         asked.agree();
@@ -75,11 +75,12 @@ class ElectionTest extends PlayedVotersTestBase {
         assertThat(first.isFollowed(1, newest)).isTrue();
       }
       leadForAWhile(first, newest);
-      assertThat(second.requests).noneMatch(asked -> asked.request() instanceof Wire.LeaderLost);
+      assertThat(second.requests)
+          .noneMatch(asked -> asked.request() instanceof RaftMessages.LeaderLost);
       assertThat(first.isFollowed(1, newest)).isTrue();
     }
 
-    second.await(Wire.LeaderLost.class::isInstance);
+    second.await(RaftMessages.LeaderLost.class::isInstance);
   }
 
   @Test

@@ -18,45 +18,45 @@ class HeldTokensTest {
   private static final Address OTHER = new Address("other", 1);
   private static final List<Address> VOTERS = List.of(OWNER, OTHER, new Address("holder", 1));
   private static final Membership MEMBERS = new Membership(VOTERS, List.of());
-  private static final Wire.Redeem CLAIM = new Wire.Redeem(7, 1);
+  private static final RaftMessages.Redeem CLAIM = new RaftMessages.Redeem(7, 1);
 
   private final HeldTokens tokens = new HeldTokens();
 
   @BeforeEach
   void deposit() {
-    assertThat(tokens.take(OWNER, new Wire.Deposit(7, VOTERS), MEMBERS)).isTrue();
+    assertThat(tokens.take(OWNER, new RaftMessages.Deposit(7, VOTERS), MEMBERS)).isTrue();
   }
 
   @Test
   void aTokenIsHonouredForOneProcessHoweverOftenThatAsks() {
-    tokens.onRequest(OTHER, Wire.Ask.STATUS);
+    tokens.onRequest(OTHER, RaftMessages.Ask.STATUS);
     tokens.onRequest(OTHER, appendOf(100));
 
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
-    tokens.onRequest(OWNER, Wire.Ask.STATUS);
-    assertThat(tokens.redeem(OWNER, new Wire.Redeem(7, 2), MEMBERS)).isFalse();
+    tokens.onRequest(OWNER, RaftMessages.Ask.STATUS);
+    assertThat(tokens.redeem(OWNER, new RaftMessages.Redeem(7, 2), MEMBERS)).isFalse();
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
   }
 
   @ParameterizedTest
   @MethodSource
   void whateverCouldAdmitItsOwnerSpendsIt(Object request) {
-    tokens.onRequest(request instanceof Wire.Ask ? OWNER : OTHER, request);
+    tokens.onRequest(request instanceof RaftMessages.Ask ? OWNER : OTHER, request);
 
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isFalse();
   }
 
   static Stream<Object> whateverCouldAdmitItsOwnerSpendsIt() {
     return Stream.of(
-        Wire.Ask.STATUS,
-        Wire.Ask.BARRIER,
-        appendOf(OwnEntry.barrier().remaining()),
+        RaftMessages.Ask.STATUS,
+        RaftMessages.Ask.BARRIER,
+        appendOf(ControlEntry.barrier().remaining()),
         InstallSnapshotRequest.getDefaultInstance());
   }
 
   @Test
   void anotherNumberIsNotHonoured() {
-    assertThat(tokens.redeem(OWNER, new Wire.Redeem(8, 1), MEMBERS)).isFalse();
+    assertThat(tokens.redeem(OWNER, new RaftMessages.Redeem(8, 1), MEMBERS)).isFalse();
   }
 
   @Test
@@ -64,7 +64,8 @@ class HeldTokensTest {
     Membership changing = new Membership(VOTERS, VOTERS.subList(1, 3));
 
     assertThat(tokens.redeem(OWNER, CLAIM, changing)).isFalse();
-    assertThat(tokens.take(OWNER, new Wire.Deposit(9, VOTERS.subList(0, 2)), MEMBERS)).isFalse();
+    assertThat(tokens.take(OWNER, new RaftMessages.Deposit(9, VOTERS.subList(0, 2)), MEMBERS))
+        .isFalse();
   }
 
   private static AppendEntriesRequest appendOf(int bytes) {

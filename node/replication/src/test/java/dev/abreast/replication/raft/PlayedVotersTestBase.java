@@ -92,8 +92,8 @@ abstract class PlayedVotersTestBase {
     volatile boolean up = true;
     volatile LongSupplier nonce = () -> 1;
     volatile long term = 1;
-    volatile Position position = new Position(1, 5);
-    volatile Position barrier;
+    volatile LogPosition position = new LogPosition(1, 5);
+    volatile LogPosition barrier;
 
     /** The requests that it agrees to at once. */
     volatile Predicate<Object> obeys = _ -> false;
@@ -110,16 +110,16 @@ abstract class PlayedVotersTestBase {
 
     @Override
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
-      if (request.equals(Wire.KEEP_ALIVE)) {
+      if (request.equals(RaftMessages.KEEP_ALIVE)) {
         keepAlives.incrementAndGet();
-        reply.accept(Wire.refusal("alive"));
-      } else if (!(request instanceof Wire.Ask)) {
+        reply.accept(RaftMessages.refusal("alive"));
+      } else if (!(request instanceof RaftMessages.Ask)) {
         Asked next = new Asked(request, reply);
         requests.add(next);
         if (obeys.test(request)) {
           next.agree();
         }
-      } else if (request == Wire.Ask.BARRIER) {
+      } else if (request == RaftMessages.Ask.BARRIER) {
         reply.accept(barrier);
       } else {
         VoterStatus status =
@@ -131,9 +131,9 @@ abstract class PlayedVotersTestBase {
                 "id",
                 true,
                 barrier != null,
-                Abilities.UNREPORTED,
+                Capabilities.UNREPORTED,
                 Peers.majorityOf(everyone()));
-        reply.accept(up ? status : Wire.refusal("down"));
+        reply.accept(up ? status : RaftMessages.refusal("down"));
         asked.release();
       }
     }
@@ -157,15 +157,15 @@ abstract class PlayedVotersTestBase {
       }
     }
 
-    boolean winsVote(long inTerm, Position last) {
+    boolean winsVote(long inTerm, LogPosition last) {
       return isGranted(false, inTerm, last);
     }
 
-    boolean winsPreVote(long inTerm, Position last) {
+    boolean winsPreVote(long inTerm, LogPosition last) {
       return isGranted(true, inTerm, last);
     }
 
-    private boolean isGranted(boolean preVote, long inTerm, Position last) {
+    private boolean isGranted(boolean preVote, long inTerm, LogPosition last) {
       Object answer =
           call(
               transport,
@@ -186,16 +186,16 @@ abstract class PlayedVotersTestBase {
     }
 
     boolean isFollowed(long inTerm, Transport links) {
-      return isSuccess(call(links, appending(inTerm, Position.NONE, 0, List.of())));
+      return isSuccess(call(links, appending(inTerm, LogPosition.NONE, 0, List.of())));
     }
 
     /** Sends an append as the leader of a term, and says whether the voter took it. */
-    boolean appends(long inTerm, Position previous, long committed, List<Entry> entries) {
+    boolean appends(long inTerm, LogPosition previous, long committed, List<Entry> entries) {
       return isSuccess(call(transport, appending(inTerm, previous, committed, entries)));
     }
 
     AppendEntriesRequest appending(
-        long inTerm, Position previous, long committed, List<Entry> entries) {
+        long inTerm, LogPosition previous, long committed, List<Entry> entries) {
       return AppendEntriesRequest.newBuilder()
           .setGroupId(Exchange.GROUP)
           .setServerId(address.toString())
@@ -283,7 +283,7 @@ abstract class PlayedVotersTestBase {
 
   /** Starts the voter among others whose logs are empty too, and waits until it may vote. */
   void startInANewCluster() throws IOException {
-    others.forEach(played -> played.position = Position.NONE);
+    others.forEach(played -> played.position = LogPosition.NONE);
     start();
     await(() -> node.waitingFor() == null);
   }
@@ -317,8 +317,8 @@ abstract class PlayedVotersTestBase {
     volatile byte[] loaded;
 
     @Override
-    public Abilities abilities() {
-      return Abilities.UNREPORTED;
+    public Capabilities capabilities() {
+      return Capabilities.UNREPORTED;
     }
 
     @Override

@@ -26,13 +26,13 @@ class ReadIndexTest extends PlayedVotersTestBase {
           inside.decrementAndGet();
           answered.countDown();
         };
-    AppendEntriesRequest heartbeat = new Steering(self, null).ping(1);
+    AppendEntriesRequest heartbeat = new JraftOverrides(self, null).ping(1);
 
-    try (ExecutorService workers = Threads.onDemand("test")) {
+    try (ExecutorService workers = DaemonThreads.onDemand("test")) {
       RaftConfig config = configOf(first.address);
       var parts =
           new RunningRaft.Parts(config, null, null, machine, first.transport, workers, null);
-      Exchange exchange = new Exchange(parts, null, new Steering(self, null), null);
+      Exchange exchange = new Exchange(parts, null, new JraftOverrides(self, null), null);
       for (Played follower : others) {
         follower.obeys = _ -> true;
         exchange.send(follower.address, heartbeat, 0, closure);

@@ -39,12 +39,12 @@ class RestartRulesTest {
           new VoterStatus(
               1,
               2,
-              new Position(2, 9),
+              new LogPosition(2, 9),
               members.everyone(),
               "id",
               !voters(emptied).contains(voter),
               false,
-              Abilities.UNREPORTED,
+              Capabilities.UNREPORTED,
               Peers.majorityOf(members.staying())));
     }
 

@@ -38,10 +38,10 @@ class SegmentLogTest {
   void randomAppendsTruncationsAndRestartsMatchAList() throws IOException {
     Random random = new Random(1);
     List<LogEntry> expected = new ArrayList<>();
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     for (int term = 1; term <= 120; term++) {
       switch (random.nextInt(8)) {
-        case 0 -> reopen(Position.NONE);
+        case 0 -> reopen(LogPosition.NONE);
         case 1 -> {
           int kept = Math.max(0, expected.size() - random.nextInt(12));
           expected.subList(kept, expected.size()).clear();
@@ -53,10 +53,10 @@ class SegmentLogTest {
       }
       assertThat(damage).isNull();
       assertThat(log.last())
-          .isEqualTo(expected.isEmpty() ? Position.NONE : Position.of(expected.getLast()));
+          .isEqualTo(expected.isEmpty() ? LogPosition.NONE : LogPosition.of(expected.getLast()));
       assertThat(log.read(expected.size() + 1L)).isNull();
     }
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     for (LogEntry entry : expected) {
       assertThat(log.read(entry.getId().getIndex())).isEqualTo(entry);
     }
@@ -66,7 +66,7 @@ class SegmentLogTest {
   /** A power loss keeps any subset of the sectors of the write that it interrupts. */
   @Test
   void aTornWriteKeepsEveryFlushedEntryAndIsNotDamage() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     append(1, 5, 300);
     Path file = Disk.list(folder, Segment.NAMES).getFirst();
     byte[] before = Arrays.copyOf(Files.readAllBytes(file), 4096);
@@ -92,7 +92,7 @@ class SegmentLogTest {
 
   @Test
   void aFlippedBitInAnyFlushedEntryIsDamage() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     append(1, 1, 3);
     append(1, 2, 3);
     int end = (int) log.bytes();
@@ -111,25 +111,25 @@ class SegmentLogTest {
   @Test
   void aMissingFileIsDamageUnlessTheCheckpointCoversIt() throws IOException {
     for (int i = 0; i < 3; i++) {
-      reopen(Position.NONE);
+      reopen(LogPosition.NONE);
       append(1, 5, 10);
     }
     log.close();
     Files.delete(Disk.list(folder, Segment.NAMES).getFirst());
 
-    reopen(new Position(1, 7));
+    reopen(new LogPosition(1, 7));
     assertThat(damage).isNull();
     assertThat(log.getFirstLogIndex()).isEqualTo(6);
     assertThat(log.last().index()).isEqualTo(15);
 
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     assertThat(damage).contains("entry 1 is missing or unreadable");
-    assertThat(log.last()).isEqualTo(Position.NONE);
+    assertThat(log.last()).isEqualTo(LogPosition.NONE);
   }
 
   @Test
   void anEndThatIsDeletedCutOrZeroedIsDamage() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     append(1, 5, 100);
     int firstFlush = (int) log.bytes();
     append(1, 5, 100);
@@ -141,15 +141,15 @@ class SegmentLogTest {
       assertThat(damage).contains("entry 6 is missing", "10 had been written");
     }
     Files.delete(file);
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     assertThat(damage).contains("entry 1 is missing", "10 had been written");
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     assertThat(damage).as("once the loss has been recorded").isNull();
   }
 
   @Test
   void aFlippedBitThatTheCheckpointCoversLosesNothingAfterIt() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     List<LogEntry> entries = append(1, 10, 3);
     int recordBytes = LogRecord.HEADER_BYTES + 3;
     Path file = Disk.list(folder, Segment.NAMES).getFirst();
@@ -159,7 +159,7 @@ class SegmentLogTest {
       byte[] flipped = good.clone();
       flipped[at] ^= 1;
       Files.write(file, flipped);
-      reopen(new Position(1, 5));
+      reopen(new LogPosition(1, 5));
 
       assertThat(damage).as("byte %d", at).isNull();
       assertThat(log.read(6)).isEqualTo(entries.get(5));
@@ -169,20 +169,20 @@ class SegmentLogTest {
 
   @Test
   void aLogThatTheCheckpointContradictsIsDropped() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     append(3, 10, 10);
 
-    reopen(new Position(2, 5));
+    reopen(new LogPosition(2, 5));
 
     assertThat(damage).isNull();
-    assertThat(log.last()).isEqualTo(Position.NONE);
+    assertThat(log.last()).isEqualTo(LogPosition.NONE);
   }
 
   @Test
   void damageFoundWhileRunningStopsTheNode() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     append(1, 5, 100);
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     try (FileChannel file = FileChannel.open(Disk.list(folder, Segment.NAMES).getFirst(), WRITE)) {
       Disk.write(file, ByteBuffer.allocate(8), 60);
     }
@@ -193,7 +193,7 @@ class SegmentLogTest {
 
   @Test
   void aFailedWriteIsNeverReportedAsStored() throws IOException {
-    reopen(Position.NONE);
+    reopen(LogPosition.NONE);
     append(1, 5, 100);
 
     // An interrupt closes the file under the log, so its next write fails.
@@ -209,10 +209,10 @@ class SegmentLogTest {
   private void reopenOn(Path file, byte[] content) throws IOException {
     log.close();
     Files.write(file, content);
-    open(Position.NONE);
+    open(LogPosition.NONE);
   }
 
-  private void reopen(Position checkpoint) throws IOException {
+  private void reopen(LogPosition checkpoint) throws IOException {
     if (log != null) {
       log.close();
     }
@@ -220,7 +220,7 @@ class SegmentLogTest {
     log.repair();
   }
 
-  private void open(Position checkpoint) throws IOException {
+  private void open(LogPosition checkpoint) throws IOException {
     LogScan scan = LogScan.of(folder, checkpoint);
     damage = scan.damage();
     log = new SegmentLog(folder, scan, failures::add);

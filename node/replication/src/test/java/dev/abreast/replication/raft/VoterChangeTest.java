@@ -80,9 +80,10 @@ class VoterChangeTest extends PlayedVotersTestBase {
   void aVoterThatIsLeavingDoesNotStand() throws Exception {
     startInANewCluster();
     Entry leaving = Entry.voters(1, List.of(first.address, second.address), everyone());
-    assertThat(first.appends(1, Position.NONE, 0, List.of(leaving))).isTrue();
+    assertThat(first.appends(1, LogPosition.NONE, 0, List.of(leaving))).isTrue();
 
-    Object answer = first.send(first.transport, new Steering(self, null).orderToStand(1)).join();
+    Object answer =
+        first.send(first.transport, new JraftOverrides(self, null).orderToStand(1)).join();
 
     assertThat(answer).isInstanceOf(ErrorResponse.class);
   }

@@ -67,7 +67,7 @@ public final class Provider {
     if (url == null) {
       keys = load();
     } else if (!url.getScheme().equalsIgnoreCase("https")
-        && !Gate.isLoopback(String.valueOf(url.getAuthority()))) {
+        && !AccessCheck.isLoopback(String.valueOf(url.getAuthority()))) {
       throw new IllegalArgumentException(
           "--jwks needs an https:// URL, or whoever is on the way could add keys");
     }

@@ -57,7 +57,7 @@ public record PageRoutes(Backend backend) {
         RequestJson.decodeQuery(body.bytes(), backend.replication().clusterId(), body.charge());
     backend.requireVerified();
     Context context = backend.engine().context;
-    Map<String, String> texts = Proofreader.textsOf(query.members(), context.graph.definitions());
+    Map<String, String> texts = NameChecker.textsOf(query.members(), context.graph.definitions());
     long bytes = RequestMemory.weighValue(texts);
     if (!context.requests.reserve(bytes)) {
       throw new AbreastException(Refusals.outOfMemory());
@@ -66,7 +66,7 @@ public record PageRoutes(Backend backend) {
     CompletableFuture<Reply> reply =
         (mustBeLatest ? backend.awaitLatest() : CompletableFuture.completedFuture(true))
             .thenCompose(_ ->
-                study(graph -> new Notice.Answer(Proofreader.check(texts, graph.pinNewest()))));
+                study(graph -> new Notice.Answer(NameChecker.check(texts, graph.pinNewest()))));
     // A client that leaves cancels the copy, while the texts still wait.
     return reply.whenComplete((_, _) -> context.requests.release(bytes)).copy();
   }

@@ -47,38 +47,38 @@ record Schema(
   record Ends(String from, String to) {}
 
   static Schema of(Snapshot graph) {
-    return new Reader(new Survey(graph)).read();
+    return new Reader(new SchemaScan(graph)).read();
   }
 
   private static final class Reader {
-    private final Survey survey;
+    private final SchemaScan scan;
     private final Snapshot graph;
     private final Map<Name, Set<String>> edgeProperties = new HashMap<>();
     private final Map<Name, Set<Ends>> ends = new HashMap<>();
     private boolean isTruncated;
 
-    Reader(Survey survey) {
-      this.survey = survey;
-      this.graph = survey.graph;
+    Reader(SchemaScan scan) {
+      this.scan = scan;
+      this.graph = scan.graph;
     }
 
     Schema read() {
-      List<Name> names = listed(survey.firstLabels());
+      List<Name> names = listed(scan.firstLabels());
       List<Label> labels =
           names.stream()
               .sorted(comparing(Name::text))
               .map(name -> label(name, names.size()))
               .toList();
       List<Type> types =
-          listed(survey.types()).stream().sorted(comparing(Name::text)).map(this::type).toList();
-      List<String> properties = listed(survey.properties()).stream().sorted().toList();
+          listed(scan.types()).stream().sorted(comparing(Name::text)).map(this::type).toList();
+      List<String> properties = listed(scan.properties()).stream().sorted().toList();
       return new Schema(graph.revision(), labels, types, properties, isTruncated);
     }
 
     private Label label(Name name, int labels) {
-      Survey share = new Survey(graph, labels);
+      SchemaScan share = new SchemaScan(graph, labels);
       SortedSet<String> others = new TreeSet<>();
-      Survey.Sample sample =
+      SchemaScan.Sample sample =
           share.sample(
               name,
               vertex -> {
@@ -93,7 +93,7 @@ record Schema(
           !sample.isWhole());
     }
 
-    private void noteEdge(long edge, Survey share) {
+    private void noteEdge(long edge, SchemaScan share) {
       Name type = graph.type(edge);
       edgeProperties
           .computeIfAbsent(type, _ -> new TreeSet<>())

@@ -12,7 +12,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
-import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Grant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,8 +24,8 @@ public record Backend(
     String nodeName,
     Replication replication,
     LiveEngine engine,
-    Gate gate,
-    Traffic traffic,
+    AccessCheck gate,
+    PortCounters traffic,
     Background background) {
 
   /** A request of this size or more is decoded in the background. */
@@ -122,7 +122,7 @@ public record Backend(
   private void send(
       byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
     if (CommitFormat.hasQueries(commit)) {
-      new Resend(this, commit, thread, isLatest, answer).send();
+      new CommitRetry(this, commit, thread, isLatest, answer).send();
     } else {
       commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
     }

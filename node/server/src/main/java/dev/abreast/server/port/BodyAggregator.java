@@ -4,7 +4,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
-import dev.abreast.server.access.Gate;
+import dev.abreast.server.access.AccessCheck;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
@@ -27,9 +27,9 @@ final class BodyAggregator extends HttpObjectAggregator {
           ErrorCode.TOO_LARGE,
           "the request is past the limit of " + Limits.REQUEST_BYTES + " bytes");
 
-  private final Gate gate;
+  private final AccessCheck gate;
 
-  BodyAggregator(Gate gate) {
+  BodyAggregator(AccessCheck gate) {
     super(Limits.REQUEST_BYTES);
     this.gate = gate;
   }
@@ -38,7 +38,7 @@ final class BodyAggregator extends HttpObjectAggregator {
   protected boolean isContentLengthInvalid(HttpMessage start, int maxBytes) {
     boolean isLong =
         HttpUtil.isTransferEncodingChunked(start)
-            || super.isContentLengthInvalid(start, Intake.STRANGER_BYTES);
+            || super.isContentLengthInvalid(start, ReadControl.STRANGER_BYTES);
     return isLong && (super.isContentLengthInvalid(start, maxBytes) || !isAdmitted(start));
   }
 

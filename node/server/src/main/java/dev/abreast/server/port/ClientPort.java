@@ -107,16 +107,16 @@ public final class ClientPort implements AutoCloseable {
       channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
-    Intake intake = new Intake(channel, backend.traffic().requests, thread);
+    ReadControl readControl = new ReadControl(channel, backend.traffic().requests, thread);
     channel
         .pipeline()
         .addLast(
-            intake,
+            readControl,
             new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
             new HttpServerCodec(
                 new HttpDecoderConfig().setMaxHeaderSize(HttpConnection.HEADER_BYTES)),
             new BodyAggregator(backend.gate()),
-            new HttpConnection(backend, routes, thread, intake));
+            new HttpConnection(backend, routes, thread, readControl));
   }
 
   /**
@@ -124,7 +124,7 @@ public final class ClientPort implements AutoCloseable {
    * second, or fast enough to be done in 5 s.
    */
   public void drain() {
-    Traffic traffic = backend.traffic();
+    PortCounters traffic = backend.traffic();
     int inStep = Math.max(LEAST_DRAINED_IN_STEP, Math.ceilDiv(traffic.consoles(), DRAIN_STEPS));
     int onThread = Math.ceilDiv(inStep, threads.size());
     int steps = traffic.consoles() / inStep + TIMEOUT_STEPS;

@@ -38,21 +38,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Backend backend;
   private final List<Route> routes;
   private final SocketThread thread;
-  private final Intake intake;
+  private final ReadControl readControl;
   private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
   private @Nullable CompletableFuture<Reply> running;
 
-  HttpConnection(Backend backend, List<Route> routes, SocketThread thread, Intake intake) {
+  HttpConnection(
+      Backend backend, List<Route> routes, SocketThread thread, ReadControl readControl) {
     this.backend = backend;
     this.routes = routes;
     this.thread = thread;
-    this.intake = intake;
+    this.readControl = readControl;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof FullHttpRequest request) {
-      intake.requestRead();
+      readControl.requestRead();
       waiting.add(request);
       next(context);
     } else {
@@ -83,7 +84,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void next(ChannelHandlerContext context) {
     FullHttpRequest request = running == null ? waiting.poll() : null;
-    intake.setPaused(!waiting.isEmpty());
+    readControl.setPaused(!waiting.isEmpty());
     if (request == null) {
       return;
     }
@@ -93,7 +94,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Reply> reply;
     try {
       if (readable && path(request).equals(Protocol.WEBSOCKET_PATH)) {
-        SocketConnection.open(context, request, backend, thread, intake);
+        SocketConnection.open(context, request, backend, thread, readControl);
         return;
       }
       reply = answer(context.channel(), request);
@@ -112,7 +113,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var _ =
         reply.whenComplete((done, problem) ->
             thread.execute(() -> {
-              intake.release();
+              readControl.release();
               if (problem == null) {
                 send(context, done, origin, keepAlive);
               } else if (!(problem instanceof CancellationException)) {
@@ -205,7 +206,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (longBody == null) {
       afterReply(context, context.writeAndFlush(reply.response()), keepAlive);
     } else {
-      Download.start(
+      ChunkedResponse.start(
           context.channel(),
           reply.response(),
           longBody,

@@ -86,7 +86,7 @@ final class IdleTimers {
       seenEpoch = epoch.getAsLong();
       Arrays.fill(calmUntilNanos, now);
     }
-    thread.lagNews().check();
+    thread.lagNotifier().check();
     boolean visitAll = thread.lane().isSweepLate();
     for (int slot = 0; slot < slots; slot++) {
       boolean due =

@@ -214,7 +214,7 @@ final class Session {
                 Protocol.FEATURES,
                 thread.unixMillis(),
                 toldEpoch)));
-    Traffic traffic = backend.traffic();
+    PortCounters traffic = backend.traffic();
     if (traffic.isDraining()) {
       traffic.connectionRefused();
       leave();
@@ -227,7 +227,7 @@ final class Session {
       send(ResponseJson.encode(new Response.Refused(Protocol.NO_ID, failure, null, others)));
       socket.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
     } else {
-      thread.lagNews().add(news);
+      thread.lagNotifier().add(news);
     }
   }
 
@@ -289,7 +289,7 @@ final class Session {
   void end() {
     if (!ended) {
       ended = true;
-      thread.lagNews().remove(news);
+      thread.lagNotifier().remove(news);
       console.close();
       feeds.close();
     }

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 interface SessionThread extends Executor {
   Lane lane();
 
-  LagNews lagNews();
+  NodeLagNotifier lagNotifier();
 
   void schedule(long delayNanos, Runnable task);
 

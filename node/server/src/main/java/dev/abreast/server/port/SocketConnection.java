@@ -60,7 +60,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   private final Channel channel;
   private final Backend backend;
   private final SocketThread thread;
-  private final Intake intake;
+  private final ReadControl readControl;
   private final int timerSlot;
   private final SocketOutlet outlet;
   private final Session session;
@@ -78,7 +78,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       FullHttpRequest request,
       Backend backend,
       SocketThread thread,
-      Intake intake) {
+      ReadControl readControl) {
     Consumer<Session> opening = opening(request, backend);
     if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
       throw new WebSocketHandshakeException("another version");
@@ -103,7 +103,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
             inParts,
             backend,
             thread,
-            intake);
+            readControl);
     pipeline.addLast(new WebSocketFrameAggregator(Limits.REQUEST_BYTES), connection);
     thread.sockets().add(connection);
     backend.traffic().addConsoles(1);
@@ -137,11 +137,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       boolean inParts,
       Backend backend,
       SocketThread thread,
-      Intake intake) {
+      ReadControl readControl) {
     this.channel = encoder.channel();
     this.backend = backend;
     this.thread = thread;
-    this.intake = intake;
+    this.readControl = readControl;
     timerSlot = thread.timers().add(this::onTimer);
     outlet =
         new SocketOutlet(
@@ -156,9 +156,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       return;
     }
     if (frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame) {
-      intake.disregard(CONTROL_HEADER_BYTES + frame.content().readableBytes());
+      readControl.disregard(CONTROL_HEADER_BYTES + frame.content().readableBytes());
     } else {
-      intake.requestRead();
+      readControl.requestRead();
     }
     if (frame instanceof PongWebSocketFrame) {
       onPong(frame);
@@ -233,9 +233,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       }
     }
     if (waiting.isEmpty() && !busy) {
-      intake.release();
+      readControl.release();
     }
-    if (intake.setPaused(!waiting.isEmpty()) && !waiting.isEmpty()) {
+    if (readControl.setPaused(!waiting.isEmpty()) && !waiting.isEmpty()) {
       backend.traffic().connectionPaused();
     }
   }
@@ -243,7 +243,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   public @Nullable Account trust(Grant grant) {
     Account shared = backend.traffic().counts.admit(channel, grant);
-    intake.onLongRequest(null);
+    readControl.onLongRequest(null);
     thread.timers().visitSoon(timerSlot);
     return shared;
   }
@@ -264,7 +264,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     if (!closing) {
       closing = true;
       outlet.end();
-      intake.discardTheRest();
+      readControl.discardTheRest();
       var _ =
           channel
               .writeAndFlush(new CloseWebSocketFrame(status))
@@ -276,7 +276,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void start(Consumer<Session> opening) {
-    intake.onLongRequest(session::refuseStranger);
+    readControl.onLongRequest(session::refuseStranger);
     opening.accept(session);
     busy = false;
     resume();
@@ -313,7 +313,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
             thread,
             (decoded, problem) -> {
               busy = false;
-              intake.release();
+              readControl.release();
               if (problem != null) {
                 SocketThread.drop(channel, problem);
               } else if (!closing) {

@@ -30,7 +30,7 @@ final class SocketThread implements SessionThread {
   private final Lane lane;
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
   private final IdleTimers timers;
-  private final LagNews lagNews;
+  private final NodeLagNotifier lagNotifier;
   private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
   private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
@@ -38,7 +38,7 @@ final class SocketThread implements SessionThread {
   SocketThread(EventLoop loop, Backend backend) {
     this.loop = loop;
     this.lane = backend.engine().lane(new LaneTasks(this));
-    this.lagNews = new LagNews(backend.engine()::lagMillis);
+    this.lagNotifier = new NodeLagNotifier(backend.engine()::lagMillis);
     this.timers = new IdleTimers(this, backend.replication()::epoch);
   }
 
@@ -52,8 +52,8 @@ final class SocketThread implements SessionThread {
   }
 
   @Override
-  public LagNews lagNews() {
-    return lagNews;
+  public NodeLagNotifier lagNotifier() {
+    return lagNotifier;
   }
 
   IdleTimers timers() {
@@ -130,7 +130,7 @@ final class SocketThread implements SessionThread {
         ended.addListener(_ -> {
           var _ = ((SocketChannel) channel).shutdownOutput();
         });
-    channel.pipeline().get(Intake.class).discardTheRest();
+    channel.pipeline().get(ReadControl.class).discardTheRest();
     closeAfter(LINGER_NANOS, channel);
   }
 

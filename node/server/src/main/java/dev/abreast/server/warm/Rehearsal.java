@@ -23,19 +23,19 @@ public final class Rehearsal {
 
   private final Size size;
   private final Script script;
-  private final Extras extras;
+  private final WarmUpClients clients;
   private final Channel writer;
   private final IntPredicate goesOn;
 
-  private Rehearsal(Size size, Extras extras, IntPredicate goesOn)
+  private Rehearsal(Size size, WarmUpClients clients, IntPredicate goesOn)
       throws IOException, InterruptedException {
     this.size = size;
     script = new Script(size.users());
-    this.extras = extras;
+    this.clients = clients;
     this.goesOn = goesOn;
     List<String> load = script.load();
-    writer = extras.connect(load.getFirst());
-    extras.await(1);
+    writer = clients.connect(load.getFirst());
+    clients.await(1);
     for (int i = 1; i < load.size() && goesOn.test(0); i++) {
       commit(List.of(load.get(i)));
     }
@@ -49,8 +49,8 @@ public final class Rehearsal {
    */
   public static int play(InetSocketAddress node, String token, Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
-    try (var extras = new Extras(node, token)) {
-      var rehearsal = new Rehearsal(size, extras, goesOn);
+    try (var clients = new WarmUpClients(node, token)) {
+      var rehearsal = new Rehearsal(size, clients, goesOn);
       int rounds = 0;
       while (goesOn.test(rounds)) {
         rehearsal.playRound(rounds++);
@@ -63,15 +63,15 @@ public final class Rehearsal {
     List<Channel> consoles = new ArrayList<>();
     for (int wave = 0; wave < size.waves() && goesOn.test(round); wave++) {
       for (int i = 0; i < size.consolesInWave(); i++) {
-        consoles.add(extras.connect(script.subscribe(round, i % 4 == 0 ? 1 : 0)));
+        consoles.add(clients.connect(script.subscribe(round, i % 4 == 0 ? 1 : 0)));
       }
-      consoles.add(extras.connect(script.query(round)));
+      consoles.add(clients.connect(script.query(round)));
       // The wave arrives among commits, whose answers are counted with its own.
       for (int batch = 0; batch < size.batchesInWave(); batch++) {
         int commits = MOST_IN_BATCH >> (batch % 4);
         commit(Stream.generate(script::nextCommit).limit(commits).toList());
       }
-      extras.await(size.consolesInWave() + 1);
+      clients.await(size.consolesInWave() + 1);
     }
     commit(List.of(script.hotCommit(false)));
     commit(List.of(script.hotCommit(true)));
@@ -81,7 +81,7 @@ public final class Rehearsal {
   }
 
   private void commit(List<String> commits) throws IOException, InterruptedException {
-    Extras.send(writer, commits);
-    extras.await(commits.size());
+    WarmUpClients.send(writer, commits);
+    clients.await(commits.size());
   }
 }

@@ -8,8 +8,8 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
+import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.FeedStats;
-import dev.abreast.replication.feed.Load;
 import dev.abreast.replication.feed.NodeStatus;
 import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.feed.Summary;
@@ -135,7 +135,7 @@ public final class ScratchCluster implements Replication {
   @Override
   public NodeStatus status() {
     return new NodeStatus(
-        NAME, NAME, Role.REPLICA, true, replica.revision(), 0, 0, 0, new Load(0, 0, false));
+        NAME, NAME, Role.REPLICA, true, replica.revision(), 0, 0, 0, new ClientLoad(0, 0, false));
   }
 
   @Override

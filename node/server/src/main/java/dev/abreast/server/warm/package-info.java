@@ -3,8 +3,8 @@
  * subscribing, committing and pushing compiled before real consoles depend on it.
  *
  * <p>A {@link dev.abreast.server.warm.Rehearsal} plays it. The {@code Script} says what happens,
- * the {@code Extras} play the clients, and {@link dev.abreast.server.warm.ScratchCluster} stands in
- * for replication. Nothing here touches the node's own graph, files or peers.
+ * the {@code WarmUpClients} play the clients, and {@link dev.abreast.server.warm.ScratchCluster}
+ * stands in for replication. Nothing here touches the node's own graph, files or peers.
  */
 @NullMarked
 package dev.abreast.server.warm;

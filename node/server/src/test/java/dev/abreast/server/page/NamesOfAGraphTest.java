@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schema and the notices, on a few trucks and more loads than are sampled. */
 class NamesOfAGraphTest {
-  private static final int LOADS = 3 * Survey.SAMPLED_VERTICES;
+  private static final int LOADS = 3 * SchemaScan.SAMPLED_VERTICES;
 
   private final Graph graph = new Graph();
 
@@ -141,7 +141,7 @@ class NamesOfAGraphTest {
         IntStream.range(0, 100)
             .mapToObj(i -> "MATCH (n:Knid" + i + ") RETURN n")
             .toArray(String[]::new);
-    assertThat(notices(queries)).hasSize(Proofreader.MOST_NOTICES);
+    assertThat(notices(queries)).hasSize(NameChecker.MOST_NOTICES);
   }
 
   @Test
@@ -149,7 +149,7 @@ class NamesOfAGraphTest {
     Map<String, Object> wide =
         IntStream.range(0, 400).boxed().collect(toMap(i -> "column" + i, _ -> true));
     apply(
-        IntStream.range(0, Survey.SAMPLED_VERTICES)
+        IntStream.range(0, SchemaScan.SAMPLED_VERTICES)
             .<Change>mapToObj(i -> new Change.Put(new VertexId("Account", i), Update.setting(wide)))
             .toList());
     assertThat(Schema.of(graph.pinNewest()).labels())
@@ -159,7 +159,7 @@ class NamesOfAGraphTest {
 
   @Test
   void queriesThatAreTooLongTogetherAreRefused() {
-    String half = "MATCH (t:Truk) RETURN '" + "x".repeat(Proofreader.MOST_CHARS / 2) + "'";
+    String half = "MATCH (t:Truk) RETURN '" + "x".repeat(NameChecker.MOST_CHARS / 2) + "'";
     assertThat(notices(half)).hasSize(1);
     assertThatThrownBy(() -> notices(half, half)).hasMessageContaining("at most 65536 characters");
   }
@@ -169,7 +169,7 @@ class NamesOfAGraphTest {
     for (String query : queries) {
       members.put("m" + members.size(), new Member(query));
     }
-    return Proofreader.check(Proofreader.textsOf(members, graph.definitions()), graph.pinNewest());
+    return NameChecker.check(NameChecker.textsOf(members, graph.definitions()), graph.pinNewest());
   }
 
   private void put(int count, IntFunction<VertexId> vertex, IntFunction<String> property) {

@@ -65,8 +65,8 @@ class IdleTimersTest implements SessionThread {
   }
 
   @Override
-  public LagNews lagNews() {
-    return new LagNews(() -> 0);
+  public NodeLagNotifier lagNotifier() {
+    return new NodeLagNotifier(() -> 0);
   }
 
   @Override

@@ -17,7 +17,7 @@ public final class SimulatedSocketThread implements SessionThread {
   private final Executor thread;
   private final LongSupplier unixMillis;
   private final Lane lane;
-  private final LagNews lagNews;
+  private final NodeLagNotifier lagNotifier;
 
   public SimulatedSocketThread(
       Backend backend, SimNetwork.Program process, Executor thread, LongSupplier unixMillis) {
@@ -26,7 +26,7 @@ public final class SimulatedSocketThread implements SessionThread {
     this.thread = thread;
     this.unixMillis = unixMillis;
     lane = backend.engine().lane(thread);
-    lagNews = new LagNews(backend.engine()::lagMillis);
+    lagNotifier = new NodeLagNotifier(backend.engine()::lagMillis);
     timers = new IdleTimers(this, backend.replication()::epoch);
   }
 
@@ -46,8 +46,8 @@ public final class SimulatedSocketThread implements SessionThread {
   }
 
   @Override
-  public LagNews lagNews() {
-    return lagNews;
+  public NodeLagNotifier lagNotifier() {
+    return lagNotifier;
   }
 
   @Override

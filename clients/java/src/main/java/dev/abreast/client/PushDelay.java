@@ -1,0 +1,89 @@
+package dev.abreast.client;
+
+import dev.abreast.protocol.Protocol;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices that pushes wait on their way to the listener: in a proxy, or behind the listener's own
+ * work. A node's warning would wait behind them.
+ *
+ * <p>A push is late if it took much longer than the quickest so far, going by its time. The two
+ * clocks may be at fault instead, so a probe decides: its answer queues behind the same pushes.
+ */
+final class PushDelay {
+  /** How late a push may be, and how long a round trip may take, while groups count as live. */
+  private static final long LATE_MILLIS = 1500;
+
+  private final Environment environment;
+  private final LongSupplier probe;
+
+  /** The least gap between a push's time and its arrival, which is mostly that of the clocks. */
+  private long usualGapMillis = Long.MAX_VALUE;
+
+  private long lastGapMillis = Long.MAX_VALUE;
+  private long lastTimeMillis = Long.MIN_VALUE;
+  private long unansweredId = Protocol.NO_ID;
+  private long sentAtMillis;
+
+  /** {@code probe} sends a request that is answered at once, and returns its id. */
+  PushDelay(Environment environment, LongSupplier probe) {
+    this.environment = environment;
+    this.probe = probe;
+  }
+
+  /** Why groups are stale, or null. */
+  @Nullable String reason() {
+    return unansweredId == Protocol.NO_ID ? null : "pushes reach this client late";
+  }
+
+  /**
+   * Notes a push, and says whether a delay begins with it.
+   *
+   * @param isNews whether a node sends such a push as soon as its revision exists
+   */
+  boolean onPush(long timeMillis, boolean isNews) {
+    long gapMillis = environment.monotonicMillis() - timeMillis;
+    // The cluster's time stands still after a leader with a fast clock.
+    boolean hasAdvanced = timeMillis > lastTimeMillis;
+    lastTimeMillis = Math.max(lastTimeMillis, timeMillis);
+    usualGapMillis = Math.min(usualGapMillis, gapMillis);
+    if (!isNews || !hasAdvanced) {
+      return false;
+    }
+    lastGapMillis = gapMillis;
+    return onWait(gapMillis - usualGapMillis);
+  }
+
+  /** Notes how long a message seems to have been on its way, and says whether a delay begins. */
+  boolean onWait(long millis) {
+    if (unansweredId != Protocol.NO_ID || millis <= LATE_MILLIS) {
+      return false;
+    }
+    send();
+    return true;
+  }
+
+  /** Notes an answer, and says whether the delay ends with it. */
+  boolean onAnswer(long id) {
+    if (id != unansweredId || id == Protocol.NO_ID) {
+      return false;
+    }
+    if (environment.monotonicMillis() - sentAtMillis > LATE_MILLIS) {
+      send();
+      return false;
+    }
+    unansweredId = Protocol.NO_ID;
+    usualGapMillis = lastGapMillis;
+    return true;
+  }
+
+  void onDisconnected() {
+    unansweredId = Protocol.NO_ID;
+  }
+
+  private void send() {
+    unansweredId = probe.getAsLong();
+    sentAtMillis = environment.monotonicMillis();
+  }
+}

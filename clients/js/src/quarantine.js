@@ -1,0 +1,44 @@
+/** Exhausting a node takes time. A request that it had for less was merely in flight. */
+const LONG_WORK_MS = 500;
+
+/** Long enough for a supervisor to start a node again. */
+const FIRST_HOLD_MS = 10_000;
+const MOST_DOUBLINGS = 5;
+
+/** Keeps a query that may have killed a node from being carried straight to the next. */
+export class QueryQuarantine {
+  /** @type {number | undefined} */
+  #workingSince;
+  #losses = 0;
+  #lostNode = "";
+  #heldUntil = 0;
+
+  /** A node has been given queries to evaluate. */
+  started() {
+    this.#workingSince = performance.now();
+  }
+
+  /** The node has answered, with rows or a refusal. */
+  answered() {
+    this.#workingSince = undefined;
+    this.#losses = this.#heldUntil = 0;
+  }
+
+  /** @param {import("./messages.js").Loss | undefined} loss absent if the client chose to leave */
+  disconnected(loss) {
+    if (loss && loss.heardAt - (this.#workingSince ?? Infinity) >= LONG_WORK_MS) {
+      const holdMs = FIRST_HOLD_MS * 2 ** Math.min(this.#losses++, MOST_DOUBLINGS);
+      this.#heldUntil = performance.now() + holdMs;
+      this.#lostNode = loss.name;
+    }
+    this.#workingSince = undefined;
+  }
+
+  /**
+   * How long the queries must wait before they go to the node of this name.
+   * @param {string} node
+   */
+  holdMs(node) {
+    return node === this.#lostNode ? 0 : Math.max(0, this.#heldUntil - performance.now());
+  }
+}

@@ -1,0 +1,102 @@
+package dev.abreast.cypher.syntax;
+
+import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import java.util.List;
+import java.util.Locale;
+import org.antlr.v4.runtime.Token;
+
+/** Names the Cypher that is left out, and says what to do instead. */
+public final class UnsupportedCypher {
+
+  private UnsupportedCypher() {}
+
+  /** The refusal of a guard or a write that searches for paths. */
+  public static AbreastException searchInCommit() {
+    return new AbreastException(
+        ErrorCode.UNSUPPORTED,
+        "a commit cannot search for shortest, cheapest or unbounded paths; give an upper bound of at most "
+            + QueryLimits.PATH_LENGTH
+            + ", as in [*1..5]");
+  }
+
+  /** The refusal of a path pattern in parentheses, other than the one step of a search. */
+  public static AbreastException quantifiedPattern(Position position) {
+    return position.unsupported(
+        "parenthesized and quantified path patterns are supported only as the one repeated step of a SHORTEST or CHEAPEST path; repeat one edge, as in (a)-[:T*1..3]->(b)");
+  }
+
+  /** Refuses a call of this function if it is Cypher that is left out. */
+  public static void checkFunction(String name, Position position) {
+    String refusal =
+        switch (name.toLowerCase(Locale.ROOT)) {
+          case "rand", "randomuuid" ->
+              "a result may depend only on the query, its parameters and the revision; pass a"
+                  + " random value as a parameter";
+
+          case "valuetype" -> "use a conversion such as toIntegerOrNull()";
+          default -> null;
+        };
+    if (refusal != null) {
+      throw position.unsupported(name + "() is not supported: " + refusal);
+    }
+  }
+
+  /** Refuses the query if the token at which parsing stopped belongs to Cypher that is left out. */
+  static void checkStop(List<? extends Token> tokens, int stop) {
+    Position position = Position.of(tokens.get(stop));
+    String word = word(tokens, stop);
+    String before = word(tokens, stop - 1);
+    String after = word(tokens, stop + 1);
+    String refusal =
+        switch (word) {
+          case "CREATE", "MERGE", "SET", "REMOVE", "DELETE", "DETACH" ->
+              word
+                  + " is not supported here: queries and subqueries only read; write with a commit";
+          case "FOREACH" -> "FOREACH is not supported; use UNWIND, in a commit's \"cypher\" change";
+          case "INSERT", "DROP" ->
+              word + " is not supported: queries only read; write with a commit";
+          case "LOAD" -> "LOAD CSV is not supported; use `abreast import`";
+          case "EXPLAIN", "PROFILE" -> word + " is not supported; use `abreast explain`";
+          case "USING" ->
+              "USING is not supported; leave it out, as indexes are chosen by the planner";
+          case "USE", "SHOW" -> word + " is not supported: a cluster has one graph and no catalog";
+
+          default -> null;
+        };
+    if (refusal != null) {
+      throw position.unsupported(refusal);
+    }
+    if (before.equals("SHORTEST") || before.equals("CHEAPEST")) {
+      throw position.bad("write ANY %s, or %s with a number of paths".formatted(before, before));
+    }
+    if (before.equals("CALL") && tokens.get(stop).getType() == CypherParser.IDENTIFIER) {
+      throw position.unsupported("procedures are not supported; CALL takes a subquery in { }");
+    }
+    if ((before.equals("IS") || before.equals("NOT"))
+        && (word.equals(":") || word.equals("TYPED"))) {
+      throw position.unsupported(
+          "type predicates are not supported; use a conversion such as toIntegerOrNull()");
+    }
+    if (word.equals("(") && (before.equals("(") || (before.equals(")") && after.equals("(")))) {
+      throw quantifiedPattern(position);
+    }
+    if (word.equals("(") && word(tokens, stop - 2).equals(".")) {
+      int first = stop - 1;
+      while (word(tokens, first - 1).equals(".") && first >= 2) {
+        first -= 2;
+      }
+      Position start = Position.of(tokens.get(first));
+      checkFunction(tokens.get(first).getText(), start);
+      throw start.unsupported(
+          "functions in a namespace, such as APOC's, are not supported; use the built-in ones");
+    }
+  }
+
+  private static String word(List<? extends Token> tokens, int index) {
+    return index < 0 || index >= tokens.size()
+        ? ""
+        : tokens.get(index).getText().toUpperCase(Locale.ROOT);
+  }
+}

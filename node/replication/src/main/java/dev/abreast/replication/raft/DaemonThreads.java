@@ -1,0 +1,56 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.abreast.replication.peer.Fatal;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** Makes this package's threads, none of which keeps the process alive. */
+final class DaemonThreads {
+  static final int MOST_THREADS = 64;
+  private static final int MOST_WAITING = 10_000;
+
+  private DaemonThreads() {}
+
+  static ThreadFactory named(String job) {
+    return Thread.ofPlatform().daemon().name("raft-" + job + "-", 0).factory();
+  }
+
+  /**
+   * A pool that starts a thread whenever none is idle, up to a bound, and drops tasks once it is
+   * shut down. Each voter has only a few requests open with another, so a full queue means that
+   * every thread has been stuck for minutes, and it stops the node.
+   */
+  static ThreadPoolExecutor onDemand(String job) {
+    Backlog backlog = new Backlog();
+    return new ThreadPoolExecutor(
+        1,
+        MOST_THREADS,
+        60,
+        SECONDS,
+        backlog,
+        named(job),
+        (task, pool) -> {
+          if (pool.isShutdown()) {
+            return;
+          }
+          backlog.put(task);
+          if (backlog.size() > MOST_WAITING) {
+            Fatal.escalate(
+                new IllegalStateException("Raft's " + job + " threads are stuck: " + pool));
+          }
+        });
+  }
+
+  /** Refuses a task that no thread is waiting for, which makes the pool grow before it queues. */
+  private static final class Backlog extends LinkedTransferQueue<Runnable> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean offer(Runnable task) {
+      return tryTransfer(task);
+    }
+  }
+}

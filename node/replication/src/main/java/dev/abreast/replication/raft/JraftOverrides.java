@@ -1,0 +1,183 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import dev.abreast.replication.peer.Address;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every way in which we make JRaft do what it has no setting for: messages that we forge or alter,
+ * and our reach into its log. Each method gives its reason and its test. Read them all against the
+ * source of any new version of JRaft.
+ *
+ * <p>{@link Exchange} also forges refusals, which JRaft takes for a peer that it could not reach:
+ *
+ * <ul>
+ *   <li>Of a vote, either way, for a candidate below the floor, since a disk may be old. Test:
+ *       {@code AdmissionTest.itBacksNobodyBelowTheFloorAndDoesNotStand}.
+ *   <li>Of a pre-vote that reaches a leader, which would back a rival whenever its slowest follower
+ *       was late. Test: {@code
+ *       ElectionTest.aLeaderThatHasAMajorityBacksNoFollowerThatMissedItsHeartbeats}.
+ *   <li>In place of a pre-vote that was granted before a leader spoke, which would depose that
+ *       leader. Test: {@code
+ *       ElectionTest.aPreVoteThatArrivesAfterALeaderHasSpokenStartsNoElection}.
+ *   <li>Of every append of a slow leader that cannot hand over, so that the others elect another.
+ *       Test: {@code SlowLinkTest.aLeaderThatCannotHandOverFallsSilent}.
+ *   <li>Of a second offer of a checkpoint, on which JRaft would throw. Test: {@code
+ *       DownloadTest.anOfferThatIsRepeatedDuringTheLoadIsRefused}.
+ * </ul>
+ *
+ * <p>{@link TimerPlugin} and {@link RpcPlugin} use JRaft's own extension points, and forge nothing.
+ */
+final class JraftOverrides {
+  /**
+   * Well under the length of JRaft's queue for the apply thread, which {@link JraftSettings} sets.
+   */
+  private static final long MOST_UNAPPLIED_NOTICES = 1_024;
+
+  private final Address self;
+  private final NodeImpl node;
+  private volatile @Nullable LogManagerImpl log;
+
+  JraftOverrides(Address self, NodeImpl node) {
+    this.self = self;
+    this.node = node;
+  }
+
+  /**
+   * The order to stand at once that a leader gives when it hands over, here from the voter to
+   * itself. JRaft starts an election in no other way before its timeout. It ignores the order if
+   * {@code term} has ended.
+   *
+   * <p>Test: {@code SteeringTest.aFollowerStandsWithoutAPreVoteWhenAMajorityHasLostTheLeader}.
+   */
+  TimeoutNowRequest orderToStand(long term) {
+    return TimeoutNowRequest.newBuilder()
+        .setGroupId(Exchange.GROUP)
+        .setServerId(self.toString())
+        .setPeerId(self.toString())
+        .setTerm(term)
+        .build();
+  }
+
+  /**
+   * A heartbeat that wants no answer, to tell a follower that an entry of this leader's has
+   * committed. JRaft would leave that to the next heartbeat, or to the flush of the next append.
+   *
+   * <p>Test: {@code SteeringTest.aCommitIsAnnouncedWithoutWaitingForAHeartbeat}.
+   */
+  AppendEntriesRequest commitNotice(LogPosition committed) {
+    return AppendEntriesRequest.newBuilder()
+        .setGroupId(Exchange.GROUP)
+        .setServerId(self.toString())
+        .setPeerId("")
+        .setTerm(committed.term())
+        .setPrevLogTerm(committed.term())
+        .setPrevLogIndex(committed.index())
+        .setCommittedIndex(committed.index())
+        .build();
+  }
+
+  /**
+   * A heartbeat that names no entry, with which a leader times its link. It needs a message that
+   * travels behind the appends and is answered at once, by voters of any version.
+   *
+   * <p>Test: {@code SlowLinkTest.aLeaderThatIsHeardLateHandsOverToAFollowerWithABetterLink}.
+   */
+  AppendEntriesRequest ping(long term) {
+    return commitNotice(LogPosition.NONE).toBuilder().setTerm(term).build();
+  }
+
+  /**
+   * Withholds news of commits while the apply thread is busy far behind them. Each would take a
+   * place in its queue. With that full, JRaft waits for room while it holds the node's lock, so the
+   * voter could neither vote nor follow a new leader until its replay was over.
+   *
+   * <p>Test: {@code SteeringTest.aFollowerThatIsBusyApplyingGoesOnAnswering}.
+   */
+  AppendEntriesRequest sparingTheApplyQueue(AppendEntriesRequest append) {
+    long applied = node.getLastAppliedLogIndex();
+    return append.getCommittedIndex() - applied > MOST_UNAPPLIED_NOTICES
+            && node.getLastCommittedIndex() > applied
+        ? append.toBuilder().setCommittedIndex(0).build()
+        : append;
+  }
+
+  /**
+   * Puts a known voter's name on a pre-vote, so that JRaft judges it by the log alone, as it does a
+   * vote. It would ignore a voter whose arrival it has missed, though that may be the only one that
+   * can win. A pre-vote changes no state.
+   *
+   * <p>Test: {@code SteeringTest.aVoterThatTheLogDoesNotNameYetGetsAPreVote}.
+   */
+  RequestVoteRequest fromAKnownVoter(RequestVoteRequest preVote) {
+    Configuration known = node.getCurrentConf();
+    return known == null || known.isEmpty()
+        ? preVote
+        : preVote.toBuilder().setServerId(known.getPeers().getFirst().toString()).build();
+  }
+
+  /**
+   * Drops flushed entries from JRaft's memory if that is full, and none of them may be applied yet.
+   * JRaft keeps entries until they are applied, and takes no more meanwhile. But a leader that has
+   * just restarted can commit nothing until a follower has its whole log, however long that is.
+   *
+   * <p>Only the thread that hands JRaft its appends may call this.
+   *
+   * <p>Test: {@code SteeringTest.aFollowerTakesALogThatIsLargerThanItsMemoryBeforeAnyCommits}.
+   */
+  void makeRoomFor(AppendEntriesRequest append, SegmentLog disk) {
+    LogManagerImpl entries = log();
+    if (entries.hasAvailableCapacityToAppendEntries(1)
+        || node.getLastAppliedLogIndex() < append.getCommittedIndex()) {
+      return;
+    }
+    LogPosition flushed = disk.last();
+    // Otherwise the disk has yet to catch up with a truncation.
+    if (entries.getTerm(flushed.index()) == flushed.term()) {
+      try {
+        Method clear = LogManagerImpl.class.getDeclaredMethod("clearMemoryLogs", LogId.class);
+        clear.setAccessible(true);
+        clear.invoke(entries, new LogId(flushed.index(), flushed.term()));
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("this version of JRaft keeps its entries in another way", e);
+      }
+    }
+  }
+
+  /**
+   * Who votes by the newest entry, which may not be on disk yet. JRaft doesn't tell the outgoing
+   * voters.
+   *
+   * <p>Test: {@code VoterChangeTest.aNewVoterGetsTheChangeOnlyAfterAMajorityOfTheOthers}.
+   */
+  Membership membership() {
+    ConfigurationEntry entry = log().getConfiguration(Long.MAX_VALUE);
+    return new Membership(
+        Peers.addresses(entry.getConf().getPeers()),
+        Peers.addresses(entry.getOldConf().getPeers()));
+  }
+
+  private LogManagerImpl log() {
+    LogManagerImpl found = log;
+    if (found == null) {
+      try {
+        Field field = NodeImpl.class.getDeclaredField("logManager");
+        field.setAccessible(true);
+        found = (LogManagerImpl) field.get(node);
+        log = found;
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("this version of JRaft keeps its log in another way", e);
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,280 @@
+package dev.abreast.replication.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.Message;
+import dev.abreast.replication.peer.Address;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The messages between voters: JRaft's, as protobuf, and a few of our own. Each travels as its kind
+ * (1 byte), a call number (8), the sender's clock (8) and its fields.
+ */
+final class RaftMessages {
+  /** A request that voters of every version refuse at once, which shows that the link works. */
+  static final Object KEEP_ALIVE = LogPosition.NONE;
+
+  private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+
+  /** A kind is a place in this list, so add only at its end. */
+  private static final List<Form<?>> FORMS =
+      List.of(
+          protobuf(AppendEntriesRequest.getDefaultInstance()),
+          protobuf(AppendEntriesResponse.getDefaultInstance()),
+          protobuf(RequestVoteRequest.getDefaultInstance()),
+          protobuf(RequestVoteResponse.getDefaultInstance()),
+          protobuf(TimeoutNowRequest.getDefaultInstance()),
+          protobuf(TimeoutNowResponse.getDefaultInstance()),
+          protobuf(InstallSnapshotRequest.getDefaultInstance()),
+          protobuf(InstallSnapshotResponse.getDefaultInstance()),
+          protobuf(GetFileRequest.getDefaultInstance()),
+          protobuf(GetFileResponse.getDefaultInstance()),
+          protobuf(ErrorResponse.getDefaultInstance()),
+          own(
+              Hello.class,
+              RaftMessages::writeHello,
+              in -> new Hello(readAddress(in), readAddress(in))),
+          own(Ask.class, (ask, out) -> out.writeUTF(ask.onWire), Ask::read),
+          own(LogPosition.class, RaftMessages::writePosition, RaftMessages::readPosition),
+          own(VoterStatus.class, RaftMessages::writeStatus, RaftMessages::readStatus),
+          own(
+              LeaderLost.class,
+              RaftMessages::writeLoss,
+              in -> new LeaderLost(in.readLong(), readPosition(in))),
+          // A voter of version 0.2.0 closes the link on any of the rest.
+          own(Done.class, (_, _) -> {}, _ -> Done.DONE),
+          own(
+              Deposit.class,
+              RaftMessages::writeDeposit,
+              in -> new Deposit(in.readLong(), Peers.parseList(in.readUTF()))),
+          own(
+              Redeem.class,
+              RaftMessages::writeClaim,
+              in -> new Redeem(in.readLong(), in.readLong())),
+          own(
+              Probe.class,
+              (probe, out) -> out.writeLong(probe.bytes()),
+              in -> new Probe(in.readLong())),
+          own(
+              Probed.class,
+              (probed, out) -> out.writeLong(probed.nanos()),
+              in -> new Probed(in.readLong())),
+          own(
+              Padding.class,
+              (padding, out) -> out.write(new byte[padding.bytes()]),
+              in -> new Padding(in.available())));
+
+  private RaftMessages() {}
+
+  /** The first message on a link: who dialled, and whom it meant to reach. */
+  record Hello(Address from, Address to) {}
+
+  /** What a voter asks of another. A barrier is answered with a {@link LogPosition}. */
+  enum Ask {
+    STATUS("STANDING"),
+    BARRIER("BARRIER"),
+
+    /** That the sender, which has just handed over, lose its vote. */
+    REMOVAL("REMOVAL");
+
+    private final String onWire;
+
+    Ask(String onWire) {
+      this.onWire = onWire;
+    }
+
+    static Ask read(DataInputStream in) throws IOException {
+      String word = in.readUTF();
+      return Stream.of(values()).filter(ask -> ask.onWire.equals(word)).findAny().orElseThrow();
+    }
+  }
+
+  /** The leader of this term has closed its link to the sender, whose log ends here. */
+  record LeaderLost(long term, LogPosition position) {}
+
+  /** The answer to a request that has no other. */
+  enum Done {
+    DONE
+  }
+
+  /** A stopping voter leaves its {@link StopToken}. */
+  record Deposit(long token, List<Address> voters) {}
+
+  /** The process with this nonce asks whether its token is still unspent, and spends it. */
+  record Redeem(long token, long nonce) {}
+
+  /** A leader with this much on its way asks how a follower's link would do with it. */
+  record Probe(long bytes) {}
+
+  record Probed(long nanos) {}
+
+  /** Bytes that are sent only to time a link. */
+  record Padding(int bytes) {}
+
+  /**
+   * A message as it arrived.
+   *
+   * @param call pairs an answer with its request; 0 where no answer is wanted
+   */
+  record Frame(long call, long clockMillis, Object message) {}
+
+  private interface Encoder<T> {
+    byte[] encode(T message) throws IOException;
+  }
+
+  private interface Decoder {
+    Object decode(byte[] bytes, int offset, int length) throws IOException;
+  }
+
+  private interface Writer<T> {
+    void write(T message, DataOutputStream out) throws IOException;
+  }
+
+  private interface Reader {
+    Object read(DataInputStream in) throws IOException;
+  }
+
+  private record Form<T>(Class<? extends T> type, Encoder<T> encoder, Decoder decoder) {
+    byte[] encode(Object message) {
+      try {
+        return encoder.encode(type.cast(message));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** The answer to a request that could not be sent or served. */
+  static ErrorResponse refusal(String reason) {
+    return ErrorResponse.newBuilder()
+        .setErrorCode(RaftError.EAGAIN.getNumber())
+        .setErrorMsg(reason)
+        .build();
+  }
+
+  static byte[][] encode(Frame frame) {
+    for (int kind = 0; kind < FORMS.size(); kind++) {
+      if (FORMS.get(kind).type().isInstance(frame.message())) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        header.put((byte) kind).putLong(frame.call()).putLong(frame.clockMillis());
+        return new byte[][] {header.array(), FORMS.get(kind).encode(frame.message())};
+      }
+    }
+    throw new IllegalArgumentException("voters don't exchange a " + frame.message().getClass());
+  }
+
+  static Frame decode(byte[] bytes) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    Decoder decoder = FORMS.get(header.get()).decoder();
+    try {
+      return new Frame(
+          header.getLong(),
+          header.getLong(),
+          decoder.decode(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Form<Message> protobuf(Message prototype) {
+    return new Form<>(
+        prototype.getClass(), Message::toByteArray, prototype.getParserForType()::parseFrom);
+  }
+
+  private static <T> Form<T> own(Class<T> type, Writer<T> writer, Reader reader) {
+    return new Form<>(
+        type,
+        message -> {
+          ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+          writer.write(message, new DataOutputStream(bytes));
+          return bytes.toByteArray();
+        },
+        (bytes, offset, length) ->
+            reader.read(new DataInputStream(new ByteArrayInputStream(bytes, offset, length))));
+  }
+
+  private static void writeHello(Hello hello, DataOutputStream out) throws IOException {
+    out.writeUTF(hello.from().toString());
+    out.writeUTF(hello.to().toString());
+  }
+
+  private static Address readAddress(DataInputStream in) throws IOException {
+    return Address.parse(in.readUTF());
+  }
+
+  private static void writePosition(LogPosition position, DataOutputStream out) throws IOException {
+    out.writeLong(position.term());
+    out.writeLong(position.index());
+  }
+
+  private static LogPosition readPosition(DataInputStream in) throws IOException {
+    return new LogPosition(in.readLong(), in.readLong());
+  }
+
+  private static void writeLoss(LeaderLost loss, DataOutputStream out) throws IOException {
+    out.writeLong(loss.term());
+    writePosition(loss.position(), out);
+  }
+
+  private static void writeDeposit(Deposit deposit, DataOutputStream out) throws IOException {
+    out.writeLong(deposit.token());
+    out.writeUTF(Peers.list(deposit.voters()));
+  }
+
+  private static void writeClaim(Redeem claim, DataOutputStream out) throws IOException {
+    out.writeLong(claim.token());
+    out.writeLong(claim.nonce());
+  }
+
+  private static void writeStatus(VoterStatus status, DataOutputStream out) throws IOException {
+    out.writeLong(status.nonce());
+    out.writeLong(status.term());
+    writePosition(status.position(), out);
+    out.writeUTF(Peers.list(status.voters()));
+    out.writeUTF(status.clusterId());
+    out.writeBoolean(status.whole());
+    out.writeBoolean(status.leads());
+    out.writeInt(status.capabilities().level());
+    out.writeLong(status.capabilities().capacityBytes());
+    out.writeLong(status.capabilities().heapBytes());
+    out.writeInt(status.quorum());
+  }
+
+  private static VoterStatus readStatus(DataInputStream in) throws IOException {
+    long nonce = in.readLong();
+    long term = in.readLong();
+    LogPosition position = readPosition(in);
+    List<Address> voters = Peers.parseList(in.readUTF());
+    // Version 0.2.0 ends the message before the capabilities, and ignores whatever follows.
+    return new VoterStatus(
+        nonce,
+        term,
+        position,
+        voters,
+        in.readUTF(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.available() == 0
+            ? Capabilities.UNREPORTED
+            : new Capabilities(in.readInt(), in.readLong(), in.readLong()),
+        in.available() > 0 ? in.readInt() : Peers.majorityOf(voters));
+  }
+}

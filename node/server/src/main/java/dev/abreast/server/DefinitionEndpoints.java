@@ -1,0 +1,117 @@
+package dev.abreast.server;
+
+import dev.abreast.cypher.Cypher;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Caller;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.server.port.Backend;
+import dev.abreast.server.port.Reply;
+import dev.abreast.transaction.Program;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the named queries and writes, and checks new ones before they enter the log. */
+record DefinitionEndpoints(Backend backend, Function<byte[], CompletableFuture<Reply>> commit) {
+  /** A JSON string value such as {@code "$auth.carrier"}. */
+  private static final Pattern LIKE_PARAMETER = Pattern.compile("\"(\\$[A-Za-z_][\\w.]*)\"(?!:)");
+
+  CompletableFuture<Reply> list() {
+    backend.requireVerified();
+    return backend
+        .awaitLatest()
+        .thenApplyAsync(
+            _ ->
+                Reply.json(
+                    DefinitionJson.encode(backend.engine().context.graph.definitions().all())),
+            backend.background());
+  }
+
+  CompletableFuture<Reply> define(byte[] file, boolean replacesAll) {
+    if (file.length > Limits.DEFINITION_BYTES) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
+    }
+    return CompletableFuture.supplyAsync(
+            () -> CommitCodec.defining(checked(file), replacesAll), backend.background())
+        .thenCompose(commit);
+  }
+
+  private static Map<String, @Nullable Definition> checked(byte[] file) {
+    Map<String, @Nullable Definition> definitions = DefinitionJson.decode(file, 0, file.length);
+    definitions.forEach((name, definition) -> {
+      try {
+        switch (definition) {
+          case Definition.Query query -> {
+            // A read may do more than a guard, such as search for paths.
+            var _ = Cypher.parse(textOf(query.member()));
+          }
+          case Definition.Write write -> check(write.commit());
+          case null -> {}
+        }
+      } catch (AbreastException e) {
+        throw new AbreastException(e.code(), "\"" + name + "\": " + e.failure().message());
+      }
+    });
+    // Every node will read this form, and could not refuse it then.
+    byte[] stored = DefinitionJson.encode(definitions);
+    return DefinitionJson.decode(stored, 0, stored.length);
+  }
+
+  private static void check(Commit write) {
+    List<Guard> plainGuards = new ArrayList<>();
+    List<Change> plainChanges = new ArrayList<>();
+    for (Guard guard : write.guards()) {
+      if (guard instanceof Guard.ByQuery byQuery) {
+        check(byQuery.query(), false);
+      } else {
+        plainGuards.add(guard);
+      }
+    }
+    for (Change change : write.changes()) {
+      if (change instanceof Change.Cypher(Member statement)) {
+        check(statement, true);
+      } else {
+        plainChanges.add(change);
+      }
+    }
+    var plain = new Commit(plainGuards, plainChanges);
+    var _ = CommitCodec.encode(plain);
+    Matcher mistake =
+        LIKE_PARAMETER.matcher(new String(RequestJson.encodeCommit(plain), StandardCharsets.UTF_8));
+    if (mistake.find()) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST,
+          mistake.group(1)
+              + " would be taken as text; parameters work only in none, some and cypher");
+    }
+  }
+
+  private static void check(Member member, boolean mayWrite) {
+    var _ = Program.parse(textOf(member), mayWrite);
+  }
+
+  private static String textOf(Member member) {
+    if (member.name() != null) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, "a definition cannot use another name; give the query's text");
+    }
+    Caller.refuseClaimsIn(member.params());
+    return member.query();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.abreast.server;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.live.ClusterLink;
+import dev.abreast.live.Host;
+import dev.abreast.live.Lane;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.live.LiveStats;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.feed.ClientLoad;
+import dev.abreast.replication.voter.GuardViews;
+import dev.abreast.server.port.PortCounters;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Joins replication and the live engine, neither of which knows the other. */
+public final class ReplicationBridge implements Replication.Listener {
+  private final LiveOptions limits;
+  private final PortCounters traffic;
+  private @Nullable Graph graph;
+  private volatile @Nullable LiveEngine engine;
+  private volatile @Nullable Lane guardLane;
+
+  public ReplicationBridge(LiveOptions limits, PortCounters traffic) {
+    this.limits = limits;
+    this.traffic = traffic;
+  }
+
+  /**
+   * Makes the engine on the newest graph, which replication has given by the time it has started.
+   *
+   * @param guardThread one thread, for the views that keep the answers of long guards
+   */
+  public synchronized LiveEngine startEngine(
+      Replication replication, Host host, Executor guardThread) {
+    LiveEngine started =
+        new LiveEngine(Objects.requireNonNull(graph), limits, host, new Link(replication));
+    guardLane = started.lane(guardThread);
+    engine = started;
+    started.onRevision();
+    return started;
+  }
+
+  @Override
+  public synchronized void onGraph(Graph replacement) {
+    graph = replacement;
+    LiveEngine running = engine;
+    if (running != null) {
+      running.replaceGraph(replacement);
+    }
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    LiveEngine running = engine;
+    if (running != null) {
+      running.onRevision();
+    }
+  }
+
+  @Override
+  public @Nullable GuardViews openViews(byte[] commit) {
+    Lane lane = guardLane;
+    return lane == null ? null : new GuardConsole(lane, commit);
+  }
+
+  @Override
+  public ClientLoad load() {
+    LiveEngine running = engine;
+    if (running == null) {
+      return new ClientLoad(0, 0, true);
+    }
+    LiveStats stats = running.stats();
+    boolean full =
+        traffic.isFull()
+            || traffic.isDraining()
+            || traffic.isWarmingUp()
+            || stats.groups() >= limits.maxGroups()
+            || stats.memoryBytes() >= limits.memoryBytes();
+    return new ClientLoad(traffic.consoles(), (int) stats.groups(), full);
+  }
+
+  private record Link(Replication replication) implements ClusterLink {
+    @Override
+    public String clusterId() {
+      return Objects.requireNonNullElse(replication.clusterId(), "");
+    }
+
+    @Override
+    public void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed) {
+      var _ =
+          replication
+              .confirm(waitMillis)
+              .whenComplete((revision, problem) -> {
+                if (problem == null) {
+                  confirmed.accept(revision);
+                } else {
+                  failed.accept(
+                      AbreastException.find(problem)
+                          .orElseGet(() -> new Failure(ErrorCode.UNAVAILABLE, problem.toString())));
+                }
+              });
+    }
+
+    @Override
+    public long lagMillis() {
+      return replication.lagMillis();
+    }
+
+    @Override
+    public long silenceMillis() {
+      return replication.silenceMillis();
+    }
+
+    @Override
+    public void requestEmptyCommit() {
+      replication.requestEmptyCommit();
+    }
+
+    @Override
+    public List<String> otherNodes() {
+      return replication.hints();
+    }
+  }
+}

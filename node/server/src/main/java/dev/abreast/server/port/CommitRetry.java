@@ -1,0 +1,72 @@
+package dev.abreast.server.port;
+
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Sends a commit with queries again while the log asks it to wait: for an index, for its share of
+ * the log's time, or for the leader's views. Its client then needs to know nothing of that.
+ */
+final class CommitRetry {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  private final Backend backend;
+  private final byte[] commit;
+  private final Executor thread;
+  private final BooleanSupplier isInOrder;
+  private final Consumer<Outcome> answer;
+  private final long sinceNanos = System.nanoTime();
+
+  /**
+   * All runs on {@code thread}.
+   *
+   * @param isLatest whether its connection has sent no commit since, which it must not land after.
+   *     With {@code follows}, the log sees to that
+   */
+  CommitRetry(
+      Backend backend,
+      byte[] commit,
+      Executor thread,
+      BooleanSupplier isLatest,
+      Consumer<Outcome> answer) {
+    this.backend = backend;
+    this.commit = commit;
+    this.thread = thread;
+    this.isInOrder = CommitFormat.hasFollows(commit) ? () -> true : isLatest;
+    this.answer = answer;
+  }
+
+  void send() {
+    backend.commit(commit, outcome -> thread.execute(() -> onOutcome(outcome)));
+  }
+
+  private void onOutcome(Outcome outcome) {
+    long waitedNanos = System.nanoTime() - sinceNanos;
+    if (outcome instanceof Failure failure
+        && failure.code() == ErrorCode.OVERLOADED
+        && waitedNanos < TIMEOUT_NANOS
+        && isInOrder.getAsBoolean()) {
+      long pauseMillis =
+          Math.max(failure.retryAfterMillis(), TimeUnit.NANOSECONDS.toMillis(waitedNanos) / 4);
+      CompletableFuture.delayedExecutor(
+              Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), TimeUnit.MILLISECONDS, thread)
+          .execute(() -> {
+            if (isInOrder.getAsBoolean()) {
+              send();
+            } else {
+              answer.accept(outcome);
+            }
+          });
+    } else {
+      answer.accept(outcome);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.abreast.server.port;
+
+import dev.abreast.live.budget.Account;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Outcome;
+import dev.abreast.server.access.Grant;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/** Counts what passes through the client port. Safe for any thread. */
+public final class PortCounters {
+  /** Decoding a request can take many times its size of the heap. */
+  final MessageMemory requests =
+      new MessageMemory(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
+
+  /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
+  final MessageMemory answers = new MessageMemory(Runtime.getRuntime().maxMemory() / 4);
+
+  final ConnectionCounts counts;
+  final WriterQuota writers;
+  final CommitQuota commits = new CommitQuota();
+
+  private final AtomicInteger consoles = new AtomicInteger();
+  private final Histogram commitSeconds;
+  private final Counter refusedCommits;
+  private final Counter refusedConnections;
+  private final Counter pauses;
+  private volatile boolean draining;
+  private volatile BooleanSupplier warmingUp = () -> false;
+
+  public PortCounters(int maxConnections, int subjectConnections, PrometheusRegistry registry) {
+    counts = new ConnectionCounts(maxConnections, subjectConnections);
+    writers = new WriterQuota(subjectConnections, System.nanoTime());
+    commitSeconds =
+        Histogram.builder()
+            .name("abreast_commit_seconds")
+            .help("From a commit's arrival at this node to its outcome")
+            .classicOnly()
+            .classicExponentialUpperBounds(0.0005, 2, 15)
+            .withoutExemplars()
+            .register(registry);
+    refusedCommits =
+        Counter.builder()
+            .name("abreast_commits_refused")
+            .help("Commits that ended in an error")
+            .labelNames("code")
+            .register(registry);
+    refusedConnections =
+        Counter.builder()
+            .name("abreast_connections_refused")
+            .help("WebSockets turned away by a full or draining node")
+            .register(registry);
+    pauses =
+        Counter.builder()
+            .name("abreast_connection_pauses")
+            .help("Times that a connection's requests had to wait")
+            .register(registry);
+  }
+
+  /** Open connections of any kind. */
+  public int connections() {
+    return counts.open();
+  }
+
+  /** Open WebSockets. */
+  public int consoles() {
+    return consoles.get();
+  }
+
+  /** What is set aside for large requests that are being read or decoded. */
+  public long requestBytes() {
+    return requests.usedBytes();
+  }
+
+  /** The large answers and pushes that clients have not yet taken. */
+  public long unsentBytes() {
+    return answers.usedBytes();
+  }
+
+  /** Whether new WebSockets are sent elsewhere because the node is stopping. */
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Whether clients should stay away, since the node's code is not yet compiled. */
+  public boolean isWarmingUp() {
+    return warmingUp.getAsBoolean();
+  }
+
+  public void warmsUpWhile(BooleanSupplier condition) {
+    warmingUp = condition;
+  }
+
+  public boolean isFull() {
+    return counts.isFull();
+  }
+
+  /** Records the outcome of a commit that arrived at this {@link System#nanoTime}. */
+  void commitEnded(long arrivedNanos, Outcome outcome) {
+    commitSeconds.observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
+    if (outcome instanceof Failure failure) {
+      refusedCommits.labelValues(failure.code().wireName()).inc();
+    }
+  }
+
+  public void startDraining() {
+    draining = true;
+  }
+
+  void addConsoles(int count) {
+    consoles.addAndGet(count);
+  }
+
+  void connectionRefused() {
+    refusedConnections.inc();
+  }
+
+  void connectionPaused() {
+    pauses.inc();
+  }
+
+  /** What a request over HTTP is charged to. */
+  public Account accountOf(Grant grant) {
+    return counts.accountOf(grant);
+  }
+}

@@ -1,0 +1,239 @@
+package dev.abreast.cli;
+
+import dev.abreast.bench.net.Target;
+import dev.abreast.client.Client;
+import dev.abreast.client.ClientBuilder;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.protocol.HostNames;
+import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a command reaches a cluster. */
+final class ConnectionOptions {
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue = "${env:ABREAST_URL:-http://127.0.0.1:7400}",
+      description = "Nodes of the cluster (default: $$ABREAST_URL, or http://127.0.0.1:7400).")
+  private List<String> urls;
+
+  @Option(
+      names = "--token",
+      paramLabel = "JWT",
+      description = "Other users can see arguments, so prefer $$ABREAST_TOKEN or --token-file.")
+  private @Nullable String token;
+
+  @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds the token.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-cert",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust, in place of the JDK's.")
+  private @Nullable Path trusted;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "10",
+      description = "How long a request keeps trying (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds;
+
+  /** A client that stays with the nodes that were named. */
+  Client client() throws IOException {
+    return client(null);
+  }
+
+  /** The same, refused by any cluster but this one if it is given. */
+  Client client(@Nullable String cluster) throws IOException {
+    return builder(cluster).followHints(false).connect();
+  }
+
+  /** For a client that also uses the cluster's other nodes, and so outlives those named. */
+  ClientBuilder builder(@Nullable String cluster) throws IOException {
+    ClientBuilder builder = Client.builder(nodes()).timeout(Duration.ofSeconds(timeoutSeconds));
+    if (cluster != null) {
+      builder.cluster(cluster);
+    }
+    String bearer = token();
+    if (bearer != null) {
+      builder.token(bearer);
+    } else {
+      requireOpenCluster();
+    }
+    if (trusted != null) {
+      builder.sslContext(trust(trusted));
+    }
+    return builder;
+  }
+
+  /** The same nodes, for the load generator. */
+  Target target() throws IOException {
+    return new Target(nodes().stream().map(URI::create).toList(), token(), trusted);
+  }
+
+  private List<String> nodes() {
+    return urls.stream().map(this::withScheme).toList();
+  }
+
+  /** Whoever names an authority expects TLS, and must not have a token sent without it. */
+  private String withScheme(String url) {
+    String whole = url.contains("://") ? url : (trusted == null ? "http://" : "https://") + url;
+    if (trusted != null && !whole.matches("(?i)(https|wss)://.*")) {
+      throw new IllegalArgumentException("--ca-cert needs an https:// URL, not " + url);
+    }
+    return whole;
+  }
+
+  /** The body of an HTTP answer, from the first node that can give one. */
+  byte[] get(String path) throws IOException, InterruptedException {
+    return readAll(download(path));
+  }
+
+  /** The same, for a body that is too long to hold. */
+  InputStream download(String path) throws IOException, InterruptedException {
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    return new WatchedStream(
+        exchange(HttpRequest.newBuilder().timeout(timeout), urls, path), timeout);
+  }
+
+  /** Like {@link #get}, with a body that is safe to send twice. */
+  byte[] post(String path, byte[] body) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds));
+    return readAll(exchange(request.POST(BodyPublishers.ofByteArray(body)), urls, path));
+  }
+
+  /** Like {@link #get}, but to one node, and for as long as that takes. */
+  byte[] post(String url, String path, byte[] body) throws IOException, InterruptedException {
+    return readAll(
+        exchange(
+            HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)), List.of(url), path));
+  }
+
+  /** A node that wants a token says so at once over HTTP, but on a WebSocket waits for one. */
+  private void requireOpenCluster() {
+    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(1));
+    try {
+      readAll(exchange(request, urls.subList(0, 1), "/v1/status"));
+    } catch (AbreastException e) {
+      // Any other trouble is the client's to retry and report.
+      if (e.code() == ErrorCode.UNAUTHORIZED) {
+        throw new AbreastException(
+            e.code(), "this cluster needs a token: set ABREAST_TOKEN; see 'abreast token --help'");
+      }
+    } catch (IOException e) {
+      // So is an answer that breaks off, as when its second runs out on a busy machine.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private InputStream exchange(HttpRequest.Builder request, List<String> nodes, String path)
+      throws IOException, InterruptedException {
+    String bearer = token();
+    if (bearer != null) {
+      request.header("Authorization", "Bearer " + bearer);
+    }
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(timeoutSeconds));
+    if (trusted != null) {
+      builder.sslContext(trust(trusted));
+    }
+    List<String> problems = new ArrayList<>();
+    HttpClient http = builder.build();
+    try {
+      for (String url : nodes) {
+        URI node =
+            URI.create(
+                withScheme(url).replaceFirst("(?i)^ws", "http").replaceFirst("(/v1/ws)?/*$", path));
+        try {
+          return bodyOf(
+              http.send(
+                  request.uri(HostNames.resolved(node)).build(), BodyHandlers.ofInputStream()));
+        } catch (IOException e) {
+          problems.add(url + ": " + describe(e));
+        } catch (AbreastException e) {
+          if (nodes.size() == 1 || Exit.codeFor(e.code()) != Exit.UNAVAILABLE) {
+            throw e;
+          }
+          problems.add(url + ": " + e.getMessage());
+        }
+      }
+    } finally {
+      http.shutdown(); // A body that is being read goes on.
+    }
+    throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
+  }
+
+  private static byte[] readAll(InputStream body) throws IOException {
+    try (body) {
+      return body.readAllBytes();
+    }
+  }
+
+  private static InputStream bodyOf(HttpResponse<InputStream> answer) throws IOException {
+    if (answer.statusCode() == 200) {
+      return answer.body();
+    }
+    try {
+      if (ResponseJson.decodeBody(readAll(answer.body())) instanceof Response.Refused refused) {
+        throw new AbreastException(refused.failure());
+      }
+      throw new IOException("HTTP status " + answer.statusCode());
+    } catch (ProtocolViolation e) {
+      throw new IOException("HTTP status " + answer.statusCode() + ", not from an Abreast node", e);
+    }
+  }
+
+  private @Nullable String token() throws IOException {
+    String given =
+        token != null
+            ? token
+            : tokenFile != null ? Files.readString(tokenFile) : System.getenv("ABREAST_TOKEN");
+    return given == null || given.isBlank() ? null : given.strip();
+  }
+
+  private static String describe(IOException failure) {
+    return switch (failure) {
+      case ConnectException _ -> "cannot connect";
+      case IOException e when String.valueOf(e.getMessage()).contains("status line") ->
+          "it does not speak HTTP; a node's next two ports are for its peers";
+      default -> Table.plain(String.valueOf(failure.getMessage()));
+    };
+  }
+
+  private static SSLContext trust(Path certificates) throws IOException {
+    return trusting(SslContextBuilder.forClient().trustManager(certificates.toFile()));
+  }
+
+  /** Netty reads PEM files, and the JDK's clients want the JDK's context. */
+  static SSLContext trusting(SslContextBuilder tls) throws IOException {
+    return ((JdkSslContext) tls.sslProvider(SslProvider.JDK).build()).context();
+  }
+}
