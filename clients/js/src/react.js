@@ -9,7 +9,9 @@ import {
   useCallback,
   useContext,
   useEffect,
+  useLayoutEffect,
   useMemo,
+  useReducer,
   useRef,
   useState,
   useSyncExternalStore,
@@ -28,6 +30,11 @@ import { SharedGroup } from "./shared-group.js";
  * @template {string} Name
  * @typedef {{ state?: GroupState<Name> | undefined, error?: AbreastError | undefined }} GroupResult
  */
+
+/** React 18 warns of a layout effect on a server. */
+const useBeforePaint = typeof window === "undefined" ? useEffect : useLayoutEffect;
+
+const EVERY_REVISION = { current: true };
 
 const Shared = createContext(/** @type {SharedGroup | undefined} */ (undefined));
 
@@ -75,11 +82,12 @@ export function useGroup(...given) {
   const [client, members, options] = /** @type {[Client | undefined, Members, WatchOptions?]} */ (
     typeof given[0]?.watch === "function" ? given : [undefined, ...given]
   );
-  return useMembers(useShared(client), members, options);
+  return useMembers(useShared(client), members, EVERY_REVISION, options);
 }
 
 /**
- * Watches one query as part of the provider's group, and gives its rows as objects.
+ * Watches one query as part of the provider's group, and gives its rows as objects. Unless the
+ * component reads `revision`, a push that leaves those rows alone doesn't render it.
  * @template {object} [Row=Record<string, Value>]
  * @param {string | { name: string }} query its text, or the name of a defined query
  * @param {Member["params"]} [params]
@@ -88,7 +96,8 @@ export function useGroup(...given) {
 export function useQuery(query, params, options) {
   const shared = useShared(undefined);
   const member = typeof query === "string" ? { query, params } : { name: query.name, params };
-  const { state, error } = useMembers(shared, { rows: member }, options);
+  const needsRevision = useRef(false);
+  const { state, error } = useMembers(shared, { rows: member }, needsRevision, options);
   const result = state?.members.rows;
   const revision = state?.revision ?? -1;
   /** @typedef {(rows: readonly Readonly<Row>[]) => readonly Readonly<Row>[]} Edit */
@@ -101,6 +110,7 @@ export function useQuery(query, params, options) {
   const optimistic = useCallback(
     (/** @type {Promise<Committed>} */ commit, /** @type {Edit} */ edit) => {
       const entry = { edit, until: Infinity };
+      needsRevision.current = true;
       setEdits((all) => [...all, entry]);
       commit.then(
         ({ revision: until }) => {
@@ -123,8 +133,16 @@ export function useQuery(query, params, options) {
     return edits.reduce((edited, { edit }) => edit(edited), stored);
   }, [result, edits]);
   const failure = useMemo(() => result?.error && new AbreastError(result.error), [result]);
-  const live = state?.live ?? false;
-  return { rows, revision: state?.revision, live, error: error ?? failure, optimistic };
+  return {
+    rows,
+    get revision() {
+      needsRevision.current = true;
+      return state?.revision;
+    },
+    live: state?.live ?? false,
+    error: error ?? failure,
+    optimistic,
+  };
 }
 
 /** @param {Client | undefined} client */
@@ -144,15 +162,22 @@ function useShared(client) {
  * @template {string} Name
  * @param {SharedGroup} shared
  * @param {Members<Name>} members
+ * @param {{ current: boolean }} needsRevision whether a new revision alone is worth a render
  * @param {WatchOptions} [options]
  * @returns {GroupResult<Name>}
  */
-function useMembers(shared, members, { paused = false, ...others } = {}) {
+function useMembers(shared, members, needsRevision, { paused = false, ...others } = {}) {
   refuseOthers("a hook", others);
   const { want, fault } = useWant(members);
-  const snapshot = useSyncExternalStore(shared.subscribe, shared.getSnapshot, shared.getSnapshot);
   /** What it wanted before, newest first. The group goes on updating those until the new come. */
   const earlier = useRef(/** @type {Want[]} */ ([]));
+  const isNews = useCallback(
+    (/** @type {Snapshot} */ before, /** @type {Snapshot} */ after) =>
+      needsRevision.current ||
+      [want, ...earlier.current].some((one) => one && differ(one, before, after)),
+    [want, needsRevision],
+  );
+  const snapshot = useSnapshot(shared, isNews);
   /** What it last showed. A pause takes its members out of the group, so then this is all there is. */
   const last = useRef(
     /** @type {{ from: SharedGroup, state?: GroupState, isKept: boolean }} */ ({}),
@@ -185,6 +210,41 @@ function useMembers(shared, members, { paused = false, ...others } = {}) {
     last.current = { from: shared, state: result.state, isKept };
   }, [shared, result, paused]);
   return { state: /** @type {GroupState<Name> | undefined} */ (result.state), error: result.error };
+}
+
+/**
+ * The newest snapshot. The component renders again only for one that is news to it.
+ * @param {SharedGroup} shared
+ * @param {(before: Snapshot, after: Snapshot) => boolean} isNews
+ */
+function useSnapshot(shared, isNews) {
+  const subscribe = useCallback(
+    (/** @type {() => void} */ render) =>
+      shared.subscribe((before, after) => isNews(before, after) && render()),
+    [shared, isNews],
+  );
+  const snapshot = useSyncExternalStore(subscribe, shared.getSnapshot, shared.getSnapshot);
+  // React would paint a hidden Activity's old rows once more as it shows it again.
+  const [, refresh] = useReducer((count) => count + 1, 0);
+  useBeforePaint(() => {
+    if (snapshot !== shared.getSnapshot()) refresh();
+  }, [shared, snapshot]);
+  return snapshot;
+}
+
+/**
+ * Whether a component's part of the shared state has changed in more than its revision.
+ * @param {Want} want
+ * @param {Snapshot} before
+ * @param {Snapshot} after
+ */
+function differ(want, before, after) {
+  if (before.error !== after.error || before.state?.live !== after.state?.live) return true;
+  return [...want.values()].some(
+    (key) =>
+      before.results.get(key) !== after.results.get(key) ||
+      before.refusals.get(key) !== after.refusals.get(key),
+  );
 }
 
 /**

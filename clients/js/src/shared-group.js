@@ -6,6 +6,14 @@ import { CLOSED } from "./session.js";
 
 const RETRY_MS = 1000;
 
+/** A node would refuse each member past these, one round trip at a time. */
+const MOST_MEMBERS = 1000;
+
+const FULL = new AbreastError({
+  code: "too_large",
+  message: `a group has at most ${MOST_MEMBERS} different queries; this one waits for room`,
+});
+
 /**
  * One component's members: for each of its names, the member as JSON, which is its key.
  * @typedef {ReadonlyMap<string, string>} Want
@@ -31,7 +39,7 @@ const EMPTY = { results: new Map(), refusals: new Map() };
  */
 export class SharedGroup {
   #snapshot = EMPTY;
-  /** @type {Set<() => void>} */
+  /** @type {Set<(before: Snapshot, after: Snapshot) => void>} */
   #listeners = new Set();
   /** @type {Set<Want>} */
   #wants = new Set();
@@ -57,7 +65,7 @@ export class SharedGroup {
 
   getSnapshot = () => this.#snapshot;
 
-  /** @param {() => void} listener */
+  /** @param {(before: Snapshot, after: Snapshot) => void} listener */
   subscribe = (listener) => {
     this.#listeners.add(listener);
     return () => void this.#listeners.delete(listener);
@@ -148,20 +156,29 @@ export class SharedGroup {
     else this.#open(Object.fromEntries(set), keys);
   }
 
-  /** The name first given to each key that is wanted. A refusal lasts while its key is wanted. */
+  /**
+   * The name first given to each key that is wanted, and fits. A node's refusal lasts while its key
+   * is wanted.
+   */
   #wanted() {
     const { refusals } = this.#snapshot;
     /** @type {Map<string, string>} */
     const wanted = new Map();
     /** @type {Map<string, AbreastError>} */
     const kept = new Map();
+    /** @type {string[]} */
+    const leftOut = [];
     for (const want of this.#wants) {
-      const refused = [...want.values()].filter((key) => refusals.has(key));
+      const keys = [...new Set(want.values())].filter((key) => !wanted.has(key));
+      const refused = keys.filter((key) => (refusals.get(key) ?? FULL) !== FULL);
       for (const key of refused) kept.set(key, /** @type {AbreastError} */ (refusals.get(key)));
       if (refused.length > 0) continue;
-      for (const [name, key] of want) wanted.set(key, wanted.get(key) ?? name);
+      if (wanted.size + keys.length > MOST_MEMBERS) leftOut.push(...keys);
+      else for (const [name, key] of want) wanted.set(key, wanted.get(key) ?? name);
     }
-    if (kept.size < refusals.size) this.#update({ refusals: kept });
+    for (const key of leftOut) if (!wanted.has(key)) kept.set(key, FULL);
+    const isSame = kept.size === refusals.size && [...kept.keys()].every((k) => refusals.has(k));
+    if (!isSame) this.#update({ refusals: kept });
     return wanted;
   }
 
@@ -252,7 +269,8 @@ export class SharedGroup {
 
   /** @param {Snapshot} snapshot */
   #publish(snapshot) {
+    const before = this.#snapshot;
     this.#snapshot = snapshot;
-    for (const listener of [...this.#listeners]) listener();
+    for (const listener of [...this.#listeners]) listener(before, snapshot);
   }
 }

@@ -99,6 +99,12 @@ function Panel({ x, query = "Q", paused }) {
   return `${rows.map((row) => row.x)}@${revision}${live ? "" : " stale"}`;
 }
 
+function Row({ x, rendered }) {
+  const { rows, live } = useQuery("Q", { x });
+  rendered.push(x);
+  return `${rows?.[0].x}${live ? "" : " stale"}`;
+}
+
 const panel = (x, more) => h(Panel, { key: x, x, ...more });
 
 test("without a provider, the hook follows its members by value", async () => {
@@ -146,6 +152,31 @@ test("a refused query fails only its component, at the start and later", async (
   await show(provided(panel(1), panel(4), bad(5), panel(6)));
   await serve();
   expect(shown()).toEqual([`1@${revision}`, `4@${revision}`, "bad_query", `6@${revision}`]);
+});
+
+test("queries past the group's limit are refused at once, and join when there is room", async () => {
+  const list = (from) => provided(Array.from({ length: 1500 - from }, (_, i) => panel(from + i)));
+  await show(list(0));
+  expect(shown().slice(999, 1001)).toEqual(["loading", "too_large"]);
+  expect([await serve(), shown()[999], shown()[1499]]).toEqual([
+    ["subscribe"],
+    "999@2",
+    "too_large",
+  ]);
+  await show(list(1400));
+  expect([await serve(), shown()[0], shown()[99]]).toEqual([["modify"], "1400@3", "1499@3"]);
+});
+
+test("a push renders only the components whose rows changed, or that read the revision", async () => {
+  const rendered = [];
+  const row = (x) => h(Row, { x, rendered });
+  await show(h(GroupProvider, { client }, row(1), row(2), panel(3)));
+  await serve();
+  rendered.length = 0;
+  await push("delta", { [Object.keys(group.members)[1]]: { params: { x: "new" } } });
+  expect([rendered, shown()]).toEqual([[2], ["1", "new", "3@3"]]);
+  await receive({ op: "lagging", id: group.id, ms: 2000 });
+  expect(shown()).toEqual(["1 stale", "new stale", "3@3 stale"]);
 });
 
 test("a group that a node ends is opened again", async () => {

@@ -1,5 +1,13 @@
 // A page of separate components, which come and go. It notes each frame in which they disagree.
-import { createElement as h, StrictMode, startTransition, useEffect, useState } from "react";
+import {
+  Activity,
+  createElement as h,
+  memo,
+  StrictMode,
+  startTransition,
+  useEffect,
+  useState,
+} from "react";
 import { createRoot } from "react-dom/client";
 import { connect } from "../../src/index.js";
 import { GroupProvider, useQuery } from "../../src/react.js";
@@ -10,6 +18,11 @@ function Panel({ kind, query, params }) {
   const { rows, revision, error } = useQuery(query, params);
   return h("p", { className: kind, "data-revision": revision }, error?.code ?? rows?.[0]?.n);
 }
+
+/** Nothing but the group renders it again. */
+const Tab = memo(() =>
+  h(Panel, { kind: "total", query: "MATCH (t:Total) RETURN t.n AS n LIMIT 1" }),
+);
 
 function Page() {
   const [turn, setTurn] = useState(0);
@@ -23,6 +36,7 @@ function Page() {
   return [
     h(Panel, { key: "sum", kind: "total", query: "MATCH (b:Bin) RETURN sum(b.n) AS n" }),
     h(Panel, { key: "moving", kind: "total", ...moving, params: { turn, most: 1 } }),
+    h(Activity, { key: "tab", mode: turn % 6 > 2 ? "hidden" : "visible" }, h(Tab)),
     turn % 10 > 3 && h(Panel, { key: "bad", kind: "bad", query: "MATCH (" }),
     bins.map((id) => h(Panel, { key: id, kind: "bin", query, params: { id } })),
   ];
@@ -32,7 +46,7 @@ const root = document.getElementById("root");
 const seen = { revisions: 0, mostPanels: 0, refusals: 0, faults: [] };
 let lastRevision;
 new MutationObserver(() => {
-  const panels = [...root.querySelectorAll("[data-revision]")];
+  const panels = [...root.querySelectorAll("[data-revision]")].filter((p) => !p.style.display);
   const revisions = new Set(panels.map((panel) => panel.dataset.revision));
   const totals = new Set(panels.filter((p) => p.className === "total").map((p) => p.textContent));
   if (revisions.size > 1 || totals.size > 1) seen.faults.push([[...revisions], [...totals]]);
