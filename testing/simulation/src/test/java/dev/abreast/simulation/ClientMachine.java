@@ -1,5 +1,6 @@
 package dev.abreast.simulation;
 
+import dev.abreast.kit.history.Event;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -94,6 +95,11 @@ final class ClientMachine implements Environment {
       }
       byte[] json = Arrays.copyOfRange(frame, Long.BYTES, frame.length);
       long writtenMillis = ByteBuffer.wrap(frame).getLong();
+      if (cluster.nowMillis() > writtenMillis) {
+        // Its socket may stall, so old data is judged by the time at which the node wrote.
+        cluster.note(
+            Event.Kind.BACKLOG, user.number, Long.toString(cluster.nowMillis() - writtenMillis));
+      }
       listener.onMessage(json);
       user.afterMessage(ResponseJson.decode(json, 0, json.length), writtenMillis);
     }

@@ -154,6 +154,41 @@ final class FoundFaultsTest {
     }
   }
 
+  @Test
+  void aNodeThatWakesTellsItsGroupsOfTheirLagBeforeItSaysAnythingElse() {
+    try (ScriptedCluster script = new ScriptedCluster(Settings.plain(1, 1))) {
+      User user = script.connect(1);
+      Watched group = script.watch(user, "MATCH (e:Elsewhere) RETURN e.n");
+      script.commitElsewhereFor(3_000);
+      // The client wakes to a push that has waited for it, so it notices no silence, and stays.
+      user.machine.process.pause();
+      script.commitElsewhereFor(50);
+      script.node(1).pause();
+      script.commitElsewhereFor(5_000);
+      user.machine.process.resume();
+      script.cluster.run(500);
+
+      script.node(1).resume();
+
+      script.await(() -> group.isLiveAt(script.cluster.revision()));
+    }
+  }
+
+  @Test
+  void aGroupWhoseLastChangeCameEarlyInACatchUpWaitsForItsUsualHeartbeat() {
+    try (ScriptedCluster script = new ScriptedCluster(Settings.plain(1, 1))) {
+      Watched group = script.watch(script.connect(1), "MATCH (l:Load) RETURN l.id");
+      Pool applier = script.node(1).applier.thread;
+      applier.stall(6_000);
+      applier.taskNanos = MILLISECONDS.toNanos(5);
+      script.commit("{'put':['Load',1]}");
+
+      script.commitElsewhereFor(12_000);
+
+      assertThat(script.rows(group)).isEqualTo("[[1]]");
+    }
+  }
+
   private static void keepCommitting(User user) {
     var _ = user.commit(user.keyed(Commit.of()), false).thenRun(() -> keepCommitting(user));
   }

@@ -45,8 +45,6 @@ final class User {
     this.cluster = cluster;
     this.number = number;
     name = "u" + number;
-    // Its socket may stall, so Watched judges old data, by the time at which a node wrote.
-    cluster.note(Event.Kind.STALLS, number, "");
     machine = new ClientMachine(cluster, this);
     client =
         Client.builder(known.stream().map(SimulatedNode::url).toList())

@@ -86,7 +86,6 @@ final class IdleTimers {
       seenEpoch = epoch.getAsLong();
       Arrays.fill(calmUntilNanos, now);
     }
-    thread.lagNotifier().check();
     boolean visitAll = thread.lane().isSweepLate();
     for (int slot = 0; slot < slots; slot++) {
       boolean due =
@@ -102,6 +101,8 @@ final class IdleTimers {
         calmUntilNanos[slot] = now + calmNanos;
       }
     }
+    // After the visits: a node that wakes must not break its silence before its groups' notices.
+    thread.lagNotifier().check();
     sweepLater();
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.kit.check;
 
+import dev.abreast.kit.check.StalenessChecker.Excuses;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.kit.history.Event;
@@ -25,21 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a record's events in order, pairs answers with requests, and hands them to the checks. */
 public final class Checker implements Consumer<Event> {
-  private static final long NEVER = Long.MAX_VALUE;
-
   private record Asked(Request request, long acknowledgedRevision) {}
 
   /** A group's newest subscription. */
-  private static final class Attempt {
-    final GroupChecker group;
-
-    /** When the node accepted it or last said that it lags; never while it is not served. */
-    long excusedAtMillis = NEVER;
-
-    Attempt(GroupChecker group) {
-      this.group = group;
-    }
-  }
+  private record Attempt(GroupChecker group, Excuses excuses) {}
 
   private static final class ClientState {
     final Map<Long, Asked> calls = new HashMap<>();
@@ -113,7 +103,7 @@ public final class Checker implements Consumer<Event> {
       case BACKLOG -> client.backlogMillis = Long.parseLong(event.text());
       case OPENED -> {
         client.node = event.text();
-        client.attempts.values().forEach(attempt -> attempt.excusedAtMillis = NEVER);
+        client.attempts.values().forEach(attempt -> attempt.excuses.onEnded());
       }
       case STALLS -> client.stalls = true;
       case FAULT -> {
@@ -153,7 +143,7 @@ public final class Checker implements Consumer<Event> {
           client.calls.put(request.id(), new Asked(request, acknowledgedRevision));
       case Request.Subscribe subscribe -> {
         GroupChecker known = group(seen.client(), subscribe.members().keySet());
-        var attempt = new Attempt(known == null ? new GroupChecker(replay, null) : known);
+        var attempt = new Attempt(known == null ? new GroupChecker(replay, null) : known, new Excuses());
         client.attempts.values().removeIf(earlier -> earlier.group.equals(known));
         client.attempts.put(subscribe.id(), attempt);
         attempt.group.onSubscribe(subscribe, acknowledgedRevision);
@@ -251,14 +241,16 @@ public final class Checker implements Consumer<Event> {
     Attempt attempt = client.attempts.get(response.id());
     if (attempt != null) {
       switch (response) {
-        case Response.Subscribed _, Response.Lagging _ -> attempt.excusedAtMillis = seen.millis();
+        case Response.Subscribed _ -> attempt.excuses.onSubscribed(seen.millis());
+        case Response.Lagging _ -> attempt.excuses.onLagging(seen.millis());
         case Response.Refused refused when refused.isModify() -> attempt.group.onModifyRefused();
         case Response.Refused _, Response.Unsubscribed _ -> {
-          attempt.excusedAtMillis = NEVER;
+          attempt.excuses.onEnded();
           client.endedIds.add(response.id());
         }
         case Response.Push push -> {
           attempt.group.onPush(push, seen);
+          attempt.excuses.onPush(seen.millis());
           newestRevision = Math.max(newestRevision, push.revision());
           if (!client.stalls && push.first() > 0) {
             ages.add(seen.millis() - staleness.acknowledgedAtMillis(push.first()));
@@ -270,7 +262,7 @@ public final class Checker implements Consumer<Event> {
     for (Attempt each : client.attempts.values()) {
       GroupChecker.State held = each.group.state();
       if (held != null && !client.stalls) {
-        staleness.check(held, each.excusedAtMillis, seen.millis() - client.backlogMillis, seen);
+        staleness.check(held, each.excuses, seen.millis() - client.backlogMillis, seen);
       }
     }
   }

@@ -14,7 +14,40 @@ final class StalenessChecker {
   /** The promise is five seconds, with the same allowance. */
   private static final long HEARTBEAT_DUE_MILLIS = 8000;
 
+  /** A push that comes this soon after a notice does not make its group live. */
+  private static final long NOTICE_HOLDS_MILLIS = 1500;
+
   private static final long TICK_MILLIS = 100;
+
+  /** What one subscription has been told that lets it be behind for a while. */
+  static final class Excuses {
+    private static final long NOT_SERVED = Long.MAX_VALUE;
+
+    /** When the node accepted the group, or last said that it lags. */
+    private long excusedAtMillis = NOT_SERVED;
+
+    private long laggingUntilMillis = Long.MIN_VALUE;
+
+    /** The last push under a notice. It may be of any age, and the next heartbeat counts from it. */
+    private long oldPushMillis = Long.MIN_VALUE;
+
+    void onSubscribed(long millis) {
+      excusedAtMillis = millis;
+    }
+
+    void onLagging(long millis) {
+      excusedAtMillis = millis;
+      laggingUntilMillis = millis + NOTICE_HOLDS_MILLIS;
+    }
+
+    void onPush(long millis) {
+      oldPushMillis = millis < laggingUntilMillis ? millis : Long.MIN_VALUE;
+    }
+
+    void onEnded() {
+      excusedAtMillis = NOT_SERVED;
+    }
+  }
 
   private final Replay replay;
 
@@ -45,20 +78,16 @@ final class StalenessChecker {
     return low * TICK_MILLIS;
   }
 
-  /**
-   * A message has come, which makes a group look live. Checks that it has the right to.
-   *
-   * @param excusedAtMillis when the node accepted the group, or last said that it lags
-   */
-  void check(GroupChecker.State held, long excusedAtMillis, long arrivedMillis, Seen seen) {
-    if (arrivedMillis - CHANGE_DUE_MILLIS < excusedAtMillis) {
+  /** A message has come, which makes a group look live. Checks that it has the right to. */
+  void check(GroupChecker.State held, Excuses excuses, long arrivedMillis, Seen seen) {
+    if (arrivedMillis - CHANGE_DUE_MILLIS < excuses.excusedAtMillis) {
       return;
     }
     long at = held.revision();
     long heartbeat = acknowledgedBy(arrivedMillis - HEARTBEAT_DUE_MILLIS);
     replay.verdict.check(
         Promise.OLD_DATA_NEVER_LOOKS_LIVE,
-        at >= heartbeat,
+        at >= heartbeat || arrivedMillis - HEARTBEAT_DUE_MILLIS < excuses.oldPushMillis,
         seen,
         () -> "the group is at " + at + ", 8 s after " + heartbeat + " was acknowledged");
     long due = acknowledgedBy(arrivedMillis - CHANGE_DUE_MILLIS);

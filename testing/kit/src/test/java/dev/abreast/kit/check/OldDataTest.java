@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A console gets a snapshot of some counters, no push after it, and in the end an alive. */
+/** A console gets a snapshot of some counters, no change after it, and in the end an alive. */
 class OldDataTest {
   private static final int WRITER = 0;
   private static final int CONSOLE = 1;
@@ -89,6 +89,20 @@ class OldDataTest {
     at(1000).add(LEFT, 1);
     at(3500).receive(CONSOLE, new Response.Lagging(1, 2500));
     at(4200).assertAliveIsAllowed(true);
+  }
+
+  /** The node says that it lags, and pushes the revision of 100 ms, at which nothing changed. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "the heartbeat counts from a push under a notice, true,  5000, 5000, 12900",
+    "and is due 8 s after it,                         false, 5000, 5000, 13000",
+    "a push that looks live excuses nothing,          false, 3500, 5000, 8500",
+  })
+  void anOldPush(String story, boolean isAllowed, long notice, long push, long alive) {
+    long base = store.newest().revision();
+    at(notice).receive(CONSOLE, new Response.Lagging(1, notice));
+    at(push).receive(CONSOLE, new Response.Delta(1, base + 1, base, 100, NONE, NONE, null, Map.of()));
+    at(alive).assertAliveIsAllowed(isAllowed);
   }
 
   /** Lets time pass, with a commit that the console doesn't see every 100 ms. */
