@@ -48,3 +48,19 @@ as proof that the notices had stopped: now only the group's own push, or `alive`
 
 Seed 30146 left three groups lagging for ever, and the fault was the simulation's: a notice written to a draining socket made it
 writable without the event that a real one gives. With that mended, seeds 30000 to 30499 pass.
+
+## Seeds that did not replay
+
+Five of 60 seeds gave another trace in another process, each parting where two views were advanced in the other order. The relays of
+`Interest` were kept in a hash map whose keys hold an enum, and an enum's hash differs between runs. Kept in the order of their
+coming, 160 of 160 seeds gave one trace under two different generators of identity hashes. The test that replays one seed had never met it.
+
+## The fault suite's check of old data
+
+It was left out of the simulation at first, because it raised two alarms there. It now runs, counting from when the node wrote each message.
+
+- **A node that woke from a pause** sent `node_lag` a moment before its groups' notices (1 seed in 480). We first took that for a false alarm.
+  But any message ends the silence by which a client would leave, so the node now sends the notices first, and the check stays as it was.
+- **The last push of a catch-up may be many seconds old**, and the next heartbeat is due 5 s after that push. The check counted its 8 s
+  from the commit, which is more than the protocol promises. It now counts from a push that came within 1.5 s of a notice. A group that
+  lacks a change is still held to 3 s.

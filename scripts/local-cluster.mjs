@@ -1,7 +1,7 @@
-// Runs `abreast cluster` for the scripts beside it.
+// Runs nodes and other programs for the scripts beside it.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync, openSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -16,12 +16,18 @@ for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exi
  * Starts a program that ends with this script, or earlier by `stop`.
  * @param {string[]} command
  * @param {NodeJS.ProcessEnv} defaults of its environment
+ * @param {string} [log] a file that takes its output
  */
-export function start([program = "", ...args], defaults = {}) {
+export function start([program = "", ...args], defaults = {}, log) {
   const env = { ...defaults, ...process.env };
-  const child = spawn(program, args, { stdio: ["ignore", "ignore", "inherit"], env });
-  process.on("exit", () => child.kill());
-  const stop = async () => child.kill() && (await once(child, "exit"));
+  const file = log === undefined ? undefined : openSync(log, "a");
+  const stdio = ["ignore", file ?? "ignore", file ?? "inherit"];
+  const child = spawn(program, args, { stdio, env });
+  const end = () => child.kill();
+  process.on("exit", end);
+  child.on("exit", () => process.off("exit", end));
+  /** @param {NodeJS.Signals} [signal] */
+  const stop = async (signal) => child.kill(signal) && (await once(child, "exit"));
   /** @param {() => unknown} condition */
   const until = async (condition) => {
     while (!condition()) {

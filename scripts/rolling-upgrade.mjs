@@ -4,18 +4,16 @@
 // the other, and each leads the other. It uses 15 ports from PORT, and takes about two minutes.
 //   scripts/rolling-upgrade.mjs OLD_LAUNCHER [PORT [NEW_LAUNCHER]]
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { connect } from "../clients/js/src/node.js";
+import { OWN_LAUNCHER, start } from "./local-cluster.mjs";
 
-const OWN_LAUNCHER = fileURLToPath(new URL("../abreast", import.meta.url));
 const [oldLauncher, port = "17400", newLauncher = OWN_LAUNCHER] = process.argv.slice(2);
-const LANES = 16;
+const WRITERS = 16;
 const TIMEOUT_MS = 90_000;
 
 /** @typedef {{ ready: boolean, role: string, revision: number, feature_level?: number }} Status */
@@ -37,7 +35,7 @@ const addressOf = (index) => `127.0.0.1:${Number(port) + 3 * index}`;
 
 class Node {
   launcher = oldLauncher;
-  /** @type {import("node:child_process").ChildProcess | undefined} */
+  /** @type {ReturnType<typeof start> | undefined} */
   #process;
 
   /** @param {string} folder @param {number} index */
@@ -60,15 +58,14 @@ class Node {
   async start() {
     const voters = [0, 1, 2].map(addressOf).join();
     const options = ["--data", this.data, "--listen", this.address, "--voters", voters];
-    const log = openSync(`${this.data}.log`, "a");
-    const env = { ABREAST_JAVA_OPTS: "-Xmx768m", ...process.env };
-    this.#process = spawn(this.launcher, ["node", ...options], { stdio: [0, log, log], env });
+    const defaults = { ABREAST_JAVA_OPTS: "-Xmx768m" };
+    this.#process = start([this.launcher, "node", ...options], defaults, `${this.data}.log`);
     await until(`${this.address} to be ready`, async () => (await this.status())?.ready);
   }
 
   /** @param {NodeJS.Signals} signal */
   async stop(signal) {
-    if (this.#process?.kill(signal)) await once(this.#process, "exit");
+    await this.#process?.stop(signal);
   }
 
   /** Restarts the node under load, on its own folder or an empty one. */
@@ -110,17 +107,17 @@ class Load {
         this.#watched = Math.max(this.#watched, revision);
       });
     }
-    this.lanes = Array.from({ length: LANES }, (_, lane) => this.#write(lane));
+    this.writers = Array.from({ length: WRITERS }, (_, writer) => this.#write(writer));
   }
 
-  /** @param {number} lane */
-  async #write(lane) {
-    const client = this.clients[lane % this.clients.length];
+  /** @param {number} writer */
+  async #write(writer) {
+    const client = this.clients[writer % this.clients.length];
     while (this.#running) {
       const number = ++this.#sent;
       const [commit, total] = [
         ["Commit", number],
-        ["Total", lane],
+        ["Total", writer],
       ];
       // The text fills the log, so that checkpoints are written often.
       const text = String(number).padEnd(4000, "é");
@@ -142,7 +139,7 @@ class Load {
 
   async stop() {
     this.#running = false;
-    await Promise.all(this.lanes);
+    await Promise.all(this.writers);
     const { size } = this.acknowledged;
     await until("the consoles", () => this.#watched >= size).finally(() => {
       for (const client of this.clients) client.close();
@@ -243,8 +240,6 @@ for (const launcher of [oldLauncher, newLauncher]) {
 }
 const folder = mkdtempSync(join(tmpdir(), "abreast-upgrade-"));
 const nodes = [0, 1, 2, 3, 4].map((index) => new Node(folder, index));
-// Even after an uncaught error, no node outlives this process.
-process.on("exit", () => Promise.all(nodes.map((node) => node.stop("SIGKILL"))));
 try {
   await Promise.all(nodes.map((node) => node.start()));
   const load = new Load(nodes.map((node) => node.url));

@@ -1,10 +1,10 @@
 package dev.abreast.simulation;
 
-import dev.abreast.kit.history.Event;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.client.Environment;
+import dev.abreast.kit.history.Event;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.peer.Address;

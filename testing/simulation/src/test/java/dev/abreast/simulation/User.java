@@ -6,7 +6,6 @@ import dev.abreast.kit.check.CommitChecker;
 import dev.abreast.kit.check.GroupChecker;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.kit.check.Seen;
-import dev.abreast.kit.history.Event;
 import dev.abreast.kit.history.Tap;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;

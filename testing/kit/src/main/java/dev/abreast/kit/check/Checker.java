@@ -1,8 +1,8 @@
 package dev.abreast.kit.check;
 
-import dev.abreast.kit.check.StalenessChecker.Excuses;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.kit.check.StalenessChecker.Excuses;
 import dev.abreast.kit.history.Event;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -143,7 +143,8 @@ public final class Checker implements Consumer<Event> {
           client.calls.put(request.id(), new Asked(request, acknowledgedRevision));
       case Request.Subscribe subscribe -> {
         GroupChecker known = group(seen.client(), subscribe.members().keySet());
-        var attempt = new Attempt(known == null ? new GroupChecker(replay, null) : known, new Excuses());
+        var attempt =
+            new Attempt(known == null ? new GroupChecker(replay, null) : known, new Excuses());
         client.attempts.values().removeIf(earlier -> earlier.group.equals(known));
         client.attempts.put(subscribe.id(), attempt);
         attempt.group.onSubscribe(subscribe, acknowledgedRevision);

@@ -28,7 +28,9 @@ final class StalenessChecker {
 
     private long laggingUntilMillis = Long.MIN_VALUE;
 
-    /** The last push under a notice. It may be of any age, and the next heartbeat counts from it. */
+    /**
+     * The last push under a notice. It may be of any age, and the next heartbeat counts from it.
+     */
     private long oldPushMillis = Long.MIN_VALUE;
 
     void onSubscribed(long millis) {

@@ -101,7 +101,8 @@ class OldDataTest {
   void anOldPush(String story, boolean isAllowed, long notice, long push, long alive) {
     long base = store.newest().revision();
     at(notice).receive(CONSOLE, new Response.Lagging(1, notice));
-    at(push).receive(CONSOLE, new Response.Delta(1, base + 1, base, 100, NONE, NONE, null, Map.of()));
+    at(push)
+        .receive(CONSOLE, new Response.Delta(1, base + 1, base, 100, NONE, NONE, null, Map.of()));
     at(alive).assertAliveIsAllowed(isAllowed);
   }
 
