@@ -15,15 +15,20 @@ const LATER_MOVE_AFTER_MS = 300;
  * These come from the log, which looks up `writer` and `seq` first, so they settle every attempt.
  * `seq_reused` doesn't: the same commit gets it if its claims have changed since the first attempt.
  */
-const SETTLING = [
-  "guard_failed",
-  "missing_vertex",
-  "bad_value",
-  "expired",
+const SETTLING = ["guard_failed", "missing_vertex", "bad_value", "expired"];
 
-  "too_large",
-  "graph_full",
-];
+/**
+ * These settle only with a `revision`. Without one, a node had no room to read the commit, or the
+ * log had none to remember its writer.
+ */
+const SETTLING_AT_A_REVISION = ["too_large", "graph_full"];
+
+/** @param {AbreastError} refusal */
+function settles({ code, revision }) {
+  return (
+    SETTLING.includes(code) || (SETTLING_AT_A_REVISION.includes(code) && revision !== undefined)
+  );
+}
 
 /**
  * Sends a request until its one answer comes or the time is up.
@@ -99,7 +104,7 @@ export function call(session, request, answerOp, turn) {
       },
       failed(error, answered) {
         finish();
-        const mayApply = answered ? inDoubt && !SETTLING.includes(error.code) : inDoubt || inFlight;
+        const mayApply = answered ? inDoubt && !settles(error) : inDoubt || inFlight;
         if (request.op !== "commit" || !mayApply) return reject(error);
         const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;
         // A refusal's own words may say that its attempt applied nothing, which would mislead.

@@ -30,17 +30,18 @@ export class Delay {
   /**
    * Notes a push, and says whether a delay begins with it.
    * @param {number} time
-   * @param {boolean} isNews whether a node sends such a push as soon as its revision exists
+   * @param {boolean} isNews whether a node sends such a push as soon as it may
+   * @param {number} heldMs how long the group lets the node hold a push back
    */
-  onPush(time, isNews) {
+  onPush(time, isNews, heldMs) {
     const gapMs = performance.now() - time;
     // The cluster's time stands still after a leader with a fast clock.
     const hasAdvanced = time > this.#lastTime;
     this.#lastTime = Math.max(this.#lastTime, time);
     this.#usualGapMs = Math.min(this.#usualGapMs, gapMs);
     if (!isNews || !hasAdvanced) return false;
-    this.#lastGapMs = gapMs;
-    return this.onWait(gapMs - this.#usualGapMs);
+    this.#lastGapMs = Math.max(gapMs - heldMs, this.#usualGapMs);
+    return this.onWait(this.#lastGapMs - this.#usualGapMs);
   }
 
   /**

@@ -27,7 +27,9 @@ export function applyPush(before, push, names, replaced) {
   const members = names.map((name) => {
     const update = updates.get(name);
     if (update && ("rows" in update || "error" in update)) {
-      return [name, reuse(held.get(name), update)];
+      const result = reuse(held.get(name), update);
+      // A result stands for its query in `unchanged`, so two queries never share one.
+      return [name, replaced.includes(name) ? Object.freeze({ ...result }) : result];
     }
     const base = push.op === "delta" && !replaced.includes(name) ? held.get(name) : undefined;
     if (!base) throw new ProtocolViolation(`the member ${name} did not come whole`);

@@ -201,9 +201,8 @@ export class Watch {
     noteQueries(members, next);
     this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
     const { revision, time } = push;
-    const isNews =
-      this.#caughtUp && !this.#everyMs && !modify && Object.keys(push.members ?? {}).length > 0;
-    const turnsLate = this.#session.delay.onPush(time, isNews);
+    const isNews = this.#caughtUp && !modify && Object.keys(push.members ?? {}).length > 0;
+    const turnsLate = this.#session.delay.onPush(time, isNews, this.#everyMs);
     if (modify || !this.#modifies[0]) this.quarantine.answered();
     this.#caughtUp = true;
     const staleReason = this.#staleReason;

@@ -1,6 +1,6 @@
 import { readdirSync, readFileSync } from "node:fs";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
-import { connect } from "../src/index.js";
+import { connect, unchanged } from "../src/index.js";
 import { encode } from "../src/json.js";
 import { FakeSocket } from "./fake-socket.js";
 
@@ -93,6 +93,7 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     },
     query: (name, { members, min }) => track(name, client.query(members, { min })),
     commit: (name, { body }) => track(name, client.commit(body)),
+    guard: (name) => track(name, client.commit({ if: unchanged(lastState), do: [] })),
     changes(name, { after, slow }) {
       function onRevision({ revision, place }) {
         fed.push(revision);

@@ -116,8 +116,10 @@ final class Call<T extends Response> extends Operation {
     // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
     inDoubt &=
         switch (failure.code()) {
-          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED, TOO_LARGE, GRAPH_FULL -> false;
-
+          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED -> false;
+          // With no revision, a node had no room to read it, or the log none to remember its
+          // writer.
+          case TOO_LARGE, GRAPH_FULL -> failure.revision() == Failure.NONE;
           default -> true;
         };
   }

@@ -40,9 +40,10 @@ final class PushDelay {
   /**
    * Notes a push, and says whether a delay begins with it.
    *
-   * @param isNews whether a node sends such a push as soon as its revision exists
+   * @param isNews whether a node sends such a push as soon as it may
+   * @param heldMillis how long the group lets the node hold a push back
    */
-  boolean onPush(long timeMillis, boolean isNews) {
+  boolean onPush(long timeMillis, boolean isNews, long heldMillis) {
     long gapMillis = environment.monotonicMillis() - timeMillis;
     // The cluster's time stands still after a leader with a fast clock.
     boolean hasAdvanced = timeMillis > lastTimeMillis;
@@ -51,8 +52,8 @@ final class PushDelay {
     if (!isNews || !hasAdvanced) {
       return false;
     }
-    lastGapMillis = gapMillis;
-    return onWait(gapMillis - usualGapMillis);
+    lastGapMillis = Math.max(gapMillis - heldMillis, usualGapMillis);
+    return onWait(lastGapMillis - usualGapMillis);
   }
 
   /** Notes how long a message seems to have been on its way, and says whether a delay begins. */

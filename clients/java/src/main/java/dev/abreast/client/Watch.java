@@ -130,8 +130,8 @@ final class Watch extends Subscription {
       fingerprint = modify == null ? heldFingerprint : delta.fingerprint();
       hasChanges = !delta.members().isEmpty();
     }
-    boolean isNews = caughtUp && everyMillis == 0 && modify == null && hasChanges;
-    boolean turnsLate = session.delay.onPush(push.timeMillis(), isNews);
+    boolean isNews = caughtUp && modify == null && hasChanges;
+    boolean turnsLate = session.delay.onPush(push.timeMillis(), isNews, everyMillis);
     if (modify != null || modifies.isEmpty()) {
       markAnswered();
     }

@@ -130,6 +130,9 @@ class ProtocolCasesTest {
           byte[] body = ValueJson.encode(step.get("body"));
           outcomes.put(subject, client.commit(RequestJson.decodeCommit(body, 0, body.length, "")));
         }
+        case "guard" ->
+            outcomes.put(
+                subject, client.commit(new CommitBuilder().ifUnchanged(lastState).build()));
         case "changes" -> {
           String after = step.get("after").toString();
           ChangeFeed feed =

@@ -47,7 +47,7 @@ final class CommitReader {
   private static void steps(JsonInput in, Runnable step) {
     in.beginList();
     for (int count = 0; in.nextElement(); count++) {
-      if (count == Limits.CHANGES_IN_COMMIT) {
+      if (count == Limits.CHANGES_IN_COMMIT && in.isLimited()) {
         throw in.refuse(
             ErrorCode.TOO_LARGE, "is past the limit of " + Limits.CHANGES_IN_COMMIT + " a commit");
       }

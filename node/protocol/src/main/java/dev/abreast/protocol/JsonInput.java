@@ -51,6 +51,7 @@ final class JsonInput {
   private final JsonParser parser;
   private final MemoryCharge charge;
   private long chargedBytes;
+  private boolean isLimited = true;
 
   private JsonInput(JsonParser parser, MemoryCharge charge) {
     this.parser = parser;
@@ -223,20 +224,29 @@ final class JsonInput {
     return wellFormed(parser.getString());
   }
 
+  /** The rest tells what a graph holds, which the limits on a request don't bound. */
+  void liftLimits() {
+    isLimited = false;
+  }
+
+  boolean isLimited() {
+    return isLimited;
+  }
+
   /** A label, an edge type, a writer or another name. */
   String name() {
     return checkName(string());
   }
 
   String checkName(String name) {
-    if (name.isEmpty()) {
+    if (isLimited && name.isEmpty()) {
       throw bad("has an empty name");
     }
     return within(name, Limits.NAME_BYTES);
   }
 
   String within(String text, int limitBytes) {
-    if (text.length() > limitBytes / 3 && text.getBytes(UTF_8).length > limitBytes) {
+    if (isLimited && text.length() > limitBytes / 3 && text.getBytes(UTF_8).length > limitBytes) {
       throw refuse(ErrorCode.TOO_LARGE, "has a name or id of over " + limitBytes + " bytes");
     }
     return text;

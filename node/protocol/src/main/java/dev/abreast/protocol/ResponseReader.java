@@ -111,6 +111,7 @@ final class ResponseReader {
   }
 
   private static Response.Revision feedRevision(JsonInput in) {
+    in.liftLimits();
     var fields = new ResponseReader(null);
     fields.readFields(in);
     return new Response.Revision(fields.revision(), fields.timeMillis, List.copyOf(fields.changes));

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.Change;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Path;
 import dev.abreast.model.Rows;
 import dev.abreast.model.Vertex;
@@ -35,6 +37,7 @@ class ResponseJsonTest {
       {"op":"lagging","id":3,"ms":1200}
       {"op":"unsubscribed","id":3}
       {"op":"changed","id":4,"revisions":[{"revision":1,"time":2,"do":[{"delete":["T",1]}]}]}
+      {"op":"changed","id":4,"revisions":[{"revision":1,"time":2,"do":[{"put":["",1],"set":{"":0}},{"link":[["",1],"",["",1]]}]}]}
       {"op":"explained","id":5,"plans":{"a":{"steps":["scan"]}}}
       {"op":"error","id":1,"code":"guard_failed","index":0,"revision":0,"message":"m"}
       {"op":"error","request":"modify","code":"overloaded","retry_after_ms":5,"message":"m","nodes":["u"]}
@@ -48,6 +51,18 @@ class ResponseJsonTest {
     var rows = new Rows(List.of("a"), Collections.nCopies(100_000, row));
 
     assertThatThrownBy(() -> MemberJson.encode(rows)).hasMessageContaining("past the limit");
+  }
+
+  @Test
+  void aRevisionOfTheFeedMayHaveMoreChangesThanARequest() {
+    Change delete = new Change.Delete(new VertexId("T", 1));
+    var stage =
+        new Response.Revision(1, 2, Collections.nCopies(Limits.CHANGES_IN_COMMIT + 1, delete));
+
+    var read =
+        (Response.Changed) decode(ResponseJson.encode(new Response.Changed(4, List.of(stage))));
+
+    assertThat(read.revisions().get(0).changes().size()).isEqualTo(Limits.CHANGES_IN_COMMIT + 1);
   }
 
   private static Response decode(byte[] json) {

@@ -1,0 +1,25 @@
+# With a gap between pushes, old states were marked live in Java
+
+## Who found it
+
+The tester of the client libraries, a model.
+
+## How it showed
+
+With a gap of 100 ms between pushes and a link of 500 bytes/s, states 20 s old were marked live.
+
+## Cause
+
+The node may hold back the pushes of such a group, so the client never judged them late at all.
+
+## Fix
+
+They are judged like any other, less the gap that the group asked for. A false alarm costs one probe, as before.
+
+## Test
+
+"A push that is later than its gap allows is late", in `node/protocol/cases/liveness.json`.
+
+## Cost
+
+None.
