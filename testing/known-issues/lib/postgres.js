@@ -1,0 +1,192 @@
+// What the follower's cases share: a PostgreSQL server of their own, the follower as a process, and a proxy.
+const h = require("./harness");
+const net = require("node:net");
+const { Client } = require("pg");
+const { fs, os, path, cp, sleep, now, cleanups, LAUNCHER, PORT } = h;
+const CONTROL = !!h.E("CONTROL", 0);
+const root = process.getuid() === 0;
+const BIN =
+  process.env.PG_BIN ??
+  fs
+    .readdirSync("/usr/lib/postgresql")
+    .sort((a, b) => b - a)
+    .map((v) => `/usr/lib/postgresql/${v}/bin`)[0];
+const asOwner = (c) => (root ? ["runuser", ["-u", "postgres", "--", ...c]] : [c[0], c.slice(1)]);
+const sh = (...c) => cp.execFileSync(...asOwner(c), { cwd: os.tmpdir(), stdio: "pipe" }).toString();
+const shAsync = (...c) =>
+  new Promise((r) => cp.execFile(...asOwner(c), { cwd: os.tmpdir() }, (e) => r(!e)));
+async function until(f, ms = 20000, step = 100) {
+  for (const end = now() + ms; ; await sleep(step)) {
+    const v = await f();
+    if (v || now() > end) return v;
+  }
+}
+// With `from`, it starts as a standby on a copy of that stopped server's folder.
+async function postgres(settings = {}, port = PORT + 20, from) {
+  const top = sh("mktemp", "-d", path.join(os.tmpdir(), "abreast-pg-XXXXXX")).trim();
+  const dir = `${top}/data`;
+  const pg = { top, dir, port, url: `postgres://postgres@127.0.0.1:${port}/postgres` };
+  pg.ctl = (...a) => shAsync(`${BIN}/pg_ctl`, "-D", dir, "-l", `${top}/log`, ...a);
+  pg.start = async () => {
+    if (!(await pg.ctl("-w", "start"))) throw Error(`PostgreSQL did not start: ${pg.log()}`);
+  };
+  pg.stop = (mode = "fast", seconds = 60) => pg.ctl("-w", "-t", `${seconds}`, "-m", mode, "stop");
+  pg.log = () => fs.readFileSync(`${top}/log`, "utf8").slice(-3000);
+  pg.session = async (database = "postgres") => {
+    const c = new Client({ host: "127.0.0.1", port, user: "postgres", database });
+    c.on("error", () => {});
+    await c.connect();
+    return c;
+  };
+  // Each text is one transaction, and all share a session. It gives the rows of the last.
+  pg.sql = async (...texts) => {
+    const c = await pg.session();
+    let r;
+    try {
+      for (const text of texts) r = await c.query({ text, rowMode: "array" });
+    } finally {
+      await c.end();
+    }
+    return (Array.isArray(r) ? r.at(-1) : r).rows;
+  };
+  cleanups.push(() => {
+    try {
+      sh(`${BIN}/pg_ctl`, "-D", dir, "-m", "immediate", "-w", "stop");
+    } catch {}
+    fs.rmSync(top, { recursive: true, force: true });
+  });
+  if (from) {
+    sh("cp", "-a", from.dir, dir);
+    sh("touch", `${dir}/standby.signal`);
+  } else
+    await shAsync(
+      `${BIN}/initdb`,
+      "-D",
+      dir,
+      "-U",
+      "postgres",
+      "-A",
+      "trust",
+      "-E",
+      "UTF8",
+      "--locale=C",
+      "--no-sync",
+    );
+  const all = {
+    port,
+    listen_addresses: "127.0.0.1",
+    unix_socket_directories: "",
+    wal_level: "logical",
+    fsync: "off",
+    ...settings,
+  };
+  fs.appendFileSync(
+    `${dir}/postgresql.conf`,
+    Object.entries(all)
+      .map(([k, v]) => `${k} = '${v}'\n`)
+      .join(""),
+  );
+  await pg.start();
+  return pg;
+}
+function follow(url, args = [], nodes = h.nodes) {
+  const f = { out: "", up: true };
+  const t0 = now();
+  f.p = cp.spawn(LAUNCHER, ["follow", url, "--url", nodes.map((n) => n.url).join(), ...args], {
+    stdio: ["ignore", "pipe", "pipe"],
+    env: {
+      ...process.env,
+      ABREAST_JAVA_OPTS: `-Xmx1g -XX:ActiveProcessorCount=4 ${process.env.ABREAST_JAVA_OPTS ?? ""}`,
+    },
+  });
+  for (const s of [f.p.stdout, f.p.stderr])
+    s.on("data", (b) => {
+      f.out += b;
+      if (process.env.VERBOSE) process.stdout.write(`  [${((now() - t0) / 1000).toFixed(1)}] ${b}`);
+    });
+  f.gone = new Promise((r) =>
+    f.p.on("close", (c, s) => {
+      f.up = false;
+      f.exit = c ?? s;
+      r();
+    }),
+  );
+  f.stop = (sig = "SIGKILL") => {
+    if (f.up) f.p.kill(sig);
+    return f.gone;
+  };
+  f.last = () => f.out.trim().split("\n").at(-1).slice(0, 300);
+  f.state = () => `${f.up ? "running" : "stopped"}, and last said: ${f.last()}`;
+  f.settled = async (ms = 60000) => {
+    await until(() => !f.up || /The graph is ready/.test(f.out), ms);
+    return f;
+  };
+  f.ready = async (ms) => {
+    await f.settled(ms);
+    if (!f.up || !/The graph is ready/.test(f.out))
+      throw Error(`the follower is not ready: ${f.out}`);
+    return f;
+  };
+  cleanups.unshift(() => f.up && f.p.kill("SIGKILL"));
+  return f;
+}
+// A node, a server with this schema and a table `mark`, and a client. After `drain`, the follower has stopped or applied all.
+async function setUp(schema, { settings, node = {} } = {}) {
+  const [nodes, pg] = await Promise.all([
+    h.cluster({ java: "-Xmx1g -XX:ActiveProcessorCount=4", ...node }),
+    postgres(settings),
+  ]);
+  await pg.sql(
+    `CREATE TABLE mark (id int PRIMARY KEY, n int); INSERT INTO mark VALUES (1, 0);${schema}`,
+  );
+  const c = await h.connect();
+  const drain = async (f, ms = 30000) => {
+    const [[n]] = await pg.sql("UPDATE mark SET n = n + 1 RETURNING n");
+    if (
+      !(await until(
+        async () => !f.up || (await c.read("MATCH (m:mark) RETURN m.n"))[0]?.[0] === n,
+        ms,
+      ))
+    )
+      throw Error(`the follower is stuck: ${f.out}`);
+  };
+  // Good is that the follower has stopped, or that both sides give the same rows.
+  const judge = async (f, sql, cypher) => {
+    await drain(f);
+    const [theirs, ours] = [await pg.sql(sql), await c.read(cypher)].map((rows) =>
+      JSON.stringify(rows),
+    );
+    h.log(`  PostgreSQL: ${theirs}\n  the graph:  ${ours}\n  the follower is ${f.state()}`);
+    return !f.up || theirs === ours;
+  };
+  return { nodes, pg, c, drain, judge };
+}
+// Passes connections on to a port. `onLink({ client, server })` may take over a link by returning true.
+async function proxy(port, to, onLink) {
+  const links = new Set();
+  const s = net.createServer((client) => {
+    const l = { client, server: net.connect(to.port ?? to, "127.0.0.1") };
+    links.add(l);
+    for (const [a, b] of [
+      [l.client, l.server],
+      [l.server, l.client],
+    ]) {
+      a.setNoDelay();
+      a.on("error", () => {});
+      a.on("close", () => {
+        if (!l.cut) {
+          b.end();
+          b.resume();
+          links.delete(l);
+        }
+      });
+    }
+    if (!onLink?.(l)) {
+      l.client.pipe(l.server);
+      l.server.pipe(l.client);
+    }
+  });
+  await new Promise((r) => s.listen(port, "127.0.0.1", r));
+  return { links, url: `postgres://postgres@127.0.0.1:${port}/postgres` };
+}
+module.exports = { ...h, CONTROL, BIN, sh, until, postgres, follow, setUp, proxy };
