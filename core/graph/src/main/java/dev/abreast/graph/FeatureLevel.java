@@ -4,18 +4,21 @@ package dev.abreast.graph;
  * The rules by which the log is applied. Every log entry, block and checkpoint names its level, so
  * nodes of different releases never disagree, and old entries replay as they first ran. Whatever
  * changes an outcome, a digest or a stored layout needs a new level. A graph's level only rises,
- * and only between log entries.
+ * and only between log entries. A level that has been released never changes, bugs included.
  */
 @SuppressWarnings("EnumOrdinal") // The order is the meaning.
 public enum FeatureLevel {
   /** The rules up to release 0.2.0. */
   ONE,
 
-  /** The rules from release 0.3.0. */
-  TWO;
+  /** The rules of release 0.3.0. */
+  TWO,
+
+  /** The rules from release 0.4.0. */
+  THREE;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = TWO;
+  public static final FeatureLevel NEWEST = THREE;
 
   /**
    * The level with this {@link #number}.
