@@ -9,6 +9,7 @@ import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Strikes;
 import dev.abreast.replication.voter.GuardViews;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ final class GraphHost implements FeedHost {
   private final AtomicInteger unannounced = new AtomicInteger();
   private final MemoryKeeper memory = new MemoryKeeper();
   private final DataFolder folder;
-  private final Worker epochWriter = new Worker("epoch");
+  private final Worker folderWriter = new Worker("folder");
   private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
   private final CompletableFuture<List<Address>> listedAsVoter = new CompletableFuture<>();
   private long requestedEpoch;
@@ -115,13 +116,17 @@ final class GraphHost implements FeedHost {
   public void raiseEpoch(long epoch) {
     if (epoch > requestedEpoch) {
       requestedEpoch = epoch;
-      epochWriter.execute(() -> folder.raiseEpoch(epoch));
+      folderWriter.execute(() -> folder.raiseEpoch(epoch));
     }
   }
 
   @Override
   public void onDiverged(String why, List<Address> voters) {
     diverged.complete(new Divergence(why, voters));
+  }
+
+  void forgiveStrike() {
+    folderWriter.execute(new Strikes(folder)::forgive);
   }
 
   /** Completes once the graph has turned out not to be the cluster's. */
@@ -146,7 +151,7 @@ final class GraphHost implements FeedHost {
 
   /** Finishes writing to the folder. */
   void close() {
-    epochWriter.close();
+    folderWriter.close();
   }
 
   @Override

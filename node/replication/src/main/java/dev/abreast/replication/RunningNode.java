@@ -14,6 +14,7 @@ import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Strikes;
 import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,7 @@ final class RunningNode implements Replication {
 
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long PROBATION_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final long UNKNOWN_LAG_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
@@ -72,20 +74,25 @@ final class RunningNode implements Replication {
     feed = backing.feed();
     inbox = new RequestQueue(feed, network);
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(null));
+    network.schedule(REPORT_GAP_NANOS, this::forgiveAfterProbation);
   }
 
   static RunningNode start(ReplicationConfig config, Listener listener) throws IOException {
     DataFolder folder = DataFolder.open(config.data());
+    boolean votes = config.voters().contains(config.advertise());
     CompletableFuture<Backing> assembled = new CompletableFuture<>();
     PeerNetwork network =
         new PeerNetwork("feed", config.security(), () -> assembled.join().clusterId());
     try {
+      if (votes) {
+        new Strikes(folder).requireFewerThanTwo();
+      }
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
       // The parts call each other through the feed's thread, which waits here until all exist.
       var _ = CompletableFuture.runAsync(assembled::join, network);
       GraphHost host = new GraphHost(new Graph(config.graphOptions()), folder, listener, network);
       Backing backing =
-          config.voters().contains(config.advertise())
+          votes
               ? new VoterBacking(config, feedOptions(config), folder, network, host)
               : new ReplicaBacking(config, feedOptions(config), folder, network, host);
       assembled.complete(backing);
@@ -240,6 +247,9 @@ final class RunningNode implements Replication {
     host.close();
     try (folder) {
       if (host.diverged().isDone()) {
+        if (backing.voter() != null) {
+          new Strikes(folder).add(host.diverged().join().why());
+        }
         LOG.error(
             "This node's data is not the cluster's: {}. It is kept in {}, and the node will copy the graph afresh.",
             host.diverged().join().why(),
@@ -247,6 +257,23 @@ final class RunningNode implements Replication {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A voter that is ready at both ends of a probation has its last strike forgiven. */
+  private void forgiveAfterProbation() {
+    if (ready()) {
+      network.schedule(PROBATION_NANOS, this::endProbation);
+    } else {
+      network.schedule(REPORT_GAP_NANOS, this::forgiveAfterProbation);
+    }
+  }
+
+  private void endProbation() {
+    if (ready()) {
+      host.forgiveStrike();
+    } else {
+      forgiveAfterProbation();
     }
   }
 

@@ -176,25 +176,7 @@ class ReplicationTest {
   /** With one log and one revision, only the digest tells them apart. Any of them may lead. */
   @Test
   void aVoterWithOtherRowsIsOutvotedBeforeItServesAnybody() throws Exception {
-    IntStream.range(0, 3).forEach(_ -> voters.add(Ports.free()));
-    Address wrong = voters.getFirst();
-    for (Address voter : voters) {
-      try (Graph graph = new Graph();
-          DataFolder folder = DataFolder.open(data(voter))) {
-        VertexId id = new VertexId(voter.equals(wrong) ? "Wrong" : "Right", 1);
-        Commit put = Commit.of(new Change.Put(id, Update.setting(Map.of())));
-        graph.apply(1, List.of(CommitCodec.encode(put)));
-        NewCluster.restore(folder, graph);
-        try (var founding = folder.checkpoints().latest();
-            var state = graph.checkpoint(true)) {
-          folder.checkpoints().write("shared", founding.label(), state::writeTo);
-        }
-        folder.reassign("shared");
-      }
-    }
-    for (Address voter : voters) {
-      start(voter);
-    }
+    Address wrong = startVotersOfWhichOneHasOtherRows();
 
     Replication outvoted = nodes.get(wrong);
     await(() -> outvoted.mustRestart().isDone() || outvoted.verified());
@@ -204,6 +186,28 @@ class ReplicationTest {
     start(wrong);
     awaitSameHistory();
     assertThat(nodes.values()).noneMatch(node -> node.mustRestart().isDone());
+  }
+
+  @Test
+  void aVoterThatIsOutvotedTwiceRunningStaysStopped() throws Exception {
+    Address wrong = startVotersOfWhichOneHasOtherRows();
+    nodes.get(wrong).mustRestart().get();
+    stop(wrong);
+    for (String part : List.of("raft", "checkpoints")) {
+      copy(data(wrong).resolve("set-aside-1").resolve(part), data(wrong).resolve(part));
+    }
+    start(wrong).mustRestart().get();
+    stop(wrong);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> start(wrong))
+          .hasMessageContaining("the release that it ran before")
+          .hasMessageContaining("empty folder");
+    }
+
+    Files.delete(data(wrong).resolve("outvoted-twice"));
+    start(wrong);
+    awaitSameHistory();
   }
 
   @Test
@@ -289,6 +293,29 @@ class ReplicationTest {
             Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     assertThatThrownBy(read::get).hasMessageContaining("no leader");
     assertThat(replica.waitingFor()).contains(voters.getFirst().toString());
+  }
+
+  private Address startVotersOfWhichOneHasOtherRows() throws IOException {
+    IntStream.range(0, 3).forEach(_ -> voters.add(Ports.free()));
+    Address wrong = voters.getFirst();
+    for (Address voter : voters) {
+      try (Graph graph = new Graph();
+          DataFolder folder = DataFolder.open(data(voter))) {
+        VertexId id = new VertexId(voter.equals(wrong) ? "Wrong" : "Right", 1);
+        Commit put = Commit.of(new Change.Put(id, Update.setting(Map.of())));
+        graph.apply(1, List.of(CommitCodec.encode(put)));
+        NewCluster.restore(folder, graph);
+        try (var founding = folder.checkpoints().latest();
+            var state = graph.checkpoint(true)) {
+          folder.checkpoints().write("shared", founding.label(), state::writeTo);
+        }
+        folder.reassign("shared");
+      }
+    }
+    for (Address voter : voters) {
+      start(voter);
+    }
+    return wrong;
   }
 
   private Replication startVoters(int count) throws IOException {

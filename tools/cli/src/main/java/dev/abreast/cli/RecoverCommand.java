@@ -26,6 +26,12 @@ final class RecoverCommand implements Callable<Integer> {
       description = "The stopped node's data folder.")
   private Path data;
 
+  @Option(
+      names = "--accept-replay",
+      description =
+          "Go on even if this release decides the logged commits otherwise than the voter did. Acknowledged commits may then be lost or altered.")
+  private boolean acceptsReplay;
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isDirectory(data)) {
@@ -33,7 +39,7 @@ final class RecoverCommand implements Callable<Integer> {
     }
     try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
         Closeable _ = folder::returnToOwner) {
-      NewCluster cluster = NewCluster.recover(folder);
+      NewCluster cluster = NewCluster.recover(folder, acceptsReplay);
       if (cluster.damage() != null) {
         System.err.println("abreast: the end of the log could not be read: " + cluster.damage());
       }

@@ -197,7 +197,8 @@ final class Applier extends StateMachineAdapter {
       ticket.proposal.onCommitted();
     }
     if (!ControlEntry.is(entry)) {
-      applyToMachine(position.index(), entry, ticket == null ? null : ticket.proposal);
+      applyToMachine(position, entry, ticket == null ? null : ticket.proposal);
+      disk.witness().check(position, machine.head());
     }
     applied = position;
     // Otherwise reads and the log's memory would wait for the end of a long run of entries.
@@ -205,14 +206,18 @@ final class Applier extends StateMachineAdapter {
     schedule.onApplied(LogRecord.HEADER_BYTES + entry.limit(), System.nanoTime() - startNanos);
   }
 
-  private void applyToMachine(long index, ByteBuffer entry, @Nullable Proposal proposal)
+  private void applyToMachine(LogPosition position, ByteBuffer entry, @Nullable Proposal proposal)
       throws IOException {
     try {
-      machine.apply(entry, proposal, () -> disk.appliedMark().raise(index));
+      machine.apply(
+          entry,
+          proposal,
+          () -> disk.appliedMark().raise(position.index()),
+          () -> disk.witness().note(position, machine.head()));
     } catch (RuntimeException | Error e) {
       LOG.error(
           "Cannot apply log entry {}. If it halts every voter, see `abreast set-aside --help`.",
-          index);
+          position.index());
       disk.appliedMark().seal();
       throw e;
     }

@@ -24,9 +24,11 @@ public final class Founding {
   /**
    * Gives the machine the folder's checkpoint, and every entry after it that can be read.
    *
+   * @param checked whether to throw a {@link ReplayDiffersException} if the entries lead elsewhere
+   *     than they did when the voter applied them
    * @return why the end of the log could not be read, or null if all of it could
    */
-  public static @Nullable String replay(DataFolder folder, StateMachine machine)
+  public static @Nullable String replay(DataFolder folder, StateMachine machine, boolean checked)
       throws IOException {
     String trouble = folder.path() + " holds no data";
     try (Checkpoint latest = folder.checkpoints().latest()) {
@@ -49,7 +51,10 @@ public final class Founding {
       for (long i = disk.checkpointPosition().index() + 1; i <= disk.position().index(); i++) {
         LogEntry entry = Objects.requireNonNull(disk.log().read(i));
         if (!LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData())) {
-          machine.apply(entry.getData().slice(), null, () -> {});
+          machine.apply(entry.getData().slice(), null, () -> {}, () -> {});
+          if (checked) {
+            disk.witness().check(LogPosition.of(entry), machine.head());
+          }
         }
       }
       return disk.damage();

@@ -27,6 +27,7 @@ final class RaftDisk implements Closeable {
   private final SegmentLog log;
   private final VoteFile vote;
   private final AppliedMark appliedMark;
+  private final Witness witness;
   private final @Nullable String damage;
   private long firstDamagedCheckpoint = Long.MAX_VALUE;
   private volatile @Nullable SnapshotMeta checkpoint;
@@ -42,6 +43,7 @@ final class RaftDisk implements Closeable {
     log = new SegmentLog(files, scan, onFatal);
     vote = openVote(folder);
     appliedMark = new AppliedMark(files);
+    witness = new Witness(files);
     if (checkpointDamage != null && scan.damage() == null && !scan.kept().isEmpty()) {
       LOG.warn("{}. The files before it and the log hold all that it did.", checkpointDamage);
       checkpointDamage = null;
@@ -101,6 +103,10 @@ final class RaftDisk implements Closeable {
     return appliedMark;
   }
 
+  Witness witness() {
+    return witness;
+  }
+
   VoteFile vote() {
     return vote;
   }
@@ -155,5 +161,6 @@ final class RaftDisk implements Closeable {
     log.close();
     vote.close();
     appliedMark.close();
+    witness.close();
   }
 }

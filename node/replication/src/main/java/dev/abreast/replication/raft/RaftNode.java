@@ -224,6 +224,7 @@ public final class RaftNode implements AutoCloseable {
       throws IOException, InterruptedException {
     disk.repair();
     disk.appliedMark().start(Math.max(terms.floor().index(), disk.position().index()));
+    disk.witness().start();
     disk.vote().vote(Math.max(terms.term(), disk.vote().term()), config.self().toString());
     if (!LogPosition.FOUNDING.isBelow(terms.floor())) {
       // A cluster that has not begun has nothing that this voter could have lost.

@@ -182,6 +182,13 @@ final class RunningRaft {
       LOG.warn("This disk has stalled while the other voters' go on, so one of them will lead.");
       var _ = handOver();
     }
+    // A checkpoint of a replay that has gone wrong would take the place of the log.
+    if (!applier.applied().isBelow(disk.witness().entry())) {
+      checkpointIfDue();
+    }
+  }
+
+  private void checkpointIfDue() {
     if (snapshots.isDamaged() && applier.applied().index() == disk.checkpointPosition().index()) {
       // JRaft writes no second checkpoint of the same entry.
       var _ = barrier();

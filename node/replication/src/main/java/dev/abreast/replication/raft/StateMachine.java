@@ -1,5 +1,6 @@
 package dev.abreast.replication.raft;
 
+import dev.abreast.graph.Head;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import java.io.IOException;
@@ -19,8 +20,16 @@ public interface StateMachine {
    *
    * @param proposal the one given with the entry, if this voter proposed it and has led since
    * @param beforeShowing to be run once the entry has applied, before anyone can see what it did
+   * @param beforeAnswering to be run once {@link #head} has moved, before anyone is told
    */
-  void apply(ByteBuffer entry, @Nullable Proposal proposal, Runnable beforeShowing);
+  void apply(
+      ByteBuffer entry,
+      @Nullable Proposal proposal,
+      Runnable beforeShowing,
+      Runnable beforeAnswering);
+
+  /** Where the entries so far have led. */
+  Head head();
 
   Capture capture();
 

@@ -5,6 +5,7 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Head;
 import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
@@ -90,17 +91,27 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
-  public void apply(ByteBuffer bytes, @Nullable Proposal proposal, Runnable beforeShowing) {
+  public void apply(
+      ByteBuffer bytes,
+      @Nullable Proposal proposal,
+      Runnable beforeShowing,
+      Runnable beforeAnswering) {
     if (proposal instanceof Batcher.Batch own) {
-      own.answer(apply(own.entry(), beforeShowing).outcomes());
+      own.answer(apply(own.entry(), beforeShowing, beforeAnswering).outcomes());
     } else {
-      apply(Entry.decode(bytes), beforeShowing);
+      apply(Entry.decode(bytes), beforeShowing, beforeAnswering);
     }
   }
 
-  private Applied apply(Entry entry, Runnable beforeShowing) {
+  @Override
+  public Head head() {
+    return graph().head();
+  }
+
+  private Applied apply(Entry entry, Runnable beforeShowing, Runnable beforeAnswering) {
     FeatureLevel level = graph().level();
     Applied applied = graph().apply(entry.stamp(), entry.commits(), beforeShowing);
+    beforeAnswering.run();
     if (graph().level() != level) {
       LOG.info("The cluster is at feature level {}.", graph().level().number());
     }

@@ -22,11 +22,16 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
    * @throws IOException if the folder has no data, or its checkpoint is damaged
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
+    return recover(folder, false);
+  }
+
+  /** The same, perhaps even if the log now leads to other data than the voter had. */
+  public static NewCluster recover(DataFolder folder, boolean acceptsReplay) throws IOException {
     GraphMachine machine = GraphMachine.offline();
     try {
       String damage = null;
       if (!folder.holdsOnlyBlocks()) {
-        damage = Founding.replay(folder, machine);
+        damage = Founding.replay(folder, machine, !acceptsReplay);
       }
       new BlockLog(folder).replayInto(machine.graph());
       return found(folder, machine.graph(), damage);

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.ByteString;
+import dev.abreast.graph.Head;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.replication.storage.Capture;
@@ -332,9 +333,16 @@ abstract class PlayedVotersTestBase {
     public void publish() {}
 
     @Override
-    public void apply(ByteBuffer entry, Proposal proposal, Runnable beforeShowing) {
+    public void apply(
+        ByteBuffer entry, Proposal proposal, Runnable beforeShowing, Runnable beforeAnswering) {
       mayGoOn.join();
       applied.incrementAndGet();
+      beforeAnswering.run();
+    }
+
+    @Override
+    public Head head() {
+      return Head.EMPTY;
     }
 
     @Override

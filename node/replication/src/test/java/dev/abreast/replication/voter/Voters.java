@@ -58,6 +58,10 @@ final class Voters implements AutoCloseable {
     final Path path = root.resolve("node" + nodes.size());
     GraphOptions options = GraphOptions.DEFAULT;
     volatile long clockOffsetMillis;
+
+    /** How long each block holds the apply thread. */
+    volatile long blockMillis;
+
     volatile Graph graph;
     volatile Throwable fatal;
     volatile Voter voter;
@@ -159,6 +163,7 @@ final class Voters implements AutoCloseable {
     @Override
     public void onBlock(Block block) {
       mayApply.join();
+      LockSupport.parkNanos(MILLISECONDS.toNanos(blockMillis));
       Long earlier = digests.putIfAbsent(block.lastRevision(), block.digest());
       if (earlier != null && earlier != block.digest()) {
         violations.add(address + " has another history at revision " + block.lastRevision());

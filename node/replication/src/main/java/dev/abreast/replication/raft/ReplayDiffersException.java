@@ -1,0 +1,21 @@
+package dev.abreast.replication.raft;
+
+import java.io.IOException;
+
+/** A voter's log, applied again, does not lead to the state that it led to before. */
+public final class ReplayDiffersException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  ReplayDiffersException(long index, long revisionBefore, long revisionNow) {
+    super(
+        ("log entry %d led to revision %d when this voter first applied it, and now leads to %s, so"
+                + " acknowledged commits would be lost or altered. The data is intact: go back to"
+                + " the release that this voter ran before. Or, if the other voters are ready,"
+                + " start this one on an empty folder. As a last resort, `abreast recover"
+                + " --accept-replay` founds a new cluster on the log as this release decides it")
+            .formatted(
+                index,
+                revisionBefore,
+                revisionNow == revisionBefore ? "other data" : "revision " + revisionNow));
+  }
+}

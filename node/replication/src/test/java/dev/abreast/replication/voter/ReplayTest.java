@@ -1,0 +1,77 @@
+package dev.abreast.replication.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.replication.raft.ReplayDiffersException;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.Voters.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** A log that leads elsewhere when it is applied again, as it would under other rules. */
+class ReplayTest extends VotersTestBase {
+  @Test
+  void aVoterHaltsAtEachStartAndWritesNoCheckpoint() throws IOException {
+    Node only = stopWithALogThatLeadsElsewhere();
+    voters.checkpointLogBytes = 1;
+
+    for (int start = 0; start < 2; start++) {
+      only.blockMillis = 100;
+      only.start();
+      voters.await("a verdict", () -> only.fatal != null || only.leads());
+
+      assertThat(only.fatal)
+          .isInstanceOf(ReplayDiffersException.class)
+          .hasMessageContaining("led to revision 11")
+          .hasMessageContaining("now leads to revision 10");
+      only.stop();
+      only.fatal = null;
+    }
+    assertThat(Voters.files(only.path, ".checkpoint")).isEmpty();
+  }
+
+  @Test
+  void recoveryRefusesUnlessItIsToldToGoOn() throws IOException {
+    Node only = stopWithALogThatLeadsElsewhere();
+
+    try (DataFolder folder = DataFolder.open(only.path)) {
+      assertThatThrownBy(() -> NewCluster.recover(folder))
+          .isInstanceOf(ReplayDiffersException.class);
+      assertThat(NewCluster.recover(folder, true).revision()).isEqualTo(10);
+    }
+
+    only.start();
+    assertThat(voters.commit(1, 10)).isEqualTo(11);
+  }
+
+  @Test
+  void aWitnessThatIsDamagedOrMissingStopsNothing() throws IOException {
+    voters.start(1);
+    Node only = voters.leader();
+    voters.commit(5, 10);
+    only.stop();
+    only.corrupt("witness", 38);
+    only.corrupt("witness", 512 + 38);
+    only.start().awaitRevision(5);
+    only.stop();
+    Files.delete(Voters.files(only.path, "witness").getFirst());
+
+    only.start();
+
+    assertThat(voters.commit(1, 10)).isEqualTo(6);
+  }
+
+  /** The graph takes one commit that the log lacks, and then ten that it has. */
+  private Node stopWithALogThatLeadsElsewhere() throws IOException {
+    voters.start(1);
+    Node only = voters.leader();
+    only.awaitRevision(0);
+    only.graph.apply(0, voters.nextCommit(10));
+    assertThat(voters.commit(10, 10)).isEqualTo(11);
+    only.stop();
+    voters.forgetHistory();
+    return only;
+  }
+}
