@@ -92,6 +92,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
         }
         files.record(block, System.nanoTime() - startNanos);
       }
+      files.endBatch();
       // Once for the batch: on one core, each call would hand the core over for a turn of the
       // views.
       if (!blocks.isEmpty()) {

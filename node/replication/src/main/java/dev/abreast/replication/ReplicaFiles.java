@@ -6,8 +6,10 @@ import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Capture;
+import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.CheckpointSchedule;
+import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.StoredGraph;
@@ -15,6 +17,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,14 +28,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A replica's graph on disk: a checkpoint, and the blocks after it. The apply thread makes every
- * call, and its writing is done by other threads, so a slow disk never delays a console. The files
- * only save a restart from copying the graph, so one that cannot be written is no more than logged.
+ * call, and its writing is done by other threads, so a slow disk never delays a console. A file
+ * that cannot be written is no more than logged, since a parent has what it lacks.
+ *
+ * <p>These files may be all that is left for a recovery. So blocks go to the kernel at once, and to
+ * the disk within about a second, and a start deletes only what is of no use.
  */
 final class ReplicaFiles implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
 
   /** While this much waits for the disk, blocks are not logged, until the next checkpoint. */
   private static final long MAX_UNWRITTEN_BYTES = 64L << 20;
+
+  private static final Executor SOON =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
 
@@ -39,12 +51,15 @@ final class ReplicaFiles implements AutoCloseable {
   private final Worker logWriter = new Worker("replica-log");
   private final Worker checkpointWriter = new Worker("replica-checkpoint");
   private final AtomicLong unwrittenBytes = new AtomicLong();
+  private final AtomicBoolean isFlushDue = new AtomicBoolean();
 
   private final CheckpointSchedule schedule;
 
   private @Nullable StoredGraph stored;
   private List<Block> batch = new ArrayList<>();
   private long batchBytes;
+  private volatile long reached;
+  private volatile boolean hasAppendFailed;
 
   ReplicaFiles(DataFolder folder, GraphOptions options) throws IOException {
     this.folder = folder;
@@ -59,10 +74,21 @@ final class ReplicaFiles implements AutoCloseable {
 
   /** As much of the graph as the files hold intact, which may be none of it. */
   Graph load() throws IOException {
-    stored = readCheckpoint();
+    stored = null;
+    DamagedFileException damage = folder.checkpoints().readNewestIntact(this::load);
+    if (damage != null) {
+      LOG.warn("{}. What it held will come from the feed.", damage.getMessage());
+      folder.checkpoints().deleteFrom(Checkpoints.numberOf(damage.file()));
+    }
+    stored = Objects.requireNonNullElseGet(stored, () -> new StoredGraph(new Graph(options)));
     long startNanos = System.nanoTime();
-    long bytes = log.replayInto(stored.graph());
-    schedule.onApplied(bytes, System.nanoTime() - startNanos);
+    BlockLog.Replayed replayed = log.replayInto(stored.graph());
+    schedule.onApplied(replayed.bytes(), System.nanoTime() - startNanos);
+    if (replayed.gap() != null) {
+      LOG.info("The feed will make up for a gap in the files: {}", replayed.gap());
+    }
+    reached = stored.graph().revision();
+    flushSoon();
     return stored.graph();
   }
 
@@ -70,8 +96,9 @@ final class ReplicaFiles implements AutoCloseable {
   void record(Block block, long applyNanos) {
     batch.add(block);
     batchBytes += block.bytes().length;
+    reached = block.lastRevision();
     if (batchBytes >= BATCH_BYTES) {
-      flush();
+      append();
     }
     schedule.onApplied(block.bytes().length, applyNanos);
     if (schedule.begin(false, false)) {
@@ -79,37 +106,52 @@ final class ReplicaFiles implements AutoCloseable {
     }
   }
 
+  /** No more blocks are at hand, so those that have been noted must not wait for others. */
+  void endBatch() {
+    // A disk that refuses would get a new file, and the node's log a line, for every commit.
+    if (!hasAppendFailed) {
+      append();
+    }
+    flushSoon();
+  }
+
   /** Waits for the writers, which is quick once the graph is closed, and swaps in a peer's copy. */
   void replaceWith(CheckpointDraft copy) throws IOException {
     batch = new ArrayList<>();
     batchBytes = 0;
     checkpointWriter.awaitIdle();
-    logWriter.awaitIdle();
-    log.clear();
     copy.commit();
+    write(logWriter, log::clear);
+    logWriter.awaitIdle();
   }
 
   @Override
   public void close() {
-    flush();
+    append();
     checkpointWriter.close();
+    write(logWriter, log::endSegment);
+    write(logWriter, () -> log.flush(reached));
     logWriter.close();
   }
 
-  private StoredGraph readCheckpoint() throws IOException {
-    try (var checkpoint = folder.checkpoints().latest()) {
-      if (checkpoint != null) {
-        schedule.onCut(checkpoint.fileBytes());
-        return StoredGraph.load(checkpoint, options);
-      }
-    } catch (DamagedFileException e) {
-      LOG.warn("{}. The graph will come from the feed.", e.getMessage());
-      folder.checkpoints().deleteFrom(0);
-    }
-    return new StoredGraph(new Graph(options));
+  private void load(Checkpoint checkpoint) throws IOException {
+    stored = StoredGraph.load(checkpoint, options);
+    schedule.onCut(checkpoint.fileBytes());
   }
 
-  private void flush() {
+  private void flushSoon() {
+    if (!isFlushDue.getAndSet(true)) {
+      SOON.execute(() ->
+          write(
+              logWriter,
+              () -> {
+                isFlushDue.set(false);
+                log.flush(reached);
+              }));
+    }
+  }
+
+  private void append() {
     List<Block> blocks = batch;
     long bytes = batchBytes;
     batch = new ArrayList<>();
@@ -120,14 +162,20 @@ final class ReplicaFiles implements AutoCloseable {
           logWriter,
           () -> {
             unwrittenBytes.addAndGet(-bytes);
-            log.append(blocks);
+            try {
+              log.append(blocks);
+              hasAppendFailed = false;
+            } catch (IOException e) {
+              hasAppendFailed = true;
+              throw e;
+            }
           });
     }
   }
 
   private void startCheckpoint(long revision) {
-    flush();
-    logWriter.execute(log::endSegment);
+    append();
+    write(logWriter, log::endSegment);
     Capture state = Objects.requireNonNull(stored).capture(false);
     schedule.onCut(state.wholeBytes());
     String clusterId = Objects.requireNonNull(folder.clusterId());

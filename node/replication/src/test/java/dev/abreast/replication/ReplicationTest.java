@@ -21,6 +21,7 @@ import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.replication.raft.Ports;
+import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
 import java.io.IOException;
@@ -245,6 +246,30 @@ class ReplicationTest {
     try (DataFolder folder = DataFolder.open(data(replica))) {
       assertThat(NewCluster.recover(folder).revision()).isEqualTo(voter.graph().revision());
     }
+  }
+
+  /** A copy of a running node's folder holds what {@code kill -9} would leave. */
+  @Test
+  void aQuietReplicaHasStoredAllThatItServes() throws Exception {
+    Replication voter = startVoters(1);
+    Address replica = Ports.free();
+    start(replica);
+    awaitReady();
+    commit(voter, 10, 10);
+    awaitSameHistory();
+
+    await(() -> {
+      try (Graph graph = new Graph()) {
+        Path killed = Files.createTempDirectory(folder, "killed");
+        copy(data(replica).resolve("blocks"), killed.resolve("blocks"));
+        try (DataFolder left = DataFolder.open(killed)) {
+          new BlockLog(left).replayInto(graph);
+        }
+        return graph.revision() == 10;
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    });
   }
 
   @Test

@@ -40,11 +40,15 @@ final class RecoverCommand implements Callable<Integer> {
     try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
         Closeable _ = folder::returnToOwner) {
       NewCluster cluster = NewCluster.recover(folder, acceptsReplay);
-      if (cluster.damage() != null) {
-        System.err.println("abreast: the end of the log could not be read: " + cluster.damage());
+      cluster.leftOut().forEach(part -> System.err.println("abreast: left out: " + part));
+      for (Path kept : folder.keptBeforeRecovery()) {
+        System.err.printf(
+            "abreast: %s has the files from before a recovery that left something out.%n", kept);
       }
       System.out.printf(
-          "%s now starts cluster %s, at revision %d.%nStart this node again, and every other node on an empty folder.%n",
+          "%s now starts cluster %s, at revision %d.%nStart a voter on it, even if it was a"
+              + " replica's (for 'abreast cluster', rename it to voter-1), and every other node on"
+              + " an empty folder.%n",
           data, cluster.clusterId(), cluster.revision());
       return Exit.OK;
     }

@@ -2,6 +2,7 @@ package dev.abreast.cli;
 
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.StoppedLog;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,8 +15,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "set-aside",
     description = {
-      "Takes a log entry that halts every voter out of a stopped voter's log, with all that follow it.",
-      "Run it on every voter. One that may have applied the entry refuses, and the entry then stays, so no acknowledged commit is lost."
+      "Has a stopped voter agree to drop a log entry that halts every voter, with all that follow it.",
+      "Run it on every voter, and start them. The entry goes only if all have agreed. One that may have applied it refuses, so no acknowledged commit is lost."
     },
     footer = {
       "  abreast set-aside --data /var/lib/abreast",
@@ -38,12 +39,20 @@ final class SetAsideCommand implements Callable<Integer> {
           "The entry to set aside. Without this, it only shows the first one not applied.")
   private @Nullable Long entry;
 
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Agree even if this voter can't prove that it never applied the entry, as when its disk"
+              + " was lost. Acknowledged commits may then be lost.")
+  private boolean acceptLoss;
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isDirectory(data)) {
       throw new NoSuchFileException(data.toString());
     }
     try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
+        Closeable _ = folder::returnToOwner;
         StoppedLog log = new StoppedLog(folder)) {
       System.out.println(entry == null ? describe(log.firstUnapplied()) : setAside(log, entry));
       return Exit.OK;
@@ -63,14 +72,10 @@ final class SetAsideCommand implements Callable<Integer> {
             first.writers().size() > WRITERS_SHOWN ? " and more" : "");
   }
 
-  private static String setAside(StoppedLog log, long index) throws IOException {
-    Path copy = log.setAside(index);
-    String done =
-        copy == null
-            ? "This voter's log does not reach entry %d, so there is nothing to do here."
-                .formatted(index)
-            : "This voter's log now ends before entry %d, which is saved as %s."
-                .formatted(index, copy);
-    return done + "\nDo the same on every other voter, and then start them all.";
+  private String setAside(StoppedLog log, long index) throws IOException {
+    Path copy = log.setAside(index, acceptLoss);
+    return "This voter agrees to end its log before entry %d, which %s."
+            .formatted(index, copy == null ? "it does not hold" : "is saved as " + copy)
+        + "\nDo the same on every other voter, and then start them all. Unless all have agreed, the entry stays.";
   }
 }

@@ -2,7 +2,7 @@ package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
@@ -10,8 +10,11 @@ import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * Starts a new cluster from a stopped node's folder. The folder ends up with a new cluster id, no
@@ -22,48 +25,85 @@ public final class Founding {
   private Founding() {}
 
   /**
-   * Gives the machine the folder's checkpoint, and every entry after it that can be read.
+   * Gives the machine the folder's newest intact checkpoint, and every entry after it that can be
+   * read and has not been set aside.
    *
    * @param checked whether to throw a {@link ReplayDiffersException} if the entries lead elsewhere
    *     than they did when the voter applied them
-   * @return why the end of the log could not be read, or null if all of it could
+   * @param mayGoOn is asked before each entry
+   * @return what the folder holds or held, and the machine may lack
    */
-  public static @Nullable String replay(DataFolder folder, StateMachine machine, boolean checked)
+  public static List<String> replay(
+      DataFolder folder, StateMachine machine, boolean checked, BooleanSupplier mayGoOn)
       throws IOException {
-    String trouble = folder.path() + " holds no data";
-    try (Checkpoint latest = folder.checkpoints().latest()) {
-      // Any log here belongs to what went before: a voter's time, or an interrupted founding.
-      if (latest != null
-          && (RaftDisk.labelOf(latest) == null || !latest.clusterId().equals(folder.clusterId()))) {
-        machine.load(latest);
-        return null;
+    AtomicBoolean isLogOutdated = new AtomicBoolean();
+    DamagedFileException damage =
+        folder
+            .checkpoints()
+            .readNewestIntact(checkpoint -> {
+              if (folder.clusterId() == null) {
+                folder.reassign(checkpoint.clusterId());
+              }
+              // Any log here is from before: a voter's time, or an interrupted founding.
+              if (RaftDisk.labelOf(checkpoint) == null
+                  || !checkpoint.clusterId().equals(folder.clusterId())) {
+                machine.load(checkpoint);
+                isLogOutdated.set(true);
+              }
+            });
+    List<String> leftOut = new ArrayList<>();
+    boolean isMadeUpFor = false;
+    if (!isLogOutdated.get()) {
+      long firstDamaged = damage == null ? Long.MAX_VALUE : Checkpoints.numberOf(damage.file());
+      try (RaftDisk disk = new RaftDisk(folder, machine, machine::onFatal, firstDamaged)) {
+        leftOut.addAll(replayLog(disk, machine, checked, mayGoOn));
+        isMadeUpFor = disk.damage() == null && !disk.log().last().equals(LogPosition.NONE);
       }
-    } catch (DamagedFileException e) {
-      // An older checkpoint and the log may make up for it.
-      trouble = e.getMessage();
     }
-    try (RaftDisk disk = new RaftDisk(folder, machine, machine::onFatal)) {
-      if (folder.clusterId() == null || disk.position().equals(LogPosition.NONE)) {
-        throw new IOException(
-            Objects.requireNonNullElse(disk.damage(), trouble)
-                + ". Recover from another node's folder, or restore a backup");
+    if (damage != null && !isMadeUpFor) {
+      leftOut.addFirst(String.valueOf(damage.getMessage()));
+    }
+    return leftOut;
+  }
+
+  private static List<String> replayLog(
+      RaftDisk disk, StateMachine machine, boolean checked, BooleanSupplier mayGoOn)
+      throws IOException {
+    SetAsideMark mark = SetAsideMark.read(disk.folder());
+    List<String> leftOut = new ArrayList<>();
+    long first = disk.checkpointPosition().index() + 1;
+    for (long i = first; i <= disk.position().index() && mayGoOn.getAsBoolean(); i++) {
+      if (mark != null && i == mark.index()) {
+        leftOut.add("log entry " + i + " was set aside, with all that follow it");
+        break;
       }
-      for (long i = disk.checkpointPosition().index() + 1; i <= disk.position().index(); i++) {
-        LogEntry entry = Objects.requireNonNull(disk.log().read(i));
-        if (!LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData())) {
-          machine.apply(entry.getData().slice(), null, () -> {}, () -> {});
+      LogEntry entry = Objects.requireNonNull(disk.log().read(i));
+      if (!LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData())) {
+        machine.apply(entry.getData().slice(), null, () -> {}, () -> {});
+        try {
+          disk.witness().check(LogPosition.of(entry), machine.head());
+        } catch (ReplayDiffersException e) {
           if (checked) {
-            disk.witness().check(LogPosition.of(entry), machine.head());
+            throw e;
           }
+          leftOut.add("the log up to entry " + i + " led to other data when the voter applied it");
         }
       }
-      return disk.damage();
     }
+    String damage = disk.damage();
+    if (damage != null) {
+      leftOut.add(damage);
+    }
+    return leftOut;
   }
 
   /** Makes this state the start of a new cluster, and returns that cluster's id. */
   public static String found(DataFolder folder, Checkpoints.Body state) throws IOException {
     String clusterId = ControlEntry.newClusterId();
+    if (folder.clusterId() == null) {
+      // Else a folder that is left half made would take the checkpoint's id, and pass for whole.
+      folder.reassign(ControlEntry.newClusterId());
+    }
     SnapshotMeta label =
         SnapshotMeta.newBuilder()
             .setLastIncludedTerm(LogPosition.FOUNDING.term())
@@ -75,6 +115,7 @@ public final class Founding {
     for (Path file : Disk.list(files, ".*")) {
       Files.delete(file);
     }
+    new BlockLog(folder).clear();
     try (VoteFile vote = RaftDisk.openVote(folder)) {
       vote.vote(LogPosition.FOUNDING.term(), "");
       vote.setWhole(true);

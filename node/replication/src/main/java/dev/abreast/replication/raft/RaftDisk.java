@@ -29,14 +29,21 @@ final class RaftDisk implements Closeable {
   private final AppliedMark appliedMark;
   private final Witness witness;
   private final @Nullable String damage;
-  private long firstDamagedCheckpoint = Long.MAX_VALUE;
+  private long firstDamagedCheckpoint;
   private volatile @Nullable SnapshotMeta checkpoint;
   private volatile boolean repaired;
 
   /** Reads the folder, and loads its checkpoint into the machine. */
   RaftDisk(DataFolder folder, StateMachine machine, Consumer<Throwable> onFatal)
       throws IOException {
+    this(folder, machine, onFatal, Long.MAX_VALUE);
+  }
+
+  /** The same, where the checkpoint's files are known to be damaged from this number on. */
+  RaftDisk(DataFolder folder, StateMachine machine, Consumer<Throwable> onFatal, long firstDamaged)
+      throws IOException {
     this.folder = folder;
+    firstDamagedCheckpoint = firstDamaged;
     String checkpointDamage = loadCheckpoint(machine);
     Path files = Disk.createFolder(filesOf(folder));
     LogScan scan = LogScan.of(files, checkpointPosition());
@@ -132,6 +139,10 @@ final class RaftDisk implements Closeable {
   /** A newer checkpoint is durable. */
   void onCheckpoint(SnapshotMeta label) {
     checkpoint = label;
+  }
+
+  @Nullable SnapshotMeta checkpointLabel() {
+    return checkpoint;
   }
 
   LogPosition checkpointPosition() {

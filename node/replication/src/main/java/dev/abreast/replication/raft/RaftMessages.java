@@ -80,7 +80,12 @@ final class RaftMessages {
           own(
               Padding.class,
               (padding, out) -> out.write(new byte[padding.bytes()]),
-              in -> new Padding(in.available())));
+              in -> new Padding(in.available())),
+          // So does one of version 0.3.0.
+          own(
+              SettingAside.class,
+              (setting, out) -> out.writeLong(setting.index()),
+              in -> new SettingAside(in.readLong())));
 
   private RaftMessages() {}
 
@@ -128,6 +133,9 @@ final class RaftMessages {
 
   /** Bytes that are sent only to time a link. */
   record Padding(int bytes) {}
+
+  /** The entry that the sender's {@link SetAsideMark} names, or 0. It is answered in kind. */
+  record SettingAside(long index) {}
 
   /**
    * A message as it arrived.

@@ -43,6 +43,7 @@ public final class RaftNode implements AutoCloseable {
   private final ClusterClock clock;
   private final Transport transport;
   private final RemovalCheck removalCheck;
+  private final SetAsideCheck setAside;
   private final ExecutorService workers = DaemonThreads.onDemand("worker");
   private final Thread keeper = DaemonThreads.named("keeper").newThread(this::run);
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -63,6 +64,7 @@ public final class RaftNode implements AutoCloseable {
     clock = new ClusterClock(config.clockMillis());
     transport = new Transport(config, clock);
     removalCheck = new RemovalCheck(config, transport);
+    setAside = new SetAsideCheck(config, transport);
   }
 
   static <T> CompletableFuture<T> notLeader() {
@@ -147,7 +149,7 @@ public final class RaftNode implements AutoCloseable {
     if (ended.get()) {
       return "this voter has stopped";
     } else if (asking == null) {
-      return "reading the data folder";
+      return Objects.requireNonNullElse(setAside.reason(), "reading the data folder");
     } else if (running == null) {
       return asking.reason();
     }
@@ -199,6 +201,18 @@ public final class RaftNode implements AutoCloseable {
 
   /** The keeper thread: takes the voter through its stages, and closes what they opened. */
   private void run() {
+    try {
+      setAside.start();
+      while (!setAside.tryToSettle(machine)) {
+        if (stopped.await(TICK_MILLIS, MILLISECONDS)) {
+          return;
+        }
+        report();
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      fail(e);
+      return;
+    }
     try (RaftDisk opened = new RaftDisk(config.folder(), machine, this::fail)) {
       disk = opened;
       if (opened.damage() != null) {
@@ -222,6 +236,7 @@ public final class RaftNode implements AutoCloseable {
 
   private void takePart(RaftDisk disk, Admission asking, RestartRules.Admit terms)
       throws IOException, InterruptedException {
+    setAside.end();
     disk.repair();
     disk.appliedMark().start(Math.max(terms.floor().index(), disk.position().index()));
     disk.witness().start();
@@ -324,6 +339,8 @@ public final class RaftNode implements AutoCloseable {
       }
       if (opened != null && request == RaftMessages.Ask.STATUS) {
         workers.execute(() -> reply.accept(flushedStatus(opened, running)));
+      } else if (request instanceof RaftMessages.SettingAside) {
+        reply.accept(setAside.answer());
       } else if (running != null) {
         running.onRequest(from, request, reply);
       } else {

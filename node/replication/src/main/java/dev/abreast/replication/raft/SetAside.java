@@ -1,13 +1,18 @@
 package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Takes out of a stopped voter's log an entry that halts it, and all that follow.
  *
  * <p>A commit is acknowledged only once its entry has been applied, and each voter refuses if it
- * may have applied this one. The voters need not compare notes. To the {@link RestartRules}, one
- * that has dropped the entry is an old disk, which gets it back from any that has not. So the entry
- * goes only if every voter that held it has shown that it never applied it.
+ * may have applied this one. One that agrees only leaves a {@link SetAsideMark}. Its log stays
+ * whole until its next start, when a {@link SetAsideCheck} finds that every voter has agreed.
  */
 public final class SetAside implements Closeable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -59,34 +63,65 @@ public final class SetAside implements Closeable {
   }
 
   /**
-   * Ends the log before this index.
+   * Agrees that the log may end before this index.
    *
-   * @return the file that now holds the entry, or null if the log did not reach it
+   * @param acceptLoss whether to do so with no proof, unless the entry is known to have been
+   *     applied
+   * @return the file that now holds a copy of the entry, or null if the log does not reach it
    * @throws IOException if this voter may have applied the entry
    */
-  public @Nullable Path dropFrom(long index) throws IOException {
-    long applied = appliedIndex();
+  public @Nullable Path mark(long index, boolean acceptLoss) throws IOException {
+    long applied =
+        acceptLoss
+            ? Math.max(disk.checkpointPosition().index(), disk.witness().entry().index())
+            : appliedIndex();
     if (index <= applied) {
       throw new IOException(
           ("this voter may have applied the log up to entry %d, so entry %d may hold acknowledged"
                   + " commits, and can't be set aside")
               .formatted(applied, index));
     }
-    if (index > lastIndex()) {
-      return null;
+    Path copy = null;
+    List<Address> voters = List.of();
+    if (index <= lastIndex()) {
+      ByteBuffer entry = entry(index);
+      if (entry == null) {
+        throw new IOException(
+            "entry " + index + " holds no commits, so it is not what halts a voter");
+      }
+      copy = disk.folder().path().resolve("set-aside-entry-" + index);
+      Disk.replace(copy, entry);
+      voters = votersFrom(index);
     }
-    ByteBuffer entry = entry(index);
-    if (entry == null) {
-      throw new IOException(
-          "entry " + index + " holds no commits, so it is not what halts a voter");
-    }
-    Path copy = disk.folder().path().resolve("set-aside-entry-" + index);
-    Disk.replace(copy, entry);
-    disk.repair();
-    if (!disk.log().truncateSuffix(index - 1)) {
-      throw new IOException(Objects.requireNonNull(failure.get()).getMessage(), failure.get());
-    }
+    new SetAsideMark(index, disk.appliedMark().index(), voters).write(disk.folder());
     return copy;
+  }
+
+  /** Ends the log before this index, unless it does already, or the checkpoint is past it. */
+  void dropFrom(long index) throws IOException {
+    if (index > disk.checkpointPosition().index() && index <= lastIndex()) {
+      disk.repair();
+      if (!disk.log().truncateSuffix(index - 1)) {
+        throw new IOException(Objects.requireNonNull(failure.get()).getMessage(), failure.get());
+      }
+    }
+  }
+
+  /** The voters at this index, and those that later entries name. */
+  private List<Address> votersFrom(long index) throws IOException {
+    Set<Address> voters = new LinkedHashSet<>();
+    for (long i = lastIndex(); i > disk.checkpointPosition().index(); i--) {
+      LogEntry entry = Objects.requireNonNull(disk.log().read(i));
+      if (LogRecord.isConfiguration(entry)) {
+        voters.addAll(Membership.of(entry).everyone());
+        if (i < index) {
+          return List.copyOf(voters);
+        }
+      }
+    }
+    SnapshotMeta label = Objects.requireNonNull(disk.checkpointLabel());
+    voters.addAll(Membership.of(label).everyone());
+    return List.copyOf(voters);
   }
 
   @Override

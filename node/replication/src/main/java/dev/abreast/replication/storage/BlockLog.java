@@ -1,5 +1,9 @@
 package dev.abreast.replication.storage;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import java.io.BufferedInputStream;
@@ -10,70 +14,131 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The blocks that a replica has applied since its checkpoint, so that a restart goes on from about
- * where it stopped. Nothing is promised from these files: whatever is lost or damaged comes from a
- * parent again. One thread at a time may use it.
+ * The blocks that a replica has applied since its checkpoint. A restart goes on from them, and a
+ * recovery may have no other copy, so reading them deletes nothing. One thread at a time may use
+ * it.
  *
  * <p>A segment is named after its first revision, and holds a header and then each block after its
- * length. Blocks carry their own checksums.
+ * length. Blocks carry their own checksums. Segments may overlap, since a replica gets again all
+ * that follows a gap. A file beside their folder holds a revision that the replica has reached, so
+ * that the loss of the newest segment shows too.
  */
 public final class BlockLog {
+  static final String REACHED_FILE = "reached";
+
   private static final FileFormat FORMAT = new FileFormat(0x4142424C, 1);
+  private static final FileFormat REACHED = new FileFormat(0x41425243, 1);
   private static final String SEGMENTS = "\\d{18}\\.blocks";
-  private static final Logger LOG = LoggerFactory.getLogger(BlockLog.class);
+
+  /** Left to the kernel, half a minute's blocks would go out at once, and stall other flushes. */
+  private static final int MAX_UNFLUSHED_BYTES = 256 << 10;
 
   private final Path folder;
-  private @Nullable Path segment;
+  private final Path reachedFile;
+  private @Nullable FileChannel segment;
+  private long unflushedBytes;
+
+  /**
+   * What a replay found.
+   *
+   * @param bytes the size of the blocks that it applied
+   * @param gap why the graph may lack commits that the replica had, or null if nothing says so
+   */
+  public record Replayed(long bytes, @Nullable String gap) {}
+
+  /** How far a segment could be read. */
+  private record End(Path file, long revision, boolean isWhole) {}
 
   public BlockLog(DataFolder data) throws IOException {
     folder = Disk.createFolder(data.path().resolve("blocks"));
+    reachedFile = data.path().resolve(REACHED_FILE);
   }
 
-  /** Applies every stored block that continues the graph, and returns their size. */
-  public long replayInto(Graph graph) throws IOException {
-    long bytes = 0;
+  /** Applies every stored block that continues the graph. */
+  public Replayed replayInto(Graph graph) throws IOException {
+    long[] bytes = {0};
+    long reached = reached();
+    End torn = null;
     for (Path file : Disk.list(folder, SEGMENTS)) {
-      bytes += replay(file, graph);
-    }
-    for (Path file : Disk.list(folder, SEGMENTS)) {
-      if (file.compareTo(segmentFrom(graph.revision())) > 0) {
-        Files.delete(file);
+      End end =
+          read(
+              file,
+              block -> {
+                if (block.follows(graph.head())) {
+                  graph.replay(block);
+                  bytes[0] += block.bytes().length;
+                }
+              });
+      reached = Math.max(reached, Math.max(end.revision(), firstRevisionOf(file)));
+      if (!end.isWhole() && end.revision() == graph.revision()) {
+        torn = end;
       }
     }
-    return bytes;
+    long kept = graph.revision();
+    String damage =
+        torn == null || torn.revision() < kept
+            ? null
+            : "%s is torn or damaged after revision %d".formatted(torn.file(), kept);
+    if (reached <= kept) {
+      return new Replayed(bytes[0], damage);
+    }
+    return new Replayed(
+        bytes[0],
+        "this node had reached revision %d as a replica, but %s"
+            .formatted(
+                reached, damage != null ? damage : "no intact file holds revision " + (kept + 1)));
   }
 
+  /** Gives every block that can be read, whether or not it follows the one before. */
+  public void forEach(Consumer<Block> action) throws IOException {
+    for (Path file : Disk.list(folder, SEGMENTS)) {
+      read(file, action);
+    }
+  }
+
+  /** Once this returns, the blocks outlast the process. It takes {@link #flush} for a power cut. */
   public void append(List<Block> blocks) throws IOException {
     ByteBuffer records =
         ByteBuffer.allocate(
             blocks.stream().mapToInt(block -> Integer.BYTES + block.bytes().length).sum());
     blocks.forEach(block -> records.putInt(block.bytes().length).put(block.bytes()));
-    Path file = segment;
-    // After a failed write, the segment ends in a torn record that hides anything added to it.
-    segment = null;
-    if (file == null) {
-      file = segmentFrom(blocks.getFirst().firstRevision());
-      Files.write(file, FORMAT.header(new byte[0]).array());
-    }
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+    try {
+      FileChannel channel = segment != null ? segment : begin(blocks.getFirst().firstRevision());
       Disk.write(channel, records.flip(), channel.size());
-      // Left to the kernel, half a minute's blocks would go out at once, and stall other flushes.
-      channel.force(false);
+      unflushedBytes += records.limit();
+      if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+        flushSegment();
+      }
+    } catch (IOException e) {
+      // The segment may end in a torn record, which would hide anything added to it.
+      endSegment();
+      throw e;
     }
-    segment = file;
   }
 
-  /** The next block will start a new segment. */
-  public void endSegment() {
-    segment = null;
+  /** Makes the appended blocks durable, and records a revision that the replica has reached. */
+  public void flush(long revision) throws IOException {
+    flushSegment();
+    if (revision > reached()) {
+      byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(revision).array();
+      Disk.replace(reachedFile, REACHED.header(fields));
+    }
+  }
+
+  /** Closes the segment, so that the next block will start a new one. */
+  public void endSegment() throws IOException {
+    try (FileChannel _ = segment) {
+      flushSegment();
+    } finally {
+      segment = null;
+    }
   }
 
   /**
@@ -81,7 +146,7 @@ public final class BlockLog {
    */
   public void deleteThrough(long revision) throws IOException {
     for (Path file : Disk.list(folder, SEGMENTS)) {
-      if (file.compareTo(segmentFrom(revision)) <= 0) {
+      if (firstRevisionOf(file) <= revision) {
         Files.delete(file);
       }
     }
@@ -89,13 +154,37 @@ public final class BlockLog {
 
   public void clear() throws IOException {
     endSegment();
-    for (Path file : Disk.list(folder, SEGMENTS)) {
-      Files.delete(file);
+    deleteThrough(Long.MAX_VALUE);
+    Files.deleteIfExists(reachedFile);
+    Disk.syncFolder(folder);
+  }
+
+  private FileChannel begin(long revision) throws IOException {
+    Path file = folder.resolve("%018d.blocks".formatted(revision));
+    FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+    segment = channel;
+    Disk.write(channel, FORMAT.header(new byte[0]), 0);
+    Disk.syncFolder(folder);
+    return channel;
+  }
+
+  private void flushSegment() throws IOException {
+    if (segment != null && unflushedBytes > 0) {
+      unflushedBytes = 0;
+      segment.force(false);
     }
   }
 
-  private static long replay(Path file, Graph graph) throws IOException {
-    long bytes = 0;
+  private long reached() throws IOException {
+    try (FileChannel channel = FileChannel.open(reachedFile)) {
+      return REACHED.readHeader(reachedFile, channel, 0).getLong();
+    } catch (NoSuchFileException | DamagedFileException e) {
+      return 0;
+    }
+  }
+
+  private static End read(Path file, Consumer<Block> action) throws IOException {
+    long revision = firstRevisionOf(file) - 1;
     try (FileChannel channel = FileChannel.open(file)) {
       FORMAT.readHeader(file, channel, 0);
       long size = channel.position(FileFormat.headerBytes(0)).size();
@@ -110,18 +199,16 @@ public final class BlockLog {
         byte[] stored = new byte[length];
         in.readFully(stored);
         Block block = Block.of(stored);
-        if (block.follows(graph.head())) {
-          graph.replay(block);
-          bytes += length;
-        }
+        action.accept(block);
+        revision = block.lastRevision();
       }
+      return new End(file, revision, true);
     } catch (EOFException | DamagedFileException | IllegalArgumentException e) {
-      LOG.info("{} is torn or damaged; what it lacks will come from the feed", file);
+      return new End(file, revision, false);
     }
-    return bytes;
   }
 
-  private Path segmentFrom(long revision) {
-    return folder.resolve("%018d.blocks".formatted(revision));
+  private static long firstRevisionOf(Path file) {
+    return Long.parseLong(file.getFileName().toString(), 0, 18, 10);
   }
 }

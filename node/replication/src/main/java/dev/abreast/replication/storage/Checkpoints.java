@@ -45,6 +45,12 @@ public final class Checkpoints {
     void writeTo(WritableByteChannel channel) throws IOException;
   }
 
+  /** Reads as much of a checkpoint as it needs. */
+  @FunctionalInterface
+  public interface Reader {
+    void read(Checkpoint checkpoint) throws IOException;
+  }
+
   /** What {@link #save} wrote. */
   public record Saved(boolean isIncrement, long bytes) {}
 
@@ -63,6 +69,26 @@ public final class Checkpoints {
    */
   public @Nullable Checkpoint latest() throws IOException {
     return newestBelow(Long.MAX_VALUE);
+  }
+
+  /**
+   * Gives the reader the newest checkpoint, and then older ones for as long as it meets damage.
+   *
+   * @return the oldest damage that it met, or null
+   */
+  public @Nullable DamagedFileException readNewestIntact(Reader reader) throws IOException {
+    DamagedFileException damage = null;
+    while (true) {
+      try (Checkpoint newest =
+          newestBelow(damage == null ? Long.MAX_VALUE : numberOf(damage.file()))) {
+        if (newest != null) {
+          reader.read(newest);
+        }
+        return damage;
+      } catch (DamagedFileException e) {
+        damage = e;
+      }
+    }
   }
 
   /** The number of one of these files. A newer file has a higher one. */

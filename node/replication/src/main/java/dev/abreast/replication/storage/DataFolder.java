@@ -14,6 +14,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,11 @@ public final class DataFolder implements Closeable {
   private static final FileFormat EPOCH = new FileFormat(0x41424550, 1);
   private static final String RESTORING = "restoring";
   private static final String SET_ASIDE = "set-aside-";
+  private static final String BEFORE_RECOVERY = "before-recovery-";
 
   /** The vote goes first: without it, whatever a crash leaves here does not count as whole. */
-  private static final List<String> HISTORY = List.of("raft", "blocks", "checkpoints");
+  private static final List<String> HISTORY =
+      List.of("raft", "blocks", BlockLog.REACHED_FILE, "checkpoints");
 
   private final Path path;
   private final FileChannel lock;
@@ -207,9 +210,28 @@ public final class DataFolder implements Closeable {
     Disk.syncFolder(path);
   }
 
-  /** Whether it is that of a replica which has written no checkpoint yet. */
-  public boolean holdsOnlyBlocks() throws IOException {
-    return holdsFiles("blocks") && !holdsFiles("checkpoints") && !holdsFiles("raft");
+  /**
+   * Gives the history, as it is now, a second home in a new folder inside this one. That is a data
+   * folder of its own, which stays as it is when this one's files are deleted or replaced.
+   */
+  public synchronized void keepBeforeRecovery() throws IOException {
+    Path draft = path.resolve(BEFORE_RECOVERY + "draft");
+    Disk.deleteTree(draft);
+    Disk.createFolder(draft);
+    for (String name : Stream.concat(Stream.of("identity"), HISTORY.stream()).toList()) {
+      Disk.linkTree(path.resolve(name), draft.resolve(name));
+    }
+    Disk.syncFolder(draft);
+    int number = 1;
+    while (Files.exists(path.resolve(BEFORE_RECOVERY + number))) {
+      number++;
+    }
+    Disk.rename(draft, path.resolve(BEFORE_RECOVERY + number));
+  }
+
+  /** The folders that {@link #keepBeforeRecovery} has made. */
+  public List<Path> keptBeforeRecovery() throws IOException {
+    return Disk.list(path, BEFORE_RECOVERY + "\\d+");
   }
 
   /**
@@ -235,10 +257,6 @@ public final class DataFolder implements Closeable {
   @Override
   public void close() throws IOException {
     lock.close();
-  }
-
-  private boolean holdsFiles(String name) throws IOException {
-    return Files.isDirectory(path.resolve(name)) && !Disk.list(path.resolve(name), ".*").isEmpty();
   }
 
   private static boolean isRoots(Path file) throws IOException {

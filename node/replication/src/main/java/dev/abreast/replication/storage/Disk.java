@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -97,6 +98,28 @@ public final class Disk {
     if (Files.exists(root)) {
       for (Path file : tree(root).reversed()) {
         Files.delete(file);
+      }
+    }
+  }
+
+  /**
+   * Gives a file, or each one in a folder, a second name, if it is there. Where the file system has
+   * no hard links, it makes a copy.
+   */
+  static void linkTree(Path from, Path to) throws IOException {
+    if (Files.isDirectory(from)) {
+      createFolder(to);
+      for (Path file : list(from, ".*")) {
+        linkTree(file, to.resolve(file.getFileName()));
+      }
+      syncFolder(to);
+    } else if (Files.exists(from)) {
+      try {
+        Files.createLink(to, from);
+      } catch (FileSystemException | UnsupportedOperationException e) {
+        try (FileChannel copy = FileChannel.open(Files.copy(from, to), WRITE)) {
+          copy.force(true);
+        }
       }
     }
   }

@@ -2,24 +2,23 @@ package dev.abreast.replication.voter;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.replication.raft.Founding;
-import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * A data folder that has been made the start of a new cluster. Start its node as one of any list of
  * voters, and the others on empty folders.
  *
  * @param revision the revision that the new cluster goes on from
- * @param damage why the end of the old log could not be read, or null if all of it could
+ * @param leftOut what the folder holds, or once held, that the new cluster may lack
  */
-public record NewCluster(String clusterId, long revision, @Nullable String damage) {
+public record NewCluster(String clusterId, long revision, List<String> leftOut) {
   /**
-   * Founds a cluster on all that a stopped node holds: a replica's blocks, or a voter's log,
-   * including the entries at its end that it had not seen committed.
+   * Founds a cluster on {@linkplain Salvage all that a stopped node holds}. If anything is left
+   * out, the old files are {@linkplain DataFolder#keepBeforeRecovery kept}.
    *
-   * @throws IOException if the folder has no data, or its checkpoint is damaged
+   * @throws IOException if no intact file holds the first commit
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
     return recover(folder, false);
@@ -27,16 +26,17 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
 
   /** The same, perhaps even if the log now leads to other data than the voter had. */
   public static NewCluster recover(DataFolder folder, boolean acceptsReplay) throws IOException {
-    GraphMachine machine = GraphMachine.offline();
-    try {
-      String damage = null;
-      if (!folder.holdsOnlyBlocks()) {
-        damage = Founding.replay(folder, machine, !acceptsReplay);
+    try (Salvage salvage = new Salvage(folder, acceptsReplay)) {
+      List<String> leftOut = salvage.read();
+      if (salvage.graph().revision() == 0) {
+        throw new IOException(
+            (leftOut.isEmpty() ? folder.path() + " holds no data" : String.join("; ", leftOut))
+                + ". Recover from another node's folder, or restore a backup");
       }
-      new BlockLog(folder).replayInto(machine.graph());
-      return found(folder, machine.graph(), damage);
-    } finally {
-      machine.close();
+      if (!leftOut.isEmpty()) {
+        folder.keepBeforeRecovery();
+      }
+      return found(folder, salvage.graph(), leftOut);
     }
   }
 
@@ -47,13 +47,13 @@ public record NewCluster(String clusterId, long revision, @Nullable String damag
    */
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
     folder.requireNoCluster();
-    return found(folder, graph, null);
+    return found(folder, graph, List.of());
   }
 
-  private static NewCluster found(DataFolder folder, Graph graph, @Nullable String damage)
+  private static NewCluster found(DataFolder folder, Graph graph, List<String> leftOut)
       throws IOException {
     try (var state = graph.checkpoint(true)) {
-      return new NewCluster(Founding.found(folder, state::writeTo), graph.revision(), damage);
+      return new NewCluster(Founding.found(folder, state::writeTo), graph.revision(), leftOut);
     }
   }
 }

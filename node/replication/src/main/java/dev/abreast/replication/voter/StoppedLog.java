@@ -47,9 +47,9 @@ public final class StoppedLog implements Closeable {
     return null;
   }
 
-  /** As {@link SetAside#dropFrom}. */
-  public @Nullable Path setAside(long index) throws IOException {
-    return log.dropFrom(index);
+  /** As {@link SetAside#mark}. */
+  public @Nullable Path setAside(long index, boolean acceptLoss) throws IOException {
+    return log.mark(index, acceptLoss);
   }
 
   @Override

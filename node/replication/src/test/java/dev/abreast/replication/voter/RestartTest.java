@@ -209,7 +209,7 @@ class RestartTest extends VotersTestBase {
     NewCluster recovered = recover(only);
     only.start();
 
-    assertThat(recovered.damage()).contains("damaged");
+    assertThat(recovered.leftOut()).singleElement().asString().contains("damaged");
     assertThat(recovered.revision()).isBetween(1L, revision - 1);
     assertThat(voters.commit(1, 10)).isEqualTo(recovered.revision() + 1);
   }

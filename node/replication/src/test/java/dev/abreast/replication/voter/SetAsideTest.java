@@ -40,11 +40,7 @@ class SetAsideTest extends VotersTestBase {
 
   @Test
   void theEntryGoesOnlyOnceEveryVoterHasSetItAside() throws IOException {
-    for (Node node : voters.all()) {
-      if (!node.equals(leader)) {
-        setAside(node, poison);
-      }
-    }
+    setAsideOnTheOthers();
     voters.startAll();
     awaitHalt();
 
@@ -64,6 +60,57 @@ class SetAsideTest extends VotersTestBase {
         .withMessageContaining("may hold acknowledged commits");
   }
 
+  /** The voter that lost its disk may have been the only one to apply the entry. */
+  @Test
+  void theEntryStaysIfAVoterCannotProveThatItNeverAppliedIt() throws IOException {
+    leader.wipe();
+    assertThatIOException()
+        .isThrownBy(() -> setAside(leader, poison))
+        .withMessageContaining("can't prove");
+    setAsideOnTheOthers();
+    voters.startAll();
+    awaitHalt();
+
+    leader.wipe();
+    setAside(leader, poison, true);
+    setAsideOnTheOthers();
+    voters.startAll();
+    assertThat(voters.commit(1, 10)).isEqualTo(ACKNOWLEDGED + 1);
+  }
+
+  @Test
+  void votersWaitForOneThatHasYetToSayWhetherItAgrees() throws IOException {
+    setAside(leader, poison);
+    setAsideOnTheOthers();
+    leader.start().awaitWaitingFor("whether entry " + poison + " is also set aside");
+    leader.stop();
+
+    voters.startAll();
+    assertThat(voters.commit(1, 10)).isEqualTo(ACKNOWLEDGED + 1);
+    voters.awaitAll(ACKNOWLEDGED + 1);
+    voters.stopAll();
+    voters.startAll();
+    voters.awaitAll(ACKNOWLEDGED + 1);
+  }
+
+  @Test
+  void aRecoveryStopsBeforeTheEntryAndSaysSo() throws IOException {
+    setAside(leader, poison);
+    try (DataFolder folder = DataFolder.open(leader.path)) {
+      NewCluster recovered = NewCluster.recover(folder);
+      assertThat(recovered.revision()).isEqualTo(ACKNOWLEDGED);
+      assertThat(recovered.leftOut()).singleElement().asString().contains("set aside");
+    }
+  }
+
+  private void setAsideOnTheOthers() throws IOException {
+    for (Node node : voters.all()) {
+      if (!node.equals(leader)) {
+        setAside(node, poison);
+      }
+    }
+  }
+
   private void awaitHalt() throws IOException {
     voters.await(
         "a majority to halt",
@@ -73,9 +120,13 @@ class SetAsideTest extends VotersTestBase {
   }
 
   private static Path setAside(Node node, long index) throws IOException {
+    return setAside(node, index, false);
+  }
+
+  private static Path setAside(Node node, long index, boolean acceptLoss) throws IOException {
     try (DataFolder folder = DataFolder.open(node.path);
         StoppedLog log = new StoppedLog(folder)) {
-      return log.setAside(index);
+      return log.setAside(index, acceptLoss);
     }
   }
 }

@@ -51,11 +51,13 @@ final class Voters implements AutoCloseable {
 
   private final List<String> violations = new CopyOnWriteArrayList<>();
   long checkpointLogBytes = 64L << 20;
+  boolean keepsBlocks;
 
   /** One address and folder, which a voter may run on. */
   final class Node implements Voter.Listener {
     final Address address = Ports.free();
     final Path path = root.resolve("node" + nodes.size());
+    final List<Block> blocks = new CopyOnWriteArrayList<>();
     GraphOptions options = GraphOptions.DEFAULT;
     volatile long clockOffsetMillis;
 
@@ -164,6 +166,9 @@ final class Voters implements AutoCloseable {
     public void onBlock(Block block) {
       mayApply.join();
       LockSupport.parkNanos(MILLISECONDS.toNanos(blockMillis));
+      if (keepsBlocks) {
+        blocks.add(block);
+      }
       Long earlier = digests.putIfAbsent(block.lastRevision(), block.digest());
       if (earlier != null && earlier != block.digest()) {
         violations.add(address + " has another history at revision " + block.lastRevision());

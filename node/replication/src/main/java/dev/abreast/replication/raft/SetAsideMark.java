@@ -1,0 +1,63 @@
+package dev.abreast.replication.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.DamagedFileException;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.FileFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stopped voter's word that an entry, and all that follow it, may go.
+ *
+ * @param applied its {@link AppliedMark} at the time
+ * @param voters all who may have applied those entries. It is empty if this log doesn't hold them
+ */
+record SetAsideMark(long index, long applied, List<Address> voters) {
+  private static final FileFormat FORMAT = new FileFormat(0x41425341, 1);
+
+  /** The folder's mark, or null if it has none that still holds. */
+  static @Nullable SetAsideMark read(DataFolder folder) throws IOException {
+    Path file = fileOf(folder);
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer fields = FORMAT.readHeader(file, channel, 0);
+      long index = fields.getLong();
+      long appliedThen = fields.getLong();
+      List<Address> voters =
+          fields.hasRemaining() ? Peers.parseList(UTF_8.decode(fields).toString()) : List.of();
+      // A release that knows no marks may have applied more since.
+      long applied = new AppliedMark(RaftDisk.filesOf(folder)).index();
+      return applied == appliedThen || applied == AppliedMark.UNKNOWN
+          ? new SetAsideMark(index, appliedThen, voters)
+          : null;
+    } catch (NoSuchFileException | DamagedFileException e) {
+      return null;
+    }
+  }
+
+  static void delete(DataFolder folder) throws IOException {
+    if (Files.deleteIfExists(fileOf(folder))) {
+      Disk.syncFolder(RaftDisk.filesOf(folder));
+    }
+  }
+
+  void write(DataFolder folder) throws IOException {
+    byte[] list = Peers.list(voters).getBytes(UTF_8);
+    ByteBuffer fields = ByteBuffer.allocate(2 * Long.BYTES + list.length);
+    Disk.replace(
+        fileOf(folder), FORMAT.header(fields.putLong(index).putLong(applied).put(list).array()));
+  }
+
+  private static Path fileOf(DataFolder folder) {
+    return RaftDisk.filesOf(folder).resolve("set-aside");
+  }
+}

@@ -1,0 +1,183 @@
+package dev.abreast.replication.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Graph;
+import dev.abreast.replication.storage.BlockLog;
+import dev.abreast.replication.storage.Capture;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.StoredGraph;
+import dev.abreast.replication.voter.Voters.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a recovery makes of a folder that a replica has written, or that is damaged. */
+class RecoveryTest extends VotersTestBase {
+  private final StoredGraph replica = new StoredGraph(new Graph());
+  private Node node;
+
+  @BeforeEach
+  void addNode() {
+    voters.keepsBlocks = true;
+    node = voters.add();
+  }
+
+  @AfterEach
+  void closeGraph() {
+    replica.graph().close();
+  }
+
+  @Test
+  void blocksCountWhereTheLogOfAFormerVoterWentAnotherWay() throws IOException {
+    node.start();
+    voters.awaitAll(voters.commit(3, 10));
+    List<Block> shared = List.copyOf(node.blocks);
+    voters.commit(20, 10);
+    node.stop();
+    shared.forEach(replica.graph()::replay);
+    store(shared);
+    store(follow(5));
+
+    NewCluster recovered = recover(node.path);
+
+    assertThat(recovered.revision()).isEqualTo(8);
+    assertThat(recovered.leftOut()).singleElement().asString().contains("past revision 3");
+    node.start().awaitRevision(8);
+    assertThat(node.graph.head()).isEqualTo(replica.graph().head());
+  }
+
+  @Test
+  void aLogThatAgreesWithTheBlocksCountsToItsEnd() throws IOException {
+    node.start();
+    voters.awaitAll(voters.commit(10, 10));
+    node.stop();
+    store(node.blocks.subList(0, 3));
+
+    assertWhole(10);
+  }
+
+  @Test
+  void aLookAtAReplicasLogDoesNotHideItsBlocks() throws IOException {
+    store(follow(5));
+    try (DataFolder folder = DataFolder.open(node.path);
+        StoppedLog log = new StoppedLog(folder)) {
+      assertThatIOException().isThrownBy(log::firstUnapplied);
+    }
+
+    assertWhole(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aMissingSegmentIsNamedAndTheOthersAreKept(int missing) throws IOException {
+    for (int i = 0; i < 3; i++) {
+      store(follow(5));
+    }
+    Path segment = files("blocks").get(missing);
+    byte[] lost = Files.readAllBytes(segment);
+    Files.delete(segment);
+
+    NewCluster recovered = recover(node.path);
+
+    assertThat(recovered.revision()).isEqualTo(5L * missing);
+    assertThat(recovered.leftOut()).singleElement().asString().contains("reached revision 15");
+    assertThat(recover(node.path).revision()).isEqualTo(5L * missing);
+    Path kept = node.path.resolve("before-recovery-1");
+    Files.write(kept.resolve(node.path.relativize(segment)), lost);
+    assertThat(recover(kept).revision()).isEqualTo(15);
+  }
+
+  @Test
+  void aDamagedBlockIsNamedUnlessAnotherSegmentMakesUpForIt() throws IOException {
+    List<Block> blocks = follow(5);
+    store(blocks);
+    node.corrupt(".blocks", Files.size(files("blocks").getFirst()) - 1);
+    Path damaged = node.saveDisk();
+    Files.delete(damaged.resolve("reached"));
+    store(blocks.subList(4, 5));
+
+    assertThat(recover(damaged).leftOut()).singleElement().asString().contains("after revision 4");
+    assertWhole(5);
+  }
+
+  @Test
+  void aDamagedIncrementLeavesTheCheckpointBeforeIt() throws IOException {
+    for (int commits : List.of(100, 1)) {
+      follow(commits);
+      try (DataFolder folder = DataFolder.open(node.path);
+          Capture state = replica.capture(false)) {
+        folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
+      }
+    }
+    node.corrupt("2.checkpoint", Files.size(files("checkpoints").get(1)) - 1);
+
+    NewCluster recovered = recover(node.path);
+
+    assertThat(recovered.revision()).isEqualTo(100);
+    assertThat(recovered.leftOut()).singleElement().asString().contains("2.checkpoint");
+  }
+
+  @Test
+  void aVotersLogNeedsNoIdentity() throws IOException {
+    node.start();
+    voters.commit(10, 10);
+    node.stop();
+    node.corrupt("identity", 20);
+
+    assertWhole(10);
+  }
+
+  @Test
+  void anEmptyFolderIsRefused() {
+    assertThatIOException().isThrownBy(() -> recover(node.path)).withMessageContaining("no data");
+  }
+
+  private void assertWhole(long revision) throws IOException {
+    NewCluster recovered = recover(node.path);
+    assertThat(recovered.revision()).isEqualTo(revision);
+    assertThat(recovered.leftOut()).isEmpty();
+    assertThat(node.path.resolve("before-recovery-1")).doesNotExist();
+  }
+
+  private List<Block> follow(int commits) {
+    List<Block> blocks = new ArrayList<>();
+    for (int i = 0; i < commits; i++) {
+      byte[] commit = CommitCodec.encode(voters.nextCommit(1000));
+      blocks.add(replica.graph().apply(0, List.of(commit)).block());
+    }
+    return blocks;
+  }
+
+  /** Writes a segment, as one run of a replica does. */
+  private void store(List<Block> blocks) throws IOException {
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      BlockLog log = new BlockLog(folder);
+      log.append(blocks);
+      log.flush(blocks.getLast().lastRevision());
+      log.endSegment();
+    }
+  }
+
+  private List<Path> files(String subfolder) throws IOException {
+    return Disk.list(node.path.resolve(subfolder), ".*");
+  }
+
+  private NewCluster recover(Path path) throws IOException {
+    voters.forgetHistory();
+    try (DataFolder folder = DataFolder.open(path)) {
+      return NewCluster.recover(folder);
+    }
+  }
+}
