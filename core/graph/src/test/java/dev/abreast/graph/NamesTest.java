@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
+@DisabledIfSystemProperty(named = "abreast.shrunk", matches = "true")
 class NamesTest {
   private static final int BATCH = 1000;
   private static final int LIMIT = Store.MAX_LABELS_OR_TYPES;

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * never change, not even to mend a bug. If this test fails, put the change behind the next {@link
  * FeatureLevel}. Never record a release's logs again.
  */
+@DisabledIfSystemProperty(named = "abreast.shrunk", matches = "true")
 final class ReleasedLogsTest {
   static List<Named<List<RecordedEntry>>> logs() throws IOException {
     List<Named<List<RecordedEntry>>> logs = new ArrayList<>();
