@@ -18,6 +18,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.Response.Delta;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -308,6 +309,43 @@ final class IsolationTest {
 
       assertThat(refusals(screen)).hasSize(18).allMatch(IsolationTest::saysWhenToRetry);
       assertThat(screen.state(1)).isNotNull();
+    }
+  }
+
+  @Test
+  void aClientWhoseManySmallViewsGrowLosesGroupsAndLeavesRoomForOthers() {
+    long limit = 32 << 20;
+    try (var node = new TestNode(new LiveOptions(9999, limit, limit, 1 << 20, TIGHT.pacing()))) {
+      Screen greedy = node.connect();
+      for (long id = 0; id < 2800; id++) {
+        var member = new Member("MATCH (n:Note) RETURN n.text + $n", Map.of("n", "" + id));
+        greedy.subscribe(id, Map.of("m", member));
+      }
+      node.settle();
+      assertThat(refusals(greedy)).isEmpty();
+
+      for (int i = 0; i < 10; i++) {
+        node.commit("{'put':['Note',%d],'set':{'text':'%s'}}".formatted(i, ("" + i).repeat(1000)));
+      }
+
+      assertThat(refusals(greedy)).isNotEmpty().allMatch(IsolationTest::saysWhenToRetry);
+      assertThat(watch(node, Map.of("fuel", fuelOf(1))).state(1)).isNotNull();
+    }
+  }
+
+  @Test
+  void waitingModifiesCountWithTheNamesThatTheyDrop() {
+    try (var node = loaded(LiveOptions.forHeap(64 << 20))) {
+      Screen screen = node.connect();
+      screen.send(
+          new Request.Subscribe(1, Map.of("m", fuelOf(1)), 99, Protocol.NONE, null, 60_000));
+      node.settle();
+      long before = node.engine.stats().memoryBytes();
+
+      screen.send(new Request.Modify(1, Map.of(), Collections.nCopies(1000, "x".repeat(100))));
+      node.settle();
+
+      assertThat(node.engine.stats().memoryBytes() - before).isGreaterThan(100_000);
     }
   }
 

@@ -175,6 +175,26 @@ class ClientPortTest {
   }
 
   @Test
+  void anUnknownExpectationIsNotAnsweredOutOfTurn() throws Exception {
+    String answers =
+        raw(
+            "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{\"do\":[]}"
+                + "GET /readyz HTTP/1.1\r\nHost: localhost\r\nExpect: x\r\n\r\n"
+                + "GET /nowhere HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+    assertThat(answers)
+        .startsWith("HTTP/1.1 200")
+        .containsSubsequence("\"revision\"", "ready", "404");
+  }
+
+  @Test
+  void aHandshakeWithABrokenEscapeIsRefused() throws Exception {
+    try (var socket = new RawSocket(VOTER)) {
+      socket.send(RawSocket.HANDSHAKE.replace("/v1/ws", "/v1/ws?label=100%"));
+      assertThat(socket.readThrough("\r\n")).contains("400");
+    }
+  }
+
+  @Test
   void pipelinedHttpAnswersKeepTheirOrder() throws Exception {
     String answers =
         raw(

@@ -32,7 +32,8 @@ class ManualBookingsTest extends WithTenants {
   }
 
   private String book(String token, String start, String end) throws Exception {
-    String call = "{'name':'book','params':{'bike':1,'truck':1,'start':%s,'end':%s}}";
-    return code(post(port, token, "/v1/commit", call.formatted(start, end)));
+    String call =
+        "{'name':'book','params':{'bike':1,'truck':1,'start':%s,'end':%s}}".formatted(start, end);
+    return code(post(port, token, "/v1/commit", call));
   }
 }

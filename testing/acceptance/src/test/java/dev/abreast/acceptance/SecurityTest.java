@@ -3,6 +3,7 @@ package dev.abreast.acceptance;
 import static dev.abreast.acceptance.Wire.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,40 @@ class SecurityTest extends InShell {
             "secret");
     assertThat(node.exitCode()).isEqualTo(2);
     assertThat(node.err()).contains("--tls-cert", "--allow-plaintext");
+  }
+
+  @Test
+  void aNodeThatWaitsToJoinNamesNoOtherToAStranger() throws Exception {
+    String self = "127.0.0.1:" + port;
+    String other = "127.0.0.1:" + (port + 3);
+    shell.abreast(
+        "node",
+        "--data",
+        "d",
+        "--listen",
+        self,
+        "--voters",
+        self + "," + other,
+        "--secret-file",
+        "secret");
+    String admin =
+        shell
+            .abreast("token", "--secret-file", "secret", "--role", "admin", "--subject", "ann")
+            .result()
+            .strip();
+    String withToken =
+        RawSocket.HANDSHAKE.replace("Host:", "Authorization: Bearer " + admin + "\r\nHost:");
+    Shell.await(() -> refusalOf(withToken).contains(other));
+
+    assertThat(refusalOf(RawSocket.HANDSHAKE)).contains("unavailable").doesNotContain(other);
+  }
+
+  private String refusalOf(String handshake) {
+    try (var socket = new RawSocket(port)) {
+      return socket.send(handshake).readThrough("\"}");
+    } catch (IOException notListening) {
+      return "";
+    }
   }
 
   @Test

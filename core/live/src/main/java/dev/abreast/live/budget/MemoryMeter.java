@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The estimated memory of all views and running reads. Past the limit the node starts nothing new.
- * A quarter past it, large views that still grow are stopped too.
+ * A quarter past it, large views that still grow are stopped too, and an eighth later all are. A
+ * client that holds much is stopped before the limit, so that it can't shut out the others.
  */
 public final class MemoryMeter {
   /** Smaller changes are not reported, so that most advances leave the shared total alone. */
@@ -40,8 +41,8 @@ public final class MemoryMeter {
 
   /** As {@link #charge(long, long)}, for a holder that is one client's. */
   public long charge(Account client, long chargedBytes, long bytes) {
-    boolean isGreedy = client.bytes() > limitBytes / 4 && isFull();
-    if (isGreedy && bytes - chargedBytes >= STEP_BYTES && bytes > limitBytes / 1024) {
+    boolean isGreedy = client.bytes() > limitBytes / 4 && bytes() > limitBytes / 8 * 7;
+    if (isGreedy && bytes - chargedBytes >= STEP_BYTES) {
       throw new AbreastException(Refusals.outOfMemory());
     }
     long charged = charge(chargedBytes, bytes);
@@ -67,7 +68,8 @@ public final class MemoryMeter {
     if (Math.abs(growth) < STEP_BYTES) {
       return chargedBytes;
     }
-    if (growth > 0 && bytes > limitBytes / 1024 && bytes() + growth - limitBytes > limitBytes / 4) {
+    long mostOverBytes = bytes > limitBytes / 1024 ? limitBytes / 4 : limitBytes / 8 * 3;
+    if (growth > 0 && bytes() + growth - limitBytes > mostOverBytes) {
       throw new AbreastException(Refusals.outOfMemory());
     }
     totalBytes.addAndGet(growth);

@@ -26,6 +26,11 @@ public final class RequestMemory {
     this.limitBytes = limitBytes;
   }
 
+  /** Members with their names. */
+  public static long weigh(Map<String, Member> members) {
+    return weighValue(members.keySet()) + weigh(members.values());
+  }
+
   public static long weigh(Collection<Member> members) {
     long bytes = 0;
     for (Member member : members) {

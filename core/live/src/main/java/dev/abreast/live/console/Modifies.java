@@ -78,7 +78,7 @@ final class Modifies {
   }
 
   private static long weigh(Request.Modify modify) {
-    return RequestMemory.weigh(modify.set().values());
+    return RequestMemory.weigh(modify.set()) + RequestMemory.weighValue(modify.drop());
   }
 
   private void plan(Request.Modify modify, Roster old) {

@@ -93,7 +93,7 @@ public record Roster(List<Panel> panels) {
   }
 
   long bytes() {
-    return RequestMemory.weigh(panels.stream().map(Panel::asked).toList());
+    return RequestMemory.weigh(asked());
   }
 
   public boolean readsClock() {

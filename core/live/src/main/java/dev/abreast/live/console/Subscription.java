@@ -82,7 +82,7 @@ public final class Subscription {
   }
 
   public void open(Request.Subscribe request) {
-    if (!reserve(RequestMemory.weigh(request.members().values()))) {
+    if (!reserve(RequestMemory.weigh(request.members()))) {
       fail(Refusals.outOfMemory());
       return;
     }

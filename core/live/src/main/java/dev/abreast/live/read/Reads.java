@@ -213,7 +213,7 @@ public final class Reads {
       Account client,
       Turns<Account>.Turn turn,
       Consumer<Response> answer) {
-    long bytes = RequestMemory.weigh(members.values());
+    long bytes = RequestMemory.weigh(members);
     boolean fits = context.requests.reserve(bytes, client.readBytes.getAndAdd(bytes));
     var call =
         new Call(

@@ -7,15 +7,28 @@ import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyConverter;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Key;
 import java.text.ParseException;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +46,7 @@ public final class Provider {
 
   private static final Logger LOG = LoggerFactory.getLogger(Provider.class);
   private static final Pattern URL = Pattern.compile("(?i)https?://.*");
-  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int TIMEOUT_MILLIS = 10_000;
   private static final int MOST_BYTES = 1 << 20;
   private static final long FETCH_EVERY_MILLIS = 60_000;
 
@@ -52,6 +65,9 @@ public final class Provider {
   private final InstantSource clock;
   private final @Nullable URI url;
   private volatile JWKSet keys = new JWKSet();
+  private volatile boolean hasKeys;
+  private @Nullable HttpClient http;
+  private List<String> lastSkipped = List.of();
   private volatile boolean isWanted = true;
   private long fetchedMillis = Long.MIN_VALUE / 2;
   private @Nullable String lastProblem;
@@ -65,7 +81,7 @@ public final class Provider {
     this.clock = clock;
     url = URL.matcher(options.keys).matches() ? URI.create(options.keys) : null;
     if (url == null) {
-      keys = load();
+      load();
     } else if (!url.getScheme().equalsIgnoreCase("https")
         && !AccessCheck.isLoopback(String.valueOf(url.getAuthority()))) {
       throw new IllegalArgumentException(
@@ -81,7 +97,7 @@ public final class Provider {
     }
     fetchedMillis = clock.millis();
     try {
-      keys = load();
+      load();
       isWanted = false;
       lastProblem = null;
     } catch (IOException e) {
@@ -89,6 +105,15 @@ public final class Provider {
         lastProblem = String.valueOf(e.getMessage());
         LOG.warn("The identity provider's keys stay as they were: {}", lastProblem);
       }
+    }
+  }
+
+  /** Throws {@code unavailable} until the keys have come once, since no token can be judged. */
+  void requireKeys() {
+    if (!hasKeys) {
+      throw new AbreastException(
+          new Failure(ErrorCode.UNAVAILABLE, "this node has no keys from the identity provider yet")
+              .retryAfter(FETCH_GAP_MILLIS));
     }
   }
 
@@ -101,16 +126,64 @@ public final class Provider {
     return KeyConverter.toJavaKeys(found);
   }
 
-  private JWKSet load() throws IOException {
+  private void load() throws IOException {
     try {
-      JWKSet set =
-          url == null
-              ? JWKSet.parse(Files.readString(Path.of(options.keys)))
-              : JWKSet.load(url.toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_BYTES);
-      return set.toPublicJWKSet();
+      keys = parse(url == null ? Files.readString(Path.of(options.keys)) : fetch(url));
+      hasKeys = true;
     } catch (IOException | ParseException | RuntimeException e) {
-      // The library reports some malformed keys by unchecked exceptions.
       throw new IOException("cannot read a JSON Web Key Set from " + options.keys + ": " + e, e);
     }
+  }
+
+  /** The time limit is on the whole answer, or one that trickles would stop all later fetches. */
+  private String fetch(URI from) throws IOException {
+    if (http == null) {
+      http =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .followRedirects(HttpClient.Redirect.NORMAL)
+              .build();
+    }
+    var answer =
+        http.sendAsync(
+            HttpRequest.newBuilder(from).build(),
+            BodyHandlers.limiting(BodyHandlers.ofString(), MOST_BYTES));
+    try {
+      HttpResponse<String> response = answer.get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+        throw new IOException("it answered with status " + response.statusCode());
+      }
+      return response.body();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(e);
+    } finally {
+      answer.cancel(true);
+    }
+  }
+
+  /** A key that can't be read may be another application's, so it is left out, as RFC 7517 asks. */
+  private JWKSet parse(String json) throws ParseException {
+    var listed = JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(json), "keys");
+    if (listed == null) {
+      throw new ParseException("it has no \"keys\"", 0);
+    }
+    List<JWK> readable = new ArrayList<>();
+    List<String> skipped = new ArrayList<>();
+    for (var key : listed) {
+      try {
+        readable.add(JWK.parse(key));
+      } catch (ParseException | RuntimeException e) {
+        // The library reports some malformed keys by unchecked exceptions.
+        skipped.add(e.toString());
+      }
+    }
+    if (!skipped.isEmpty() && !skipped.equals(lastSkipped)) {
+      LOG.warn("Some of the identity provider's keys can't be read, and are left out: {}", skipped);
+    }
+    lastSkipped = skipped;
+    return new JWKSet(readable).toPublicJWKSet();
   }
 }

@@ -2,6 +2,7 @@ package dev.abreast.server.access;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -17,6 +18,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.protocol.StoredJson;
 import java.security.Key;
 import java.text.ParseException;
 import java.time.Duration;
@@ -114,7 +116,10 @@ public final class Tokens {
     return token.serialize();
   }
 
-  /** Returns what the token allows, or throws {@code unauthorized}. */
+  /**
+   * Returns what the token allows, or throws {@code unauthorized}. It throws {@code unavailable}
+   * for a provider's token until its keys have come.
+   */
   public Grant verify(String token) {
     if (token.length() > MAX_TOKEN_CHARS) {
       throw unauthorized("it is longer than " + MAX_TOKEN_CHARS + " characters");
@@ -122,6 +127,7 @@ public final class Tokens {
     try {
       SignedJWT signed = SignedJWT.parse(token);
       if (provider != null && Provider.ALGORITHMS.contains(signed.getHeader().getAlgorithm())) {
+        provider.requireKeys();
         JWTClaimsSet claims = foreign.process(signed, null);
         String roleClaim = provider.options.roleClaim();
         Role role = roleClaim == null ? Role.CONSOLE : highestRole(claims.getClaim(roleClaim));
@@ -129,6 +135,8 @@ public final class Tokens {
       }
       JWTClaimsSet claims = own.process(signed, null);
       return grant(highestRole(claims.getClaim("role")), claims.getSubject(), signed);
+    } catch (AbreastException e) {
+      throw e;
     } catch (BadJOSEException | JOSEException e) {
       throw unauthorized(String.valueOf(e.getMessage()));
     } catch (ParseException | RuntimeException e) {
@@ -142,11 +150,31 @@ public final class Tokens {
     if (token.getJWTClaimsSet().getSubject() == null) {
       throw new BadJOSEException("its sub is null");
     }
-    return Grant.of(
-        role,
-        subject,
-        Collections.<String, @Nullable Object>unmodifiableMap(token.getPayload().toJSONObject()),
-        expiresMillis(token.getJWTClaimsSet()));
+    Map<String, @Nullable Object> claims = exactClaims(token.getPayload().toBytes());
+    return Grant.of(role, subject, claims, expiresMillis(claims));
+  }
+
+  /** Reads claims as the log reads parameters. The JWT library would round long numbers. */
+  private static Map<String, @Nullable Object> exactClaims(byte[] payload) throws BadJOSEException {
+    Map<String, @Nullable Object> claims;
+    try {
+      claims = StoredJson.decodeParameters(payload, 0, payload.length);
+    } catch (AbreastException unreadable) {
+      throw new BadJOSEException("in its claims, " + unreadable.failure().message());
+    }
+    if (mayBeRounded(claims)) {
+      throw new BadJOSEException("a claim has a decimal too long to be exact; make it a string");
+    }
+    return claims;
+  }
+
+  private static boolean mayBeRounded(@Nullable Object claim) {
+    return switch (claim) {
+      case Double number -> Math.abs(number) >= 0x1p53;
+      case Map<?, ?> map -> mayBeRounded(map.values());
+      case Collection<?> elements -> elements.stream().anyMatch(Tokens::mayBeRounded);
+      case null, default -> false;
+    };
   }
 
   private DefaultJWTClaimsVerifier<SecurityContext> verifier(
@@ -162,8 +190,8 @@ public final class Tokens {
     return verifier;
   }
 
-  private long expiresMillis(JWTClaimsSet claims) throws BadJOSEException {
-    long millis = claims.getExpirationTime().getTime();
+  private long expiresMillis(Map<String, @Nullable Object> claims) throws BadJOSEException {
+    long millis = claims.get("exp") instanceof Number exp ? SECONDS.toMillis(exp.longValue()) : 0;
     if (millis / 1000 >= MISTAKEN_EXP_FROM && millis / 1000 < MISTAKEN_EXP_TO) {
       throw new BadJOSEException("its exp is in milliseconds, and must be in seconds");
     }

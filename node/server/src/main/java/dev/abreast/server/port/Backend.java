@@ -140,7 +140,12 @@ public record Backend(
   }
 
   Failure notReady() {
-    String reason = replication.waitingFor();
+    return notReady(true);
+  }
+
+  /** The reason names other nodes and their troubles, which a stranger must not learn. */
+  Failure notReady(boolean withReason) {
+    String reason = withReason ? replication.waitingFor() : null;
     return new Failure(
             ErrorCode.UNAVAILABLE,
             nodeName + " is not ready" + (reason == null ? "" : ": " + reason))

@@ -42,12 +42,16 @@ final class BodyAggregator extends HttpObjectAggregator {
     return isLong && (super.isContentLengthInvalid(start, maxBytes) || !isAdmitted(start));
   }
 
+  /**
+   * Any other expectation is ignored. Netty would refuse it out of turn and drop the request, so
+   * nothing would pause a client that sends those and doesn't read.
+   */
   @Override
   protected @Nullable Object newContinueResponse(
       HttpMessage start, int maxBytes, ChannelPipeline pipeline) {
-    return isContentLengthInvalid(start, maxBytes)
-        ? null
-        : super.newContinueResponse(start, maxBytes, pipeline);
+    return HttpUtil.is100ContinueExpected(start) && !isContentLengthInvalid(start, maxBytes)
+        ? super.newContinueResponse(start, maxBytes, pipeline)
+        : null;
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import dev.abreast.transaction.Program;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,10 @@ public final class CommitEncoder {
   private @Nullable Member call;
 
   private boolean usesNames;
-  private List<Guard> ownGuards = List.of();
+
+  /** Which of the caller's own guards are {@code unchanged}. */
+  private final BitSet screenGuards = new BitSet(0);
+
   private byte[] bytes = {};
 
   /** Why a commit that uses names was refused. Newer definitions might allow it. */
@@ -84,7 +88,6 @@ public final class CommitEncoder {
     if (call != null && rest.stage() != null) {
       throw new AbreastException(ErrorCode.BAD_REQUEST, "a named write can't be staged");
     }
-    ownGuards = rest.guards();
     usesNames = call != null;
     try {
       bytes = encode(rest);
@@ -94,13 +97,16 @@ public final class CommitEncoder {
       }
       refusal = refused.failure();
     }
+    // A waiting commit is counted by its bytes, so it must keep nothing else of the request.
+    call = null;
     return this;
   }
 
   private byte[] encode(Commit rest) {
-    List<Guard> guards = new ArrayList<>(ownGuards.size());
+    List<Guard> guards = new ArrayList<>(rest.guards().size());
     int named = 0;
-    for (Guard guard : ownGuards) {
+    for (Guard guard : rest.guards()) {
+      screenGuards.set(guards.size(), guard instanceof Guard.Unchanged);
       if (guard instanceof Guard.ByQuery byQuery) {
         if (byQuery.query().name() != null && ++named > Limits.MEMBERS_IN_GROUP) {
           throw new AbreastException(
@@ -118,7 +124,7 @@ public final class CommitEncoder {
       expand(call, guards);
     }
     if (usesNames) {
-      codec.expandedBy(definitions, call == null ? null : identity(call));
+      codec.expandedBy(definitions, call == null ? null : identity(call, rest.guards()));
     }
     return codec.finish(
         new Commit(
@@ -164,7 +170,7 @@ public final class CommitEncoder {
    * What a retry must repeat. The text is left out, so a retry gets its first outcome after a new
    * definition too. The claims are in, so that no other tenant can get that outcome.
    */
-  private byte[] identity(Member named) {
+  private byte[] identity(Member named, List<Guard> ownGuards) {
     String guards = new String(RequestJson.encodeCommit(new Commit(ownGuards, List.of())), UTF_8);
     return StoredJson.encodeParameters(
         Map.of(
@@ -232,9 +238,7 @@ public final class CommitEncoder {
               OUTCOME_FORGOTTEN ->
               failure.message();
           case GUARD_FAILED ->
-              index < ownGuards.size() && ownGuards.get(index) instanceof Guard.Unchanged
-                  ? failure.message()
-                  : "a guard does not hold";
+              index >= 0 && screenGuards.get(index) ? failure.message() : "a guard does not hold";
           default ->
               "the write was refused with "
                   + failure.code().wireName()

@@ -11,6 +11,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -85,8 +86,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     }
     String cluster = backend.replication().clusterId();
     if (cluster == null) {
-      throw new AbreastException(backend.notReady());
+      throw new AbreastException(backend.notReady(isTrusted(request, backend)));
     }
+    boolean inParts = wantsParts(request);
     var _ = new WebSocketServerHandshaker13(null, null, FRAMES).handshake(http.channel(), request);
     if (!http.channel().isActive()) {
       return;
@@ -94,8 +96,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     ChannelPipeline pipeline = http.pipeline();
     pipeline.remove(IdleStateHandler.class);
     pipeline.remove(http.handler());
-    boolean inParts =
-        new QueryStringDecoder(request.uri()).parameters().containsKey(Protocol.PARTS_PARAMETER);
     var connection =
         new SocketConnection(
             Objects.requireNonNull(pipeline.context(WebSocketFrameEncoder.class)),
@@ -109,6 +109,25 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     backend.traffic().addConsoles(1);
     // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
     thread.execute(() -> connection.start(opening));
+  }
+
+  private static boolean wantsParts(FullHttpRequest request) {
+    try {
+      return new QueryStringDecoder(request.uri())
+          .parameters()
+          .containsKey(Protocol.PARTS_PARAMETER);
+    } catch (IllegalArgumentException _) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, "the URL has a % that two hexadecimal digits don't follow");
+    }
+  }
+
+  private static boolean isTrusted(FullHttpRequest request, Backend backend) {
+    return backend
+        .gate()
+        .admit(request.headers())
+        .filter(grant -> grant.allows(Role.READ))
+        .isPresent();
   }
 
   /** A page can't see why a handshake failed, so it is refused by a message instead. */

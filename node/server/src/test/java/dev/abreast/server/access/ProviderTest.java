@@ -18,6 +18,8 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -27,8 +29,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProviderTest {
@@ -130,6 +134,42 @@ class ProviderTest {
       now = now.plusSeconds(60);
       provider.refresh();
       assertRefused(token(rsa, "JWT", Map.of()));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aKeyThatCannotBeReadIsLeftOutAlone() throws Exception {
+    String odd = "{\"kty\":\"EC\",\"crv\":\"BP-256\",\"x\":\"AA\",\"y\":\"AA\"}";
+    Files.writeString(file, "{\"keys\":[" + odd + "," + ec.toPublicJWK() + "]}");
+    provider.refresh();
+    assertThat(tokens.verify(token(ec, "JWT", Map.of())).role()).isEqualTo(Role.CONSOLE);
+    assertRefused(token(rsa, "JWT", Map.of()));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anAnswerThatNeverEndsIsGivenUpAndNoTokenIsBlamed() throws Exception {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          while (true) {
+            exchange.getResponseBody().write(' ');
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(100_000_000);
+          }
+        });
+    server.start();
+    try {
+      trust("http://localhost:" + server.getAddress().getPort() + "/keys", null);
+      provider.refresh();
+      assertThatThrownBy(() -> tokens.verify(token(rsa, "JWT", Map.of())))
+          .isInstanceOfSatisfying(
+              AbreastException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     } finally {
       server.stop(0);
     }

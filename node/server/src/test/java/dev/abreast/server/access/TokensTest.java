@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
@@ -91,6 +93,34 @@ class TokensTest {
     assertRefused(signedWithReadKey(Map.of("role", "read", "sub", "ann")));
     assertRefused(signedWithReadKey(Map.of("role", "read", "exp", 2000)));
     assertRefused(signedWithReadKey(Map.of("sub", "ann", "exp", 2000)));
+  }
+
+  @Test
+  void aClaimIsExactOrItsTokenIsRefused() throws Exception {
+    assertThat(
+            tokens
+                .verify(withClaims("'exp':2000,'sim':9007199254740993,'n':{'$int':'5'},'rate':0.1"))
+                .caller()
+                .claims())
+        .containsEntry("sim", 9007199254740993L)
+        .containsEntry("n", 5L)
+        .containsEntry("rate", 0.1);
+    for (String rounded :
+        List.of("89014103211118510720", "[{'a':9007199254740993.0}]", "'\\ud800'")) {
+      assertRefused(withClaims("'exp':2000,'sim':" + rounded));
+    }
+  }
+
+  @Test
+  void anExpiryLongAgoDoesNotWrapAround() throws Exception {
+    assertRefused(withClaims("'exp':-9300000000000000"));
+  }
+
+  private String withClaims(String json) throws Exception {
+    var payload = new Payload(("{'role':'read','sub':'ann'," + json + "}").replace('\'', '"'));
+    var token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), payload);
+    token.sign(new MACSigner(tokens.signingKey(Role.READ)));
+    return token.serialize();
   }
 
   @Test
