@@ -2,6 +2,7 @@ package dev.abreast.cypher;
 
 import dev.abreast.cypher.check.Checker;
 import dev.abreast.cypher.syntax.Syntax;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.Cache;
 
 /** Parses and checks queries. Any thread may call it. */
@@ -21,17 +22,26 @@ public final class Cypher {
   public static Query parse(String text) {
     Query query = recent.get(text);
     if (query == null) {
-      query = Checker.check(Syntax.parse(text));
+      query = parse(text, Edition.NEWEST);
       recent.put(text, query, text.length());
     }
     return query;
   }
 
+  /** Returns a query as an edition means it, and caches nothing. */
+  public static Query parse(String text, Edition edition) {
+    return Checker.check(Syntax.parse(text), edition);
+  }
+
   /**
-   * Returns a checked statement that may write. It throws as {@link #parse} does, and caches
-   * nothing.
+   * Returns a checked statement that may write. It throws as {@link #parse(String)} does, and
+   * caches nothing.
    */
   public static WritingQuery parseWriting(String text) {
-    return Checker.check(Syntax.parseWriting(text));
+    return parseWriting(text, Edition.NEWEST);
+  }
+
+  public static WritingQuery parseWriting(String text, Edition edition) {
+    return Checker.check(Syntax.parseWriting(text), edition);
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a user reads when a query is refused. */
 final class RefusalTest {
@@ -106,6 +107,32 @@ final class RefusalTest {
           """)
   void whatIsLeftOutIsRefusedWithAWayOut(String query, String message) {
     assertRefused(query, ErrorCode.UNSUPPORTED, message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(c)-->(m) | m.id]",
+        "COUNT { (c)-->() }",
+        "CASE WHEN (c)-->() THEN 1 END",
+        "COUNT { MATCH (x) WITH x MATCH (x)-[r]->() }",
+        "COUNT { CALL (*) { MATCH (c) RETURN 1 AS one } }",
+        "COUNT { MATCH (x) CALL { WITH * MATCH (c) RETURN 1 AS one } }",
+        "COUNT { MATCH (x) RETURN count(*) + COUNT { (c)-->() } }"
+      })
+  void besideAnAggregateNoPatternTakesAnUngroupedVariableForANewOne(String subquery) {
+    assertRefused(
+        "MATCH (c)-[r]->(o) RETURN c.id, [count(o), " + subquery + "]",
+        ErrorCode.BAD_QUERY,
+        "only what is projected outlives an aggregate");
+  }
+
+  @Test
+  void aConditionInAnEndThatCannotSteerTheSearchIsRefused() {
+    assertRefused(
+        "MATCH ANY SHORTEST (a)-[r]->+(b WHERE size(r) > 2) RETURN b",
+        ErrorCode.UNSUPPORTED,
+        "must hold for each step");
   }
 
   @Test

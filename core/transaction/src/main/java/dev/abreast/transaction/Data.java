@@ -18,7 +18,12 @@ public interface Data {
   /** The handle is this node's own, and only the graph looks at it. */
   record Vertex(int handle, VertexId id) implements VertexHandle {}
 
-  record Edge(long handle, EdgeId id, Vertex from, Vertex to) implements EdgeHandle {}
+  /** {@code life} counts how often the statement has deleted this id and created it again. */
+  record Edge(long handle, EdgeId id, Vertex from, Vertex to, int life) implements EdgeHandle {
+    public Edge(long handle, EdgeId id, Vertex from, Vertex to) {
+      this(handle, id, from, to, 0);
+    }
+  }
 
   /** Finds the vertices of a label by the value of a property. */
   record Index(String label, String property) {}

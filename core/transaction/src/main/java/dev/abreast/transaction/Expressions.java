@@ -46,7 +46,7 @@ final class Expressions {
       case Expr.Variable variable -> row.get(variable);
       case Expr.Parameter(int index) -> arguments.get(index);
       case Expr.Property(var subject, var name) ->
-          Entities.property(eval(subject, row), name, run.reader);
+          Entities.property(eval(subject, row), name, run.reader, run.program.edition);
       case Expr.Binary(var operator, var left, var right) ->
           apply(operator, weighed(left, row), eval(right, row));
       case Expr.Literal literal -> literal.value();
@@ -107,7 +107,9 @@ final class Expressions {
       budget.tick((long) ticksToSearch(text, part));
     }
     return operator.apply(
-        a, operator == BinaryOperator.IN && b instanceof SearchableList ? b : budget.weigh(b));
+        a,
+        operator == BinaryOperator.IN && b instanceof SearchableList ? b : budget.weigh(b),
+        run.program.edition);
   }
 
   private @Nullable Object call(Expr.Call call, Row row) {
@@ -126,7 +128,7 @@ final class Expressions {
       run.reader.requireAlive(entity);
     }
     budget.tick((long) Math.min(ticksAhead(function, values), Integer.MAX_VALUE));
-    return budget.weigh(function.apply(values, run.reader));
+    return budget.weigh(function.apply(values, run.reader, run.program.edition));
   }
 
   /**

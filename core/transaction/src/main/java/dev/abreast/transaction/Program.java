@@ -9,6 +9,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.IdentityHashMap;
@@ -23,22 +24,26 @@ public final class Program {
   private static final int CACHED_CHARS = 1 << 19;
 
   /** Ordered, so that texts with one hash make a tree in a map, and not a list. */
-  private record Source(String text, boolean mayWrite) implements Comparable<Source> {
+  private record Source(String text, boolean mayWrite, Edition edition)
+      implements Comparable<Source> {
     @Override
     public int compareTo(Source other) {
       int order = text.compareTo(other.text);
-      return order != 0 ? order : Boolean.compare(mayWrite, other.mayWrite);
+      order = order != 0 ? order : Boolean.compare(mayWrite, other.mayWrite);
+      return order != 0 ? order : edition.compareTo(other.edition);
     }
   }
 
   private static final Cache<Source, Program> recent = new Cache<>(CACHED_CHARS);
 
+  final Edition edition;
   final Query query;
   final List<WritingQuery.Step> writes;
   private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
 
-  private Program(WritingQuery checked) {
+  private Program(WritingQuery checked, Edition edition) {
+    this.edition = edition;
     query = checked.reads();
     writes = checked.writes();
     plan(query.shape());
@@ -46,29 +51,30 @@ public final class Program {
   }
 
   /**
-   * Checks a guard's query or a statement, with its parameters.
+   * Checks a guard's query or a statement, with its parameters, by the newest edition.
    *
    * @throws dev.abreast.model.AbreastException {@code bad_query}, {@code unsupported} or {@code
    *     too_large}
    */
   public static void check(Member member, boolean mayWrite) {
-    of(member.query(), mayWrite).query.arguments(member.params());
+    parse(member.query(), mayWrite).arguments(member.params());
   }
 
   /** The checked text of a guard's query or a statement. It throws as {@link #check} does. */
   public static Query parse(String text, boolean mayWrite) {
-    return of(text, mayWrite).query;
+    return of(text, mayWrite, Edition.NEWEST).query;
   }
 
-  static Program of(String text, boolean mayWrite) {
-    Source source = new Source(text, mayWrite);
+  static Program of(String text, boolean mayWrite, Edition edition) {
+    Source source = new Source(text, mayWrite, edition);
     Program program = recent.get(source);
     if (program == null) {
       program =
           new Program(
               mayWrite
-                  ? Cypher.parseWriting(text)
-                  : new WritingQuery(Cypher.parse(text), List.of()));
+                  ? Cypher.parseWriting(text, edition)
+                  : new WritingQuery(Cypher.parse(text, edition), List.of()),
+              edition);
       recent.put(source, program, text.length());
     }
     return program;

@@ -2,12 +2,15 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.GraphReader;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.ValueType;
 import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
@@ -35,8 +38,12 @@ final class Reader implements GraphReader {
   /** The vertices and edges that the current statement has deleted, by id. */
   final Set<Object> deleted = new HashSet<>();
 
+  /** The {@link Edge#life} of each edge that the current statement has created again. */
+  private final Map<EdgeId, Integer> lives = new HashMap<>();
+
   private final Data data;
   private final Budget budget;
+  private final Edition edition;
 
   /** An index learns of a commit only once that is whole, so its writes so far are filed here. */
   private final Map<Index, Map<Object, Candidates>> written = new HashMap<>();
@@ -52,9 +59,35 @@ final class Reader implements GraphReader {
     boolean includeIndex;
   }
 
-  Reader(Data data, Budget budget) {
+  Reader(Data data, Budget budget, Edition edition) {
     this.data = data;
     this.budget = budget;
+    this.edition = edition;
+  }
+
+  void endStatement() {
+    deleted.clear();
+    lives.clear();
+  }
+
+  /** Notes that the statement has created an edge, which is not the one that had its id before. */
+  Edge created(Edge edge) {
+    if (deleted.remove(edge.id())) {
+      lives.merge(edge.id(), 1, Integer::sum);
+    }
+    return current(edge);
+  }
+
+  private Edge current(Edge edge) {
+    Integer life = lives.get(edge.id());
+    return life == null ? edge : new Edge(edge.handle(), edge.id(), edge.from(), edge.to(), life);
+  }
+
+  private List<Edge> current(List<Edge> edges) {
+    if (!lives.isEmpty()) {
+      edges.replaceAll(this::current);
+    }
+    return edges;
   }
 
   @Nullable Vertex find(String label, @Nullable Object id) {
@@ -155,7 +188,9 @@ final class Reader implements GraphReader {
   /** Adds the vertices whose property has this value. */
   void lookUp(Index index, Object value, Set<Vertex> found) {
     budget.charge(STEPS_PER_LISTED);
-
+    if (edition.atLeast(Edition.SECOND) && !mayBeStored(value)) {
+      return;
+    }
     Candidates known =
         requireNonNull(written.get(index)).computeIfAbsent(value, _ -> new Candidates());
     budget.charge(known.vertices.size());
@@ -171,14 +206,22 @@ final class Reader implements GraphReader {
     found.addAll(known.vertices);
   }
 
+  /** Whether a property can equal it. */
+  private static boolean mayBeStored(@Nullable Object value) {
+    return value instanceof List<?> list
+        ? list.stream().allMatch(Reader::mayBeStored)
+        : Types.SCALAR.or(Types.COMPOUND).contains(ValueType.of(value));
+  }
+
   List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing) {
-    return sorted(
-        data.edges(vertex, type, outgoing, most()),
-        outgoing ? Reader::compareOut : Reader::compareIn);
+    return current(
+        sorted(
+            data.edges(vertex, type, outgoing, most()),
+            outgoing ? Reader::compareOut : Reader::compareIn));
   }
 
   List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to) {
-    return sorted(data.edgesBetween(from, type, to, most()), Reader::compareOut);
+    return current(sorted(data.edgesBetween(from, type, to, most()), Reader::compareOut));
   }
 
   @Override
@@ -210,6 +253,9 @@ final class Reader implements GraphReader {
   }
 
   boolean isDeleted(Entity entity) {
+    if (!lives.isEmpty() && entity instanceof Edge edge && !edge.equals(current(edge))) {
+      return true;
+    }
     return !deleted.isEmpty()
         && deleted.contains(entity instanceof Vertex vertex ? vertex.id() : ((Edge) entity).id());
   }

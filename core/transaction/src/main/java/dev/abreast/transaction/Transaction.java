@@ -1,6 +1,7 @@
 package dev.abreast.transaction;
 
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.GraphReader;
@@ -32,6 +33,7 @@ public final class Transaction {
   private static final int BYTES_PER_STEP = 4;
 
   final Data data;
+  private final Edition edition;
   private final Budget budget;
   private final Reader reader;
   private final long revision;
@@ -39,10 +41,11 @@ public final class Transaction {
   private long namesMade;
 
   /** {@code revision} is the one that the commit would make. */
-  public Transaction(Data data, Budget budget, long revision, long clockMillis) {
+  public Transaction(Data data, Budget budget, long revision, long clockMillis, Edition edition) {
     this.data = data;
+    this.edition = edition;
     this.budget = budget;
-    this.reader = new Reader(data, budget);
+    this.reader = new Reader(data, budget, edition);
     this.revision = revision;
     this.clockMillis = clockMillis;
   }
@@ -55,7 +58,7 @@ public final class Transaction {
   public void prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
 
-    for (Data.Index index : Program.of(member.query(), mayWrite).indexes()) {
+    for (Data.Index index : Program.of(member.query(), mayWrite, edition).indexes()) {
       indexes.accept(index);
       reader.follow(index);
     }
@@ -94,7 +97,7 @@ public final class Transaction {
     } catch (QueryError error) {
       throw new AbreastException(error.failure());
     } finally {
-      reader.deleted.clear();
+      reader.endStatement();
     }
   }
 
@@ -124,7 +127,11 @@ public final class Transaction {
 
   private Run start(Member member, boolean mayWrite) {
     return new Run(
-        Program.of(member.query(), mayWrite), member.params(), reader, budget, clockMillis);
+        Program.of(member.query(), mayWrite, edition),
+        member.params(),
+        reader,
+        budget,
+        clockMillis);
   }
 
   private Rows export(Run run, List<Row> rows) {

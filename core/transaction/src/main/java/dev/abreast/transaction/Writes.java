@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.Equality;
@@ -118,12 +119,17 @@ final class Writes {
   private Edge createEdge(
       Vertex from, String type, Vertex to, Map<String, @Nullable Object> properties) {
     EdgeId id = new EdgeId(from.id(), type, to.id());
-    while (transaction.data.find(from, type, to, id.key()) != null || reader.deleted.contains(id)) {
+    while (transaction.data.find(from, type, to, id.key()) != null
+        || (!isAtLeast(Edition.SECOND) && reader.deleted.contains(id))) {
       run.budget.charge(2);
       id = new EdgeId(from.id(), type, to.id(), transaction.newName());
     }
     transaction.write(new Change.Link(id, Update.setting(properties)));
-    return requireNonNull(transaction.data.find(from, type, to, id.key()));
+    return reader.created(requireNonNull(transaction.data.find(from, type, to, id.key())));
+  }
+
+  private boolean isAtLeast(Edition edition) {
+    return run.program.edition.atLeast(edition);
   }
 
   private Vertex end(@Nullable Object value) {
@@ -187,7 +193,7 @@ final class Writes {
             : new Change.Link(((Edge) entity).id(), update));
   }
 
-  /** A copy of a map, or of the properties of a vertex or an edge. */
+  /** A copy of a map, or of the properties of a vertex or an edge, as properties() has them. */
   private Map<String, @Nullable Object> asProperties(@Nullable Object value) {
     Object source = value instanceof Entity entity ? reader.properties(entity) : value;
     if (!(source instanceof Map<?, ?> map)) {
@@ -195,6 +201,9 @@ final class Writes {
     }
     Map<String, @Nullable Object> properties = new TreeMap<>();
     run.budget.weigh(map).forEach((name, element) -> properties.put((String) name, element));
+    if (value instanceof Vertex vertex && isAtLeast(Edition.SECOND)) {
+      properties.put(Entities.ID, vertex.id().id());
+    }
     return properties;
   }
 
@@ -219,7 +228,8 @@ final class Writes {
     }
     for (Edge edge : edges) {
       EdgeId id = edge.id();
-      if (reader.deleted.add(id)) {
+      if (!reader.isDeleted(edge)) {
+        reader.deleted.add(id);
         transaction.write(
             new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
       }

@@ -20,6 +20,7 @@ import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -142,12 +143,15 @@ final class Branch {
       Block body = Body.of(inner, added).unordered(firstSlot);
       clauses.add(new Clause.Apply(checker.stage(syntax), body, true));
     }
-    boolean addsNoRows = inner.getFirst() instanceof Clause.Match match && findsOneAtMost(match);
-    sequence = addsNoRows ? sequence : sequence.extendedBy(added);
+    if (!(inner.getFirst() instanceof Clause.Match match && isById(match))) {
+      sequence = sequence.extendedBy(added);
+    } else if (!added.isEmpty() && checker.edition.atLeast(Edition.SECOND)) {
+      sequence = sequence.extendedByNamed(added);
+    }
   }
 
-  /** Whether it is one vertex, which it names by its label and its id. */
-  private static boolean findsOneAtMost(Clause.Match match) {
+  /** Whether it is one vertex with a label and an id. A second label and an id may fit several. */
+  private static boolean isById(Clause.Match match) {
     PatternVertex node = match.nodes().getFirst();
     Expr id = new Expr.Property(node.variable(), Entities.ID);
     return match.hops().isEmpty()
@@ -205,10 +209,10 @@ final class Branch {
   }
 
   private Scope imported(@Nullable ImportListContext syntax) {
-    Map<String, Variable> visible = scope.asGlobals().globals();
     if (syntax == null) {
-      return new Scope(visible, Map.of(), Map.of());
+      return scope.asLocals();
     }
+    Map<String, Variable> visible = scope.asGlobals().globals();
     Map<String, Variable> listed = new HashMap<>();
     syntax.variable().forEach(name -> listed.put(Literals.name(name), scope.resolve(name)));
     return new Scope(Map.of(), syntax.STAR() != null ? visible : listed, Map.of());

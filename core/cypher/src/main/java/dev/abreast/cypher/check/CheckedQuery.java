@@ -2,12 +2,14 @@ package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.value.Edition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A query, and where each of its parameters comes from. */
-record CheckedQuery(Block shape, List<String> columns, int slots, List<Parameters.Source> sources)
+record CheckedQuery(
+    Block shape, List<String> columns, int slots, List<Parameters.Source> sources, Edition edition)
     implements Query {
 
   @Override
@@ -17,6 +19,6 @@ record CheckedQuery(Block shape, List<String> columns, int slots, List<Parameter
 
   @Override
   public List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters) {
-    return Parameters.bind(sources, parameters);
+    return Parameters.bind(sources, parameters, edition);
   }
 }

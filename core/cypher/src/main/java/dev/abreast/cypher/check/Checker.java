@@ -9,6 +9,7 @@ import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,26 +27,30 @@ public final class Checker {
   final Calls calls = new Calls(this);
   final CompoundCalls compounds = new CompoundCalls(this);
 
+  final Edition edition;
+
   private int slots;
   private int stages;
 
-  private Checker() {}
+  private Checker(Edition edition) {
+    this.edition = edition;
+  }
 
   /**
    * Checks a whole query.
    *
    * @throws AbreastException with the line and column of the first fault
    */
-  public static Query check(QueryContext syntax) {
-    Checker checker = new Checker();
+  public static Query check(QueryContext syntax, Edition edition) {
+    Checker checker = new Checker(edition);
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
     return checker.finish(body);
   }
 
   /** Checks a whole statement that may write. */
-  public static WritingQuery check(WritingQueryContext syntax) {
-    Checker checker = new Checker();
+  public static WritingQuery check(WritingQueryContext syntax, Edition edition) {
+    Checker checker = new Checker(edition);
     List<WritingQuery.Step> writes = new ArrayList<>();
     Body body = Branch.checkWriting(checker, syntax, writes);
     if (!checker.patterns.longChains.isEmpty()) {
@@ -61,7 +66,8 @@ public final class Checker {
         patterns.longChains.isEmpty() ? shape : Reachability.require(shape, patterns.longChains),
         body.names(),
         slots,
-        parameters.sources());
+        parameters.sources(),
+        edition);
   }
 
   /** Variables made from now on have this slot or a higher one. */

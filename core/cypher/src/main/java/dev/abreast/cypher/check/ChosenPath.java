@@ -29,6 +29,7 @@ final class ChosenPath {
   private final @Nullable ChoiceContext choice;
 
   private final RelationshipContext link;
+  private final List<Expr> ofEnds = new ArrayList<>();
   private Scope scope = Scope.EMPTY;
 
   ChosenPath(
@@ -48,29 +49,39 @@ final class ChosenPath {
     this.link = links.getFirst();
   }
 
+  /** Notes that some of the clause's conditions are written in its first or last vertex. */
+  void noteOfEnd(List<Expr> conditions) {
+    ofEnds.addAll(conditions);
+  }
+
   /**
-   * Gives the hop its search. The functions also take over what WHERE says of each step, where a
-   * SHORTEST leaves WHERE to filter the paths that it chose.
+   * Gives the hop its search, which takes over what the ends' conditions say of each step. The
+   * functions do the same with WHERE, which a SHORTEST leaves to filter the paths that it chose.
    */
   Hop resolve(Hop hop, List<Hop> hops, Scope visible, List<Expr> conditions) {
     scope = visible;
     StepTests steps = new StepTests(hop, hops);
     Expr cost = addStep(steps);
-    if (choice == null) {
-      List<Expr> rest = steps.takeFrom(conditions);
-      conditions.clear();
-      conditions.addAll(rest);
-    }
+    List<Expr> steering =
+        (choice == null ? conditions : ofEnds)
+            .stream().filter(each -> reads(List.of(each), hop)).toList();
+    List<Expr> rest = steps.takeFrom(steering);
+    steering.forEach(conditions::remove);
+    conditions.addAll(rest);
 
     if (steps.readsChain(steps.tests)
         || (cost != null && steps.readsChain(List.of(cost)))
-        || (choice == null && Body.reads(conditions, Integer.MAX_VALUE).contains(hop.edge()))) {
+        || reads(rest, hop)) {
       throw Position.of(start)
           .unsupported(
               "a condition on a shortest path must hold for each step, as all(r IN relationships(p)"
                   + " WHERE r.open) does; to filter the paths that are found, add WITH * WHERE");
     }
     return hop.with(steps.search(goal(), count(), cost));
+  }
+
+  private static boolean reads(List<Expr> conditions, Hop hop) {
+    return Body.reads(conditions, Integer.MAX_VALUE).contains(hop.edge());
   }
 
   /** Adds the conditions that are written inside the pattern, and returns its cost. */

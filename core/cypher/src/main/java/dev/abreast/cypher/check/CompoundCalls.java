@@ -89,10 +89,10 @@ final class CompoundCalls {
             && constant.keySet().equals(Set.of(ZONE));
   }
 
-  private static @Nullable Object fold(
+  private @Nullable Object fold(
       ScalarFunction function, List<@Nullable Object> values, ParserRuleContext syntax) {
     try {
-      return function.apply(values.toArray(), NoGraph.INSTANCE);
+      return function.apply(values.toArray(), NoGraph.INSTANCE, checker.edition);
     } catch (QueryError e) {
       throw Position.of(syntax).bad(e.failure().message());
     }

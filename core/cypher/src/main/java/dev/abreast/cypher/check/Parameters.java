@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.SearchableList;
@@ -102,9 +103,10 @@ final class Parameters {
     return names;
   }
 
-  static List<@Nullable Object> bind(List<Source> sources, Map<String, @Nullable Object> given) {
+  static List<@Nullable Object> bind(
+      List<Source> sources, Map<String, @Nullable Object> given, Edition edition) {
     List<@Nullable Object> values = new ArrayList<>(sources.size());
-    RowCounts counts = new RowCounts(values);
+    RowCounts counts = new RowCounts(values, edition);
     for (Source source : sources) {
       values.add(
           switch (source) {

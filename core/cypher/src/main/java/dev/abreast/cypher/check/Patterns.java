@@ -214,7 +214,7 @@ final class Patterns {
         List<FillerContext> fillers,
         List<RelationshipContext> links,
         @Nullable ChosenPath chosen) {
-      Variable start = addNode(fillers.getFirst());
+      Variable start = addNode(fillers.getFirst(), chosen);
       Variable left = start;
       List<Expr> steps = new ArrayList<>();
       for (int i = 0; i < links.size(); i++) {
@@ -252,7 +252,7 @@ final class Patterns {
       return scope;
     }
 
-    private Variable addNode(FillerContext syntax) {
+    private Variable addNode(FillerContext syntax, @Nullable ChosenPath chosen) {
       Variable vertex = element(syntax.variable(), Types.VERTEX, syntax);
       PatternVertex known = nodes.get(vertex);
       String label = known == null ? null : known.label();
@@ -267,7 +267,13 @@ final class Patterns {
       }
       nodes.put(vertex, new PatternVertex(vertex, vertex.slot() < firstSlot, label));
       refuseParameter(syntax.PARAMETER());
-      deferred.add(() -> inline(vertex, syntax.map(), syntax.where(), scope));
+      deferred.add(() -> {
+        List<Expr> conditions = inline(vertex, syntax.map(), syntax.where(), scope);
+        if (chosen != null) {
+          chosen.noteOfEnd(conditions);
+        }
+        return conditions;
+      });
       return vertex;
     }
 
@@ -308,7 +314,7 @@ final class Patterns {
       if ((syntax.LT() == null) != (syntax.GT() == null)) {
         direction = syntax.LT() == null ? Hop.Direction.LEFT_TO_RIGHT : Hop.Direction.RIGHT_TO_LEFT;
       }
-      Variable right = addNode(rightSyntax);
+      Variable right = addNode(rightSyntax, chosen);
       hops.add(new Hop(left, edge, right, edge.slot() < firstSlot, types, direction, length, null));
       if (link.group() != null) {
         Expr vertices =
@@ -371,7 +377,7 @@ final class Patterns {
         return checker.variable(null, types, at);
       }
       String name = Literals.name(syntax);
-      Variable variable = scope.find(name);
+      Variable variable = scope.use(syntax);
       if (variable == null) {
         variable = checker.variable(name, types, at);
         scope = scope.with(name, variable);

@@ -16,6 +16,7 @@ import dev.abreast.cypher.grammar.CypherParser.VariableAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.WhereContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Order;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,7 +132,9 @@ final class Projection {
     if (groups) {
       keyItems.forEach((item, key) -> noteKey(item, key, keyNames));
       aggregate(keys, aggregates);
-      Scope ofGroup = new Scope(keyNames, before.globals(), grouped);
+      Set<String> ungrouped =
+          checker.edition.atLeast(Edition.SECOND) ? before.locals().keySet() : Set.of();
+      Scope ofGroup = new Scope(keyNames, before.globals(), grouped).reserving(ungrouped);
       items.forEach((name, item) -> values.computeIfAbsent(name, _ -> compute(item, ofGroup)));
     }
     flush();

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.NoGraph;
@@ -22,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class RowCounts {
 
   private final List<@Nullable Object> parameters;
+  private final Edition edition;
   private long allowance = 2L * Bounds.CHARS;
 
   /** The list may grow, as long as it has the parameters of the count that is asked for. */
-  RowCounts(List<@Nullable Object> parameters) {
+  RowCounts(List<@Nullable Object> parameters, Edition edition) {
     this.parameters = parameters;
+    this.edition = edition;
   }
 
   static boolean isComputable(Expr expr) {
@@ -73,10 +76,11 @@ final class RowCounts {
     return switch (expr) {
       case Literal e -> e.value();
       case Parameter e -> parameters.get(e.index());
-      case Expr.Property e -> Entities.property(operands.getFirst(), e.name(), NoGraph.INSTANCE);
+      case Expr.Property e ->
+          Entities.property(operands.getFirst(), e.name(), NoGraph.INSTANCE, edition);
       case Expr.Unary e -> e.operator().apply(operands.getFirst());
-      case Expr.Binary e -> e.operator().apply(operands.getFirst(), operands.getLast());
-      case Expr.Call e -> e.function().apply(operands.toArray(), NoGraph.INSTANCE);
+      case Expr.Binary e -> e.operator().apply(operands.getFirst(), operands.getLast(), edition);
+      case Expr.Call e -> e.function().apply(operands.toArray(), NoGraph.INSTANCE, edition);
       default -> null;
     };
   }

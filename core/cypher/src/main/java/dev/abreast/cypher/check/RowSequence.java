@@ -28,18 +28,33 @@ import java.util.stream.Stream;
  * @param keys empty if the rows are in no order. They may leave ties
  * @param identity variables whose values decide those of every variable that has a name. They keep
  *     together the rows that a later clause makes from one row
+ * @param named those variables that hold only what was looked up by id. That is one vertex as a
+ *     rule, so rows that differ only in them don't count as being in no order
  * @param isSorted whether no clause has added rows since the keys were chosen
  * @param isPartial whether the keys only order the rows that came from one row, such as a list's
  *     elements, and those rows were themselves in no order
  */
 record RowSequence(
-    List<SortKey> keys, List<Variable> identity, boolean isSorted, boolean isPartial) {
+    List<SortKey> keys,
+    List<Variable> identity,
+    List<Variable> named,
+    boolean isSorted,
+    boolean isPartial) {
   /** The one row that a block starts from, or that an aggregate with no keys gives. */
   static final RowSequence ONE_ROW = new RowSequence(List.of(), List.of(), false, false);
 
   RowSequence {
     keys = keys.stream().distinct().toList();
     identity = identity.stream().distinct().toList();
+  }
+
+  RowSequence(List<SortKey> keys, List<Variable> identity, boolean isSorted, boolean isPartial) {
+    this(keys, identity, List.of(), isSorted, isPartial);
+  }
+
+  /** Whether there is one row, but for several vertices that were looked up by one id. */
+  boolean isLikeOneRow() {
+    return named.containsAll(identity);
   }
 
   /** The keys, and what breaks the ties of a sort. */
@@ -49,19 +64,29 @@ record RowSequence(
 
   /** After a clause that gives each row's extensions in no order. */
   RowSequence extendedBy(List<Variable> added) {
-    return new RowSequence(settledKeys(), concat(identity, added), false, isPartial);
+    return new RowSequence(settledKeys(), concat(identity, added), named, false, isPartial);
+  }
+
+  /** The same, for a clause that looks a vertex up by its id. */
+  RowSequence extendedByNamed(List<Variable> added) {
+    return extendedBy(added).naming(added);
+  }
+
+  private RowSequence naming(List<Variable> more) {
+    return new RowSequence(keys, identity, concat(named, more), isSorted, isPartial);
   }
 
   /** After a clause that gives each row's extensions in the order of {@code inner}. */
   RowSequence nesting(RowSequence inner) {
     if (inner.keys.isEmpty()) {
-      return extendedBy(inner.identity);
+      return extendedBy(inner.identity).naming(inner.named);
     }
     return new RowSequence(
         concat(concat(keys, Body.ascending(identity)), inner.keys),
         concat(identity, inner.identity),
+        concat(named, inner.named),
         inner.isSorted,
-        keys.isEmpty() ? inner.isPartial || !identity.isEmpty() : isPartial);
+        keys.isEmpty() ? inner.isPartial || !isLikeOneRow() : isPartial);
   }
 
   /** After an UNWIND that numbers its elements. */
@@ -72,7 +97,7 @@ record RowSequence(
 
   /** After an ORDER BY. */
   RowSequence sortedBy(List<SortKey> asked) {
-    return new RowSequence(asked, identity, true, false);
+    return new RowSequence(asked, identity, named, true, false);
   }
 
   /**
@@ -88,7 +113,7 @@ record RowSequence(
               .filter(each -> identity.contains(each) || !typing.of(each).equals(Types.LIST))
               .toList();
     }
-    return new RowSequence(keys, deciding, true, isPartial);
+    return new RowSequence(keys, deciding, isLikeOneRow() ? deciding : List.of(), true, isPartial);
   }
 
   /** Without the keys that are the same for every row of a subquery, since it imports them. */
@@ -96,12 +121,13 @@ record RowSequence(
     return new RowSequence(
         keys.stream().filter(key -> key.variable().slot() >= firstSlot).toList(),
         identity.stream().filter(each -> each.slot() >= firstSlot).toList(),
+        named.stream().filter(each -> each.slot() >= firstSlot).toList(),
         isSorted,
         isPartial);
   }
 
   RowSequence unordered() {
-    return new RowSequence(List.of(), identity, false, false);
+    return new RowSequence(List.of(), identity, named, false, false);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +22,32 @@ record Scope(
 
   static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of());
 
+  private static final String AFTER_GROUPING =
+      " here: only what is projected outlives an aggregate or DISTINCT";
+
+  /** What a name means that no group has one value of. It can be neither used nor defined anew. */
+  private static final Variable UNGROUPED = new Variable(-1, "");
+
   @Nullable Variable find(String name) {
     Variable local = locals.get(name);
     return local != null ? local : globals.get(name);
   }
 
-  Variable resolve(VariableContext syntax) {
+  /** What a name means where it is used, or null if it is new. */
+  @Nullable Variable use(VariableContext syntax) {
     String name = Literals.name(syntax);
     Variable variable = find(name);
+    if (UNGROUPED.equals(variable)) {
+      throw Position.of(syntax).bad(Literals.quote(name) + " is not defined" + AFTER_GROUPING);
+    }
+    return variable;
+  }
+
+  Variable resolve(VariableContext syntax) {
+    String name = Literals.name(syntax);
+    Variable variable = use(syntax);
     if (variable == null) {
-      String hint =
-          grouped.isEmpty()
-              ? ""
-              : " here: only what is projected outlives an aggregate or DISTINCT";
+      String hint = grouped.isEmpty() ? "" : AFTER_GROUPING;
       throw Position.of(syntax).bad(Literals.quote(name) + " is not defined" + hint);
     }
     return variable;
@@ -57,6 +71,27 @@ record Scope(
       unaffected.keySet().removeIf(phrase -> phrase.mentions(name));
     }
     return new Scope(more, globals, unaffected);
+  }
+
+  /**
+   * Beside an aggregate. Those of the names that are no keys stay taken, in subqueries too, so that
+   * a pattern can't take one for a new variable and match the whole graph.
+   */
+  Scope reserving(Set<String> names) {
+    Map<String, Variable> all = new HashMap<>(globals);
+    names.stream().filter(name -> find(name) == null).forEach(name -> all.put(name, UNGROUPED));
+    return new Scope(locals, all, grouped);
+  }
+
+  /** The start of a subquery that imports variables by starting with WITH. */
+  Scope asLocals() {
+    Map<String, Variable> usable = new HashMap<>();
+    Map<String, Variable> reserved = new HashMap<>();
+    asGlobals()
+        .globals
+        .forEach((name, variable) ->
+            (variable.equals(UNGROUPED) ? reserved : usable).put(name, variable));
+    return new Scope(usable, reserved, Map.of());
   }
 
   /** The start of a subquery that sees every variable. */

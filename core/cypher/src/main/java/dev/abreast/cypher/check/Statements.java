@@ -69,8 +69,7 @@ final class Statements {
     boolean isPartial =
         parts.stream()
             .map(part -> part.body().sequence())
-            .allMatch(
-                each -> each.isPartial() || (each.keys().isEmpty() && !each.identity().isEmpty()));
+            .allMatch(each -> each.isPartial() || (each.keys().isEmpty() && !each.isLikeOneRow()));
     RowSequence sequence = new RowSequence(keys, columns, true, isPartial && isOrderSeen);
     if (!all && !columns.isEmpty()) {
       Clause.Aggregate distinct =

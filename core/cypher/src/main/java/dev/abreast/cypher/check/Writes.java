@@ -29,6 +29,7 @@ import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -265,8 +266,39 @@ final class Writes {
   }
 
   private Write.Assign assign(List<SetContext> sets) {
-    return new Write.Assign(
-        sets.stream().flatMap(set -> set.assignment().stream()).map(this::assignment).toList());
+    List<Write.Assignment> all = new ArrayList<>();
+    for (SetContext set : sets) {
+      List<Write.Assignment> items = set.assignment().stream().map(this::assignment).toList();
+      all.addAll(checker.edition.atLeast(Edition.SECOND) ? joinRuns(items) : items);
+    }
+    return new Write.Assign(List.copyOf(all));
+  }
+
+  /**
+   * Neighbouring items that set named properties of one subject become one {@code +=}. So all their
+   * values are computed before any is written, and two properties can be swapped.
+   */
+  private static List<Write.Assignment> joinRuns(List<Write.Assignment> items) {
+    List<Write.Assignment> joined = new ArrayList<>();
+    for (int start = 0, end; start < items.size(); start = end) {
+      Expr subject = items.get(start).subject();
+      Map<String, Expr> run = new LinkedHashMap<>();
+      for (end = start;
+          end < items.size()
+              && items.get(end).subject().equals(subject)
+              && items.get(end).name() instanceof Expr.Literal(String name);
+          end++) {
+        run.put(name, items.get(end).value());
+      }
+      if (end - start > 1) {
+        Expr map = new Expr.MapOf(List.copyOf(run.keySet()), List.copyOf(run.values()));
+        joined.add(new Write.Assignment(subject, null, map, false));
+      } else {
+        joined.add(items.get(start));
+        end = start + 1;
+      }
+    }
+    return joined;
   }
 
   private Write.Assignment assignment(AssignmentContext syntax) {

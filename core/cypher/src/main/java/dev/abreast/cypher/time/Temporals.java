@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
   "JavaLocalTimeGetNano"
 }) // They go with the seconds since 1970.
 public final class Temporals {
+  private static final Map<String, ChronoUnit> WITHIN_A_DAY =
+      Map.of(
+          "hour", ChronoUnit.HOURS,
+          "minute", ChronoUnit.MINUTES,
+          "second", ChronoUnit.SECONDS,
+          "millisecond", ChronoUnit.MILLIS,
+          "microsecond", ChronoUnit.MICROS);
+
   private Temporals() {}
 
   /** The instant of these Unix milliseconds, in a zone. */
@@ -52,13 +60,26 @@ public final class Temporals {
         fields.finish();
         yield value;
       }
-      default -> CompoundType.of(source) == type ? source : TemporalParts.of(source).as(type);
+      default -> TemporalParts.of(source).as(type);
     };
   }
 
-  /** The start of the unit that a value is in, as a value of the type, with some fields changed. */
-  public static Object truncate(CompoundType type, String unit, Object value, Map<?, ?> changes) {
-    TemporalParts start = truncated(TemporalParts.of(value), unit.toLowerCase(Locale.ROOT), type);
+  /** The same instant, with the offset that this release's rules give its zone, if they know it. */
+  public static DateTime byRules(DateTime time) {
+    Zone zone = Zone.of(time);
+    return zone.hasRulesAt(time.epochSecond()) ? zone.at(time) : time;
+  }
+
+  /**
+   * The start of the unit that a value is in, as a value of the type, with some fields changed.
+   *
+   * @param takesFirstMidnight whether a day that has two midnights starts at the first. Otherwise
+   *     it starts at the one that has the value's offset
+   */
+  public static Object truncate(
+      CompoundType type, String unit, Object value, Map<?, ?> changes, boolean takesFirstMidnight) {
+    String name = unit.toLowerCase(Locale.ROOT);
+    TemporalParts start = truncated(TemporalParts.of(value), name, type);
     Fields fields = new Fields(changes);
     LocalDate date = TemporalParts.hasDate(type) ? fields.date(start.needDate()) : null;
     LocalTime time =
@@ -67,7 +88,12 @@ public final class Temporals {
             : fields.time(start.needTime(), start.needTime().getNano());
     Zone zone = TemporalParts.hasZone(type) ? fields.zone() : null;
     fields.finish();
-    return new TemporalParts(date, time, zone != null ? zone : start.zone()).as(type);
+    if (zone == null && start.zone() != null) {
+      boolean startsAtMidnight = type == CompoundType.DATE_TIME && !WITHIN_A_DAY.containsKey(name);
+      zone =
+          startsAtMidnight && takesFirstMidnight ? start.zone().preferringEarlier() : start.zone();
+    }
+    return new TemporalParts(date, time, zone).as(type);
   }
 
   private static DateTime at(long millis, Zone zone) {
@@ -120,17 +146,8 @@ public final class Temporals {
   }
 
   private static TemporalParts truncated(TemporalParts value, String unit, CompoundType type) {
-    ChronoUnit ofTime =
-        switch (unit) {
-          case "day" -> ChronoUnit.DAYS;
-          case "hour" -> ChronoUnit.HOURS;
-          case "minute" -> ChronoUnit.MINUTES;
-          case "second" -> ChronoUnit.SECONDS;
-          case "millisecond" -> ChronoUnit.MILLIS;
-          case "microsecond" -> ChronoUnit.MICROS;
-          default -> null;
-        };
-    if (ofTime == ChronoUnit.DAYS) {
+    ChronoUnit ofTime = WITHIN_A_DAY.get(unit);
+    if (unit.equals("day")) {
       return new TemporalParts(value.date(), LocalTime.MIDNIGHT, value.zone());
     }
     if ((ofTime == null && !TemporalParts.hasDate(type))

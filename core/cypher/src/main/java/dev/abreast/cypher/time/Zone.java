@@ -61,6 +61,19 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
     return ZoneOffset.of(text.toUpperCase(Locale.ROOT));
   }
 
+  /** A stored value may name a zone that doesn't exist. */
+  boolean hasRulesAt(long epochSecond) {
+    return name != null
+        && (NAMES.contains(name) || UTC_NAMES.contains(name))
+        && Math.abs(epochSecond) < MOST_SECONDS;
+  }
+
+  /** This zone, in which a local time that occurs twice is the earlier. */
+  Zone preferringEarlier() {
+    // No zone ever has this offset. With none at all, times before standard time would be refused.
+    return name == null ? this : new Zone(name, ZoneOffset.MAX);
+  }
+
   /** This instant, as the zone's clocks show it. */
   DateTime at(long epochSecond, int nano) {
     ZoneOffset then =
@@ -147,9 +160,7 @@ record Zone(@Nullable String name, @Nullable ZoneOffset offset) {
   }
 
   private @Nullable ZoneOffsetTransition transitionAfter(long epochSecond) {
-    // A stored value may name a zone that doesn't exist.
-    boolean hasRules = name != null && NAMES.contains(name) && Math.abs(epochSecond) < MOST_SECONDS;
-    return !hasRules
+    return !hasRulesAt(epochSecond)
         ? null
         : rules().nextTransition(org.threeten.bp.Instant.ofEpochSecond(epochSecond));
   }

@@ -9,15 +9,21 @@ final class Arguments {
   private final ScalarFunction function;
   private final Object[] values;
   private final GraphReader graph;
+  private final Edition edition;
 
-  Arguments(ScalarFunction function, Object[] values, GraphReader graph) {
+  Arguments(ScalarFunction function, Object[] values, GraphReader graph, Edition edition) {
     this.function = function;
     this.values = values;
     this.graph = graph;
+    this.edition = edition;
   }
 
   GraphReader graph() {
     return graph;
+  }
+
+  Edition edition() {
+    return edition;
   }
 
   boolean has(int index) {

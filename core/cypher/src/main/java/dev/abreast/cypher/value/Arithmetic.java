@@ -13,7 +13,7 @@ final class Arithmetic {
 
   private Arithmetic() {}
 
-  static Object apply(BinaryOperator operator, Object a, Object b) {
+  static Object apply(BinaryOperator operator, Object a, Object b, Edition edition) {
     if (operator != BinaryOperator.CONCATENATE && a instanceof Number x && b instanceof Number y) {
       if (x instanceof Long i && y instanceof Long j && operator != BinaryOperator.POWER) {
         return integers(operator, i, j);
@@ -29,7 +29,7 @@ final class Arithmetic {
         return Bounds.checked(a.toString() + b);
       }
     }
-    Object temporal = Compounds.apply(operator, a, b);
+    Object temporal = Compounds.apply(operator, a, b, edition);
     if (temporal == null) {
       throw new QueryError(operator.misfit(Types.of(ValueType.of(a)), Types.of(ValueType.of(b))));
     }

@@ -52,13 +52,17 @@ public enum BinaryOperator {
   }
 
   public @Nullable Object apply(@Nullable Object a, @Nullable Object b) {
+    return apply(a, b, Edition.NEWEST);
+  }
+
+  public @Nullable Object apply(@Nullable Object a, @Nullable Object b, Edition edition) {
     return switch (this) {
       case EQUAL -> Equality.equal(a, b);
       case NOT_EQUAL -> Logic.not(Equality.equal(a, b));
-      case LESS -> Equality.inOrder(a, b, order -> order < 0);
-      case LESS_OR_EQUAL -> Equality.inOrder(a, b, order -> order <= 0);
-      case GREATER -> Equality.inOrder(a, b, order -> order > 0);
-      case GREATER_OR_EQUAL -> Equality.inOrder(a, b, order -> order >= 0);
+      case LESS -> Equality.inOrder(a, b, order -> order < 0, edition);
+      case LESS_OR_EQUAL -> Equality.inOrder(a, b, order -> order <= 0, edition);
+      case GREATER -> Equality.inOrder(a, b, order -> order > 0, edition);
+      case GREATER_OR_EQUAL -> Equality.inOrder(a, b, order -> order >= 0, edition);
       case STARTS_WITH -> Strings.test(a, b, String::startsWith);
       case ENDS_WITH -> Strings.test(a, b, String::endsWith);
       case CONTAINS -> Strings.test(a, b, (text, part) -> Strings.indexOf(text, part, 0) >= 0);
@@ -66,7 +70,7 @@ public enum BinaryOperator {
       case IN -> Lists.contains(b, a);
       case XOR -> Logic.xor(a, b);
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER, CONCATENATE ->
-          a == null || b == null ? null : Arithmetic.apply(this, a, b);
+          a == null || b == null ? null : Arithmetic.apply(this, a, b, edition);
     };
   }
 }

@@ -4,9 +4,11 @@ import dev.abreast.cypher.time.Components;
 import dev.abreast.cypher.time.Durations;
 import dev.abreast.cypher.time.Temporals;
 import dev.abreast.model.CompoundType;
+import dev.abreast.model.DateTime;
 import dev.abreast.model.IsoDuration;
 import dev.abreast.model.Point;
 import java.time.DateTimeException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -17,7 +19,8 @@ final class Compounds {
   private Compounds() {}
 
   /** {@code date(source)} and its kin. A map that holds a null gives null. */
-  static @Nullable Object make(CompoundType type, Object source) {
+  static @Nullable Object make(CompoundType type, Arguments in) {
+    Object source = in.get(0);
     if (source instanceof Map<?, ?> map && map.values().stream().anyMatch(Objects::isNull)) {
       return null;
     }
@@ -27,7 +30,10 @@ final class Compounds {
             switch (type) {
               case POINT -> source instanceof Map<?, ?> map ? Point.of(map) : source;
               case DURATION -> Durations.make(source);
-              default -> Temporals.make(type, source);
+              default ->
+                  CompoundType.of(source) == type
+                      ? source
+                      : Temporals.make(type, current(source, in.edition()));
             });
   }
 
@@ -37,19 +43,29 @@ final class Compounds {
         ? null
         : attempt(
             type.function() + ".truncate()",
-            () -> Temporals.truncate(type, in.text(0), in.get(1), changes));
+            () ->
+                Temporals.truncate(
+                    type,
+                    in.text(0),
+                    current(in.get(1), in.edition()),
+                    changes,
+                    in.edition().atLeast(Edition.SECOND)));
   }
 
   static Object between(Durations.Units units, Arguments in) {
-    return attempt("a duration", () -> Durations.between(in.get(0), in.get(1), units));
+    return attempt(
+        "a duration",
+        () ->
+            Durations.between(
+                current(in.get(0), in.edition()), current(in.get(1), in.edition()), units));
   }
 
-  static Object component(Object subject, String name) {
+  static Object component(Object subject, String name, Edition edition) {
     Object value =
         subject instanceof Point point
             ? Points.component(point, name)
             : Compounds.<@Nullable Object>attempt(
-                "a component", () -> Components.of(subject, name));
+                "a component", () -> Components.of(current(subject, edition), name));
     if (value == null) {
       throw new QueryError(ValueType.of(subject) + " has no component " + name);
     }
@@ -57,13 +73,15 @@ final class Compounds {
   }
 
   /** Arithmetic in which a duration takes part, or null if the operands allow none. */
-  static @Nullable Object apply(BinaryOperator operator, Object a, Object b) {
+  static @Nullable Object apply(BinaryOperator operator, Object a, Object b, Edition edition) {
     boolean commutes = operator == BinaryOperator.ADD || operator == BinaryOperator.MULTIPLY;
     return Compounds.<@Nullable Object>attempt(
         operator.symbol(),
         () -> {
-          Object result = inThisOrder(operator, a, b);
-          return result == null && commutes ? inThisOrder(operator, b, a) : result;
+          Object result = inThisOrder(operator, current(a, edition), b);
+          return result == null && commutes
+              ? inThisOrder(operator, current(b, edition), a)
+              : result;
         });
   }
 
@@ -75,6 +93,23 @@ final class Compounds {
     } catch (ArithmeticException _) {
       throw new QueryError(who + ": the result is out of range");
     }
+  }
+
+  /**
+   * A datetime, or those among a map's fields, as its zone's clocks show that instant. Whoever
+   * stored it may have had other rules for the zone, and so have given it another offset.
+   */
+  private static Object current(Object value, Edition edition) {
+    if (!edition.atLeast(Edition.SECOND)) {
+      return value;
+    }
+    if (value instanceof Map<?, ?> fields) {
+      Map<Object, @Nullable Object> copy = new LinkedHashMap<>(fields);
+      copy.replaceAll(
+          (_, field) -> field instanceof DateTime time ? Temporals.byRules(time) : field);
+      return copy;
+    }
+    return value instanceof DateTime time ? Temporals.byRules(time) : value;
   }
 
   private static @Nullable Object inThisOrder(BinaryOperator operator, Object a, Object b) {

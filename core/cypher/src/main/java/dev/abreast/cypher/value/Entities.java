@@ -20,6 +20,11 @@ public final class Entities {
   /** {@code subject.name}, of a vertex, an edge, a map, a point, a temporal value or null. */
   public static @Nullable Object property(
       @Nullable Object subject, String name, GraphReader graph) {
+    return property(subject, name, graph, Edition.NEWEST);
+  }
+
+  public static @Nullable Object property(
+      @Nullable Object subject, String name, GraphReader graph, Edition edition) {
     return switch (subject) {
       case null -> null;
       case VertexHandle vertex when name.equals(ID) -> vertex.id().id();
@@ -29,7 +34,7 @@ public final class Entities {
         if (CompoundType.of(subject) == null) {
           throw QueryError.needs("a property lookup", "a vertex, an edge or a map", subject);
         }
-        yield Compounds.component(subject, name);
+        yield Compounds.component(subject, name, edition);
       }
     };
   }

@@ -48,17 +48,19 @@ public final class Equality {
   }
 
   /**
-   * Cypher's {@code <} and its kin: null unless both are numbers, strings, booleans, lists, or
-   * dates or times of one type.
+   * Cypher's {@code <} and its kin: null unless both are of one type, or numbers. Durations and
+   * points don't compare. Where it is not null, it agrees with {@link Order#ASCENDING}, but for
+   * NaN.
    */
-  static @Nullable Boolean inOrder(@Nullable Object a, @Nullable Object b, IntPredicate holds) {
+  static @Nullable Boolean inOrder(
+      @Nullable Object a, @Nullable Object b, IntPredicate holds, Edition edition) {
     if (a instanceof Number x && b instanceof Number y) {
       return !isNaN(x) && !isNaN(y) && holds.test(Order.numbers(x, y));
     }
     if (a instanceof List<?> x && b instanceof List<?> y) {
       for (int i = 0; i < Math.min(x.size(), y.size()); i++) {
         if (!Objects.equals(equal(x.get(i), y.get(i)), true)) {
-          return inOrder(x.get(i), y.get(i), holds);
+          return inOrder(x.get(i), y.get(i), holds, edition);
         }
       }
       return holds.test(x.size() - y.size());
@@ -68,7 +70,16 @@ public final class Equality {
         || (ValueType.of(a) == ValueType.of(b) && Types.INSTANT.contains(ValueType.of(a)))) {
       return holds.test(Order.ASCENDING.compare(a, b));
     }
-    return null;
+    if (!edition.atLeast(Edition.SECOND) || ValueType.of(a) != ValueType.of(b)) {
+      return null;
+    }
+    if (a instanceof Map<?, ?> x && b instanceof Map<?, ?> y && x.keySet().equals(y.keySet())) {
+      List<String> keys = Maps.sortedKeys(x);
+      return inOrder(Lists.map(keys, x::get), Lists.map(keys, y::get), holds, edition);
+    }
+    return (a instanceof Map || a instanceof Entity || a instanceof PathValue)
+        ? holds.test(Order.ASCENDING.compare(a, b))
+        : null;
   }
 
   private static @Nullable Boolean equalMaps(Map<?, ?> a, Map<?, ?> b) {

@@ -173,6 +173,10 @@ public enum ScalarFunction {
 
   /** Applies the function. It does not keep the array. */
   public @Nullable Object apply(@Nullable Object[] arguments, GraphReader graph) {
+    return apply(arguments, graph, Edition.NEWEST);
+  }
+
+  public @Nullable Object apply(@Nullable Object[] arguments, GraphReader graph, Edition edition) {
     Object[] values = new Object[arguments.length];
     for (int i = 0; i < arguments.length; i++) {
       Object argument = arguments[i];
@@ -193,7 +197,7 @@ public enum ScalarFunction {
       }
       values[i] = n;
     }
-    return compute(new Arguments(this, values, graph));
+    return compute(new Arguments(this, values, graph, edition));
   }
 
   private @Nullable Object compute(Arguments in) {
@@ -270,13 +274,13 @@ public enum ScalarFunction {
       case RELATIONSHIPS -> ((PathValue) in.get(0)).edges();
       case LENGTH -> (long) ((PathValue) in.get(0)).edges().size();
 
-      case DATE -> Compounds.make(CompoundType.DATE, in.get(0));
-      case DATE_TIME -> Compounds.make(CompoundType.DATE_TIME, in.get(0));
-      case LOCAL_DATE_TIME -> Compounds.make(CompoundType.LOCAL_DATE_TIME, in.get(0));
-      case TIME -> Compounds.make(CompoundType.TIME, in.get(0));
-      case LOCAL_TIME -> Compounds.make(CompoundType.LOCAL_TIME, in.get(0));
-      case DURATION -> Compounds.make(CompoundType.DURATION, in.get(0));
-      case POINT -> Compounds.make(CompoundType.POINT, in.get(0));
+      case DATE -> Compounds.make(CompoundType.DATE, in);
+      case DATE_TIME -> Compounds.make(CompoundType.DATE_TIME, in);
+      case LOCAL_DATE_TIME -> Compounds.make(CompoundType.LOCAL_DATE_TIME, in);
+      case TIME -> Compounds.make(CompoundType.TIME, in);
+      case LOCAL_TIME -> Compounds.make(CompoundType.LOCAL_TIME, in);
+      case DURATION -> Compounds.make(CompoundType.DURATION, in);
+      case POINT -> Compounds.make(CompoundType.POINT, in);
       case TRUNCATED_DATE -> Compounds.truncate(CompoundType.DATE, in);
       case TRUNCATED_DATE_TIME -> Compounds.truncate(CompoundType.DATE_TIME, in);
       case TRUNCATED_LOCAL_DATE_TIME -> Compounds.truncate(CompoundType.LOCAL_DATE_TIME, in);
@@ -293,19 +297,19 @@ public enum ScalarFunction {
       case IN_SECONDS -> Compounds.between(Durations.Units.SECONDS, in);
       case DISTANCE -> Points.distance((Point) in.get(0), (Point) in.get(1));
       case WITHIN_BOX -> Points.isWithin((Point) in.get(0), (Point) in.get(1), (Point) in.get(2));
-      case INDEX -> index(in.get(0), in.get(1), in.graph());
+      case INDEX -> index(in.get(0), in.get(1), in);
       case SLICE ->
           Lists.slice(in.list(0), in.integer(1), in.has(2) ? in.integer(2) : Long.MAX_VALUE);
       case MERGE -> Maps.merge(in.entries(0), in.entries(1));
       case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
-      case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
-      case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);
+      case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true, in.edition());
+      case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false, in.edition());
       case CONTINUOUS_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), true);
       case DISCRETE_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), false);
     };
   }
 
-  private static @Nullable Object index(Object subject, Object key, GraphReader graph) {
+  private static @Nullable Object index(Object subject, Object key, Arguments in) {
     if (subject instanceof List<?> list) {
       if (key instanceof Long position) {
         return Lists.element(list, position);
@@ -313,7 +317,7 @@ public enum ScalarFunction {
       throw QueryError.needs("an index into a list", "an integer", key);
     }
     if (key instanceof String name) {
-      return Entities.property(subject, name, graph);
+      return Entities.property(subject, name, in.graph(), in.edition());
     }
     throw QueryError.needs("a property lookup", "a string", key);
   }

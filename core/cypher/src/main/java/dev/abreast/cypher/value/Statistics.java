@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 final class Statistics {
   private Statistics() {}
 
-  static double deviation(List<?> values, boolean ofSample) {
+  static @Nullable Double deviation(List<?> values, boolean ofSample, Edition edition) {
     List<Number> numbers = sorted("stDev()", values);
+    if (numbers.isEmpty() && edition.atLeast(Edition.SECOND)) {
+      return null;
+    }
     if (numbers.size() < 2) {
-      return 0;
+      return 0.0;
     }
     ExactSum total = new ExactSum();
     numbers.forEach(number -> total.add(number.doubleValue(), 1));

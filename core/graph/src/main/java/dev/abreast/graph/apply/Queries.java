@@ -2,7 +2,9 @@ package dev.abreast.graph.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.graph.memory.Bytes;
@@ -106,7 +108,8 @@ final class Queries {
         verdicts = given.objections().iterator();
       }
     }
-    transaction = new Transaction(data, budget, newest + 1, clockMillis);
+    Edition edition = store.level.atLeast(FeatureLevel.THREE) ? Edition.SECOND : Edition.FIRST;
+    transaction = new Transaction(data, budget, newest + 1, clockMillis, edition);
   }
 
   /** Ends the commit, and returns its outcome. One that must wait says for how long. */

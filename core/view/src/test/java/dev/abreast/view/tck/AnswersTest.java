@@ -2,11 +2,17 @@ package dev.abreast.view.tck;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.view.ThreeWays;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +58,7 @@ final class AnswersTest {
           MATCH (c:Crew) WITH c ORDER BY c.score DESC CALL (c) { RETURN c.id AS i } RETURN i @ [3, 2, 1]
           CALL () { MATCH (c:Crew) RETURN c ORDER BY c.score DESC } RETURN c.id LIMIT 2 @ [3, 2]
           MATCH (c:Crew) CALL (c) { MATCH (c)-->(b) RETURN b ORDER BY b.knots DESC } RETURN collect(b.id), c.id @ [[1], [2, 1], [2, 1]]
+          CALL () { MATCH (c:Crew {id: 2}) RETURN c.tags AS tags } UNWIND tags AS t RETURN t, count(*) @ ['m', 'z', 'b']
           RETURN COLLECT { UNWIND [2, 1] AS x RETURN x } @ [[2, 1]]
           RETURN 2 AS x UNION ALL RETURN 1 AS x @ [2, 1]
           MATCH (b:Boat) RETURN b.id AS x ORDER BY x DESC UNION UNWIND [7, 2, 5] AS x RETURN x @ [2, 1, 7, 5]
@@ -90,6 +97,10 @@ final class AnswersTest {
           datetime('2027-03-28T02:30[Europe/Berlin]') @ '2027-03-28T03:30+02:00[Europe/Berlin]'
           datetime('2027-10-31T02:30[Europe/Berlin]').offset @ '+02:00'
           datetime.truncate('hour', datetime('2027-10-31T02:30+01:00[Europe/Berlin]')).offset @ '+01:00'
+          datetime.truncate('day', datetime('2027-10-31T12:00[Atlantic/Azores]')) @ '2027-10-31T00:00Z[Atlantic/Azores]'
+          datetime.truncate('month', datetime('2026-11-20T12:00[America/Havana]')).offset @ '-04:00'
+          datetime.truncate('millennium', datetime('1999-01-01T12:00[Europe/Berlin]')).year @ 1000
+          time.truncate('day', datetime('2027-10-31T12:00[Atlantic/Azores]')) @ '00:00-01:00'
           datetime({epochMillis: -1, timezone: 'Asia/Kathmandu'}) @ '1970-01-01T05:29:59.999+05:30[Asia/Kathmandu]'
           [date(), datetime.statement('-01:00'), date.truncate('week')] @ ['1970-01-01', '1969-12-31T23:00:01-01:00', '1969-12-29']
           duration('P1D') / 3 @ 'PT8H'
@@ -105,6 +116,30 @@ final class AnswersTest {
           """)
   void timesAndPointsAreComputedAsInCypher(String expression, String value) {
     check("RETURN " + expression, "[" + value + "]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          MATCH (a:Crew)-->(:Boat {id: 1})<--(b) WHERE a < b RETURN [a.id, b.id] @ [[1, 2], [1, 3], [2, 3]]
+          MATCH ()-[x]->(:Boat {id: 1})<-[y]-() WHERE x >= y RETURN count(*) @ [3]
+          MATCH p = (:Crew {id: 1})-[r]->(b) RETURN [p <= p, [b, 1] < [b, 2], [b] < [startNode(r)], b < r] @ [[true, true, true, null]]
+          RETURN [{a: 1} >= {a: 1}, {a: 1} < {a: 2}, {a: 9} < {b: 1}, {a: null} <= {a: null}, {a: 1} < {a: 'x'}] @ [[true, true, true, null, null]]
+          MATCH (c:Crew {id: 9}) RETURN [stDev(c.score), stDevP(c.score)] @ [[null, null]]
+          MATCH (c:Crew {id: 1}) RETURN [stDev(c.score), stDevP(c.score)] @ [[0.0, 0.0]]
+          MATCH (c:Crew)-->(b) RETURN [b IN collect(b) WHERE (b)<--({id: 1}) | b.id], c @ [[1], [1], [1]]
+          MATCH (c:Crew)-->(b) RETURN count(b) + COUNT { (c)-->() }, c @ [2, 4, 4]
+          MATCH (c:Crew)-->(b) WITH c, count(b) AS n WHERE EXISTS { (c)-->(b {id: 2}) } RETURN n @ [2, 2]
+          MATCH ANY SHORTEST (:Crew {id: 2})-[r]-+(c:Crew {id: 3} WHERE all(e IN r WHERE endNode(e).id = 2)) RETURN endNode(r[0]).id @ [2]
+          MATCH p = ALL SHORTEST (:Crew {id: 2} WHERE none(n IN nodes(p) WHERE n.id = 1))-[r]-+(:Crew {id: 3}) RETURN endNode(r[0]).id @ [2]
+          MATCH ANY CHEAPEST (:Crew {id: 2})-[r COST 1]-+(:Crew {id: 3} WHERE all(e IN r WHERE endNode(e).id = 2)) RETURN size(r) @ [2]
+          MATCH ANY SHORTEST (:Crew {id: 2})-[r]-+(c:Crew {id: 3}) WHERE all(e IN r WHERE endNode(e).id = 2) RETURN c @ []
+          """)
+  void comparisonsGroupsAndSearchesMeanWhatTheyDoInNeo4j(String query, String firstColumn) {
+    check(query, firstColumn);
   }
 
   @ParameterizedTest
@@ -149,8 +184,24 @@ final class AnswersTest {
     check("WITH 1 AS # RETURN # UNION RETURN 2 AS #".replace("#", word), "[1, 2]");
   }
 
+  @Test
+  void theRowsOfEachVertexThatASecondLabelAndAnIdFindStayTogether() {
+    List<Commit> commits = new ArrayList<>(GRAPH.commits());
+    for (String first : List.of("Crew", "Boat")) {
+      Update insured = Update.NONE.addingLabels(List.of("Insured"));
+      commits.add(Commit.of(new Change.Put(new VertexId(first, 2L), insured)));
+    }
+    String match = "MATCH (v:Insured {id: 2}) UNWIND [2, 1] AS i ";
+    check(match + "RETURN coalesce(v.knots, v.score) + i", "[11, 10, 52, 51]", commits);
+    check(match + "RETURN i LIMIT 2", "[2, 1]", commits);
+  }
+
   private static void check(String query, String firstColumn) {
-    for (MemberResult result : ThreeWays.results(new Member(query), GRAPH.commits())) {
+    check(query, firstColumn, GRAPH.commits());
+  }
+
+  private static void check(String query, String firstColumn, List<Commit> commits) {
+    for (MemberResult result : ThreeWays.results(new Member(query), commits)) {
       assertThat(result).as(query).isInstanceOf(Rows.class);
       assertThat(((Rows) result).rows().stream().map(row -> Notation.of(row.getFirst())).toList())
           .as(query)
