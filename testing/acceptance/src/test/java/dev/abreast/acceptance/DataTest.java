@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.Client;
 import dev.abreast.client.CommitBuilder;
+import dev.abreast.model.Limits;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -174,6 +175,48 @@ class DataTest extends InShell {
   }
 
   @Test
+  void aRestoreCarriesDefinitionsAndGoesOnOnceAFullClusterHasRoom() throws Exception {
+    var cluster = startCluster("source", 1);
+    write("trucks.csv", 40_001, i -> i == 0 ? "id,note" : i + "," + "x".repeat(200));
+    shell.abreast("import", url, "--nodes=Truck=trucks.csv").result();
+    write("names.json", 1, _ -> quoted("{'one':{'query':'RETURN 1'},'add':" + COUNT + "}"));
+    shell.abreast("define", url, "names.json").result();
+    String defined = shell.abreast("define", url, "--json").result();
+    shell.abreast("backup", url, "saved").result();
+    stop(cluster);
+
+    var node = startTarget(4);
+    write("other.json", 1, _ -> quoted("{'one':{'query':'RETURN 2'}}"));
+    shell.abreast("define", url, "other.json").result();
+    assertThat(shell.abreast("restore", url, "saved").awaitOutput("otherwise").exitCode())
+        .isEqualTo(2);
+    write("other.json", 1, _ -> quoted("{'one':null}"));
+    shell.abreast("define", url, "other.json").result();
+    assertThat(shell.abreast("restore", url, "saved").awaitOutput("graph_full").exitCode())
+        .isEqualTo(3);
+    stop(node);
+
+    startTarget(100);
+    shell.abreast("restore", url, "saved").result();
+    assertThat(rows(port, "MATCH (v) RETURN count(v)")).isEqualTo("[[40000]]");
+    assertThat(shell.abreast("define", url, "--json").result()).isEqualTo(defined);
+  }
+
+  @Test
+  void aValueThatFilledARequestIsImportedFromAnExport() throws Exception {
+    var cluster = startCluster("source", 1);
+    String commit = quoted("{'do':[{'put':['Scan',1],'set':{'image':'%s'}}]}");
+    int length = Limits.REQUEST_BYTES - commit.formatted("").length();
+    Wire.http(port, "/v1/commit", commit.formatted("x".repeat(length)));
+    shell.abreast("export", url, "graph.jsonl").result();
+    stop(cluster);
+
+    startCluster("target", 1);
+    shell.abreast("import", url, "graph.jsonl").result();
+    assertThat(rows(port, "MATCH (v) RETURN size(v.image)")).isEqualTo("[[" + length + "]]");
+  }
+
+  @Test
   void theChangeFeedGivesEveryRevisionAndResumesOnAnotherNode() throws Exception {
     shell.cluster(port, "--voters", 1, "--replicas", 1);
     for (String changes :
@@ -225,14 +268,27 @@ class DataTest extends InShell {
         .awaitOutput("The cluster is ready");
   }
 
+  private Shell.Program startTarget(int graphMib) throws Exception {
+    String self = "127.0.0.1:" + port;
+    var node =
+        shell.abreast(
+            "node", "--data=target", "--listen", self, "--voters", self, "--graph-mib", graphMib);
+    Shell.await(() -> Wire.probe(port, "GET") == 200);
+    return node;
+  }
+
+  private static void stop(Shell.Program program) throws Exception {
+    program.process().destroy();
+    program.exitCode();
+  }
+
   /** Checks the accounts, and stops the cluster. */
   private void assertBalanced(Shell.Program cluster) throws Exception {
     assertThat(rows(port, "MATCH (a) RETURN count(a), sum(a.balance), min(a.balance) < 100"))
         .isEqualTo("[[%d,%d,true]]".formatted(ACCOUNTS, ACCOUNTS * 100));
     assertThat(rows(port, "MATCH (a)-[k:KNOWS]->({id: 1}) WHERE k.w = a.id RETURN count(k)"))
         .isEqualTo("[[%d]]".formatted(ACCOUNTS - 1));
-    cluster.process().destroy();
-    cluster.exitCode();
+    stop(cluster);
   }
 
   private void write(String name, int lines, IntFunction<String> line) throws IOException {

@@ -34,7 +34,18 @@ final class Backups {
     }
   }
 
-  static String describe(Graph graph) {
-    return "%,d vertices and %,d edges".formatted(graph.stats().vertices(), graph.stats().edges());
+  static String describe(Graph graph, long leftOut) {
+    return "%s%,d vertices and %,d edges"
+        .formatted(
+            leftOut > 0 ? "a part of " : "", graph.stats().vertices(), graph.stats().edges());
+  }
+
+  /** Fails a command that has done all that it could, if that was not all. */
+  static void requireWhole(long leftOut) throws IOException {
+    if (leftOut > 0) {
+      throw new IOException(
+          "all was carried but the %,d named above as left out. A backup holds those too, and 'abreast restore --data' keeps them"
+              .formatted(leftOut));
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.abreast.protocol.HostNames;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import dev.abreast.transfer.Http;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options by which a command reaches a cluster. */
-final class ConnectionOptions {
+final class ConnectionOptions implements Http {
   @Option(
       names = "--url",
       split = ",",
@@ -109,7 +110,8 @@ final class ConnectionOptions {
   }
 
   /** The body of an HTTP answer, from the first node that can give one. */
-  byte[] get(String path) throws IOException, InterruptedException {
+  @Override
+  public byte[] get(String path) throws IOException, InterruptedException {
     return readAll(download(path));
   }
 
@@ -121,7 +123,8 @@ final class ConnectionOptions {
   }
 
   /** Like {@link #get}, with a body that is safe to send twice. */
-  byte[] post(String path, byte[] body) throws IOException, InterruptedException {
+  @Override
+  public byte[] post(String path, byte[] body) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds));
     return readAll(exchange(request.POST(BodyPublishers.ofByteArray(body)), urls, path));

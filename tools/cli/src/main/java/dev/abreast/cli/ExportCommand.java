@@ -40,28 +40,34 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file == null || file.toString().equals("-")) {
-      export(new FileOutputStream(FileDescriptor.out), false);
+      Backups.requireWhole(export(new FileOutputStream(FileDescriptor.out), false));
       return Exit.OK;
     }
     try (OutputFile output = new OutputFile(file)) {
-      export(Channels.newOutputStream(output.channel()), file.toString().endsWith(".gz"));
+      long leftOut =
+          export(Channels.newOutputStream(output.channel()), file.toString().endsWith(".gz"));
       output.publish();
+      Backups.requireWhole(leftOut);
       return Exit.OK;
     }
   }
 
-  private void export(OutputStream target, boolean compressed)
+  /** Returns how many things it left out. */
+  private long export(OutputStream target, boolean compressed)
       throws IOException, InterruptedException {
     try (Graph graph = backup != null ? Backups.read(backup) : Backups.fetch(connection)) {
+      Export export = new Export(graph, System.err::println);
       try (OutputStream out = new BufferedOutputStream(target, BUFFER_BYTES)) {
-        Export export = new Export(graph, System.err::println);
         if (compressed) {
           export.writeCompressedTo(out);
         } else {
           export.writeTo(out);
         }
       }
-      System.err.printf("Exported %s, at revision %d%n", Backups.describe(graph), graph.revision());
+      System.err.printf(
+          "Exported %s, at revision %d%n",
+          Backups.describe(graph, export.leftOut()), graph.revision());
+      return export.leftOut();
     }
   }
 }

@@ -104,7 +104,7 @@ final class ImportCommand implements Callable<Integer> {
     job.describe().forEach(System.out::println);
     if (!dryRun) {
       try (Client client = connection.client()) {
-        long revision = job.load(client, System.err::println);
+        long revision = job.load(client, connection, System.err::println);
         System.out.printf(
             "Loaded %,d changes in %.1f s, up to revision %d%n",
             job.changes(), (System.nanoTime() - startNanos) / 1e9, revision);

@@ -4,7 +4,7 @@ import dev.abreast.client.Client;
 import dev.abreast.graph.Graph;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
-import dev.abreast.transfer.Export;
+import dev.abreast.transfer.Restore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,12 +36,16 @@ final class RestoreCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (data == null) {
       try (Graph graph = Backups.read(file);
           Client client = connection.client()) {
-        long revision = new Export(graph, System.err::println).loadInto(client, file);
-        System.out.printf("Restored %s, up to revision %d%n", Backups.describe(graph), revision);
+        Restore restore = new Restore(graph, client, connection, System.err::println);
+        long revision = restore.load(file);
+        System.out.printf(
+            "Restored %s, up to revision %d%n",
+            Backups.describe(graph, restore.leftOut()), revision);
+        Backups.requireWhole(restore.leftOut());
       }
     } else {
       try (DataFolder folder = DataFolder.openForRestore(ClusterFiles.requireNodeFolder(data));
@@ -51,7 +55,7 @@ final class RestoreCommand implements Callable<Integer> {
         folder.endRestore();
         System.out.printf(
             "%s now starts cluster %s, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
-            data, cluster.clusterId(), Backups.describe(graph), cluster.revision());
+            data, cluster.clusterId(), Backups.describe(graph, 0), cluster.revision());
       }
     }
     return Exit.OK;

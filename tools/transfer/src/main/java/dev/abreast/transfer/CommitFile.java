@@ -89,7 +89,7 @@ final class CommitFile implements Source {
         && commit.changes().stream().noneMatch(Change.Cypher.class::isInstance);
   }
 
-  private static boolean isRepeatable(Commit commit) {
+  static boolean isRepeatable(Commit commit) {
     return hasOnlyChanges(commit)
         && commit.changes().stream()
             .allMatch(change ->

@@ -1,6 +1,5 @@
 package dev.abreast.transfer;
 
-import dev.abreast.client.Client;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Graph;
@@ -16,7 +15,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,12 +37,14 @@ public final class Export {
   private final Graph graph;
   private final Snapshot snapshot;
   private final Consumer<String> report;
+  private final Omissions omissions;
 
-  /** {@code report} takes lines of progress. */
+  /** {@code report} takes lines of progress, and one for each thing that is left out. */
   public Export(Graph graph, Consumer<String> report) {
     this.graph = graph;
     this.snapshot = graph.pinNewest();
     this.report = report;
+    omissions = new Omissions(report);
   }
 
   /** Writes JSON Lines, which {@link Import} reads. */
@@ -91,52 +91,21 @@ public final class Export {
         });
   }
 
-  /**
-   * Loads the graph into a cluster that holds nothing, or only an interrupted run of this. Returns
-   * the last revision.
-   *
-   * @param backup the file that the graph was read from. Two backups of one revision hold their
-   *     vertices in different orders, so a run goes on only from one on the same bytes
-   */
-  public long loadInto(Client client, Path backup) throws IOException {
-    List<Bookmark> existing = Bookmark.readAll(client);
-    Bookmark bookmark = Bookmark.of("backup " + TextFile.fingerprint(backup), List.of(), existing);
-    Loader loader = new Loader(client, bookmark, newProgress());
-    long before = countVertices(client);
-    if (bookmark.batches() == 0 && before > 0) {
-      throw new IllegalArgumentException(
-          "the cluster holds %,d vertices, and a backup is restored only into an empty one%s"
-              .formatted(
-                  before,
-                  existing.isEmpty()
-                      ? ""
-                      : ". If a restore was interrupted, run it again with the very file that it had"));
-    }
-    forEachCommit(
-        commit -> Batch.of(commit, 0, _ -> "the backup"),
-        batch -> loader.add(batch, _ -> List.of()));
-    long revision = loader.finish(List.of());
-    long after = countVertices(client);
-    if (after < graph.stats().vertices()) {
-      throw new IOException(
-          "the backup has %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
-              .formatted(graph.stats().vertices(), after));
-    }
-    return revision;
+  /** How many things have been left out so far, because no request could hold them. */
+  public long leftOut() {
+    return omissions.count();
   }
 
-  private static long countVertices(Client client) {
-    return Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
-        ? count
-        : 0;
+  Omissions omissions() {
+    return omissions;
   }
 
-  private Progress newProgress() {
+  Progress newProgress() {
     return new Progress(graph.stats().vertices() + graph.stats().edges(), report);
   }
 
   /** Runs {@code prepare} on other cores, and {@code out} on this one, in order. */
-  private <T> void forEachCommit(Function<Commit, T> prepare, Consumer<T> out) {
+  <T> void forEachCommit(Function<Commit, T> prepare, Consumer<T> out) {
     var work = new InOrder<List<T>>(results -> results.forEach(out));
     var puts = new Chunks<>(vertex -> (int) vertex, this::put, prepare, work);
     Cursor vertices = new Cursor();
@@ -170,14 +139,22 @@ public final class Export {
   }
 
   /** Properties that came in several commits may be too long, as JSON, for one request. */
-  private static Stream<Change> byProperty(Change change) {
+  private Stream<Change> byProperty(Change change) {
     return switch (change) {
-      case Change.Put(var vertex, var update) ->
-          apart(update).map(one -> new Change.Put(vertex, one));
-      case Change.Link(var edge, var update) ->
-          apart(update).map(one -> new Change.Link(edge, one));
+      case Change.Put(var vertex, var update) -> parts(update, one -> new Change.Put(vertex, one));
+      case Change.Link(var edge, var update) -> parts(update, one -> new Change.Link(edge, one));
       case Change.Delete _, Change.Unlink _, Change.Cypher _ -> Stream.of(change);
     };
+  }
+
+  private Stream<Change> parts(Update update, Function<Update, Change> changeOf) {
+    List<Update> fitting =
+        apart(update)
+            .filter(one ->
+                one.set().keySet().stream()
+                    .allMatch(name -> omissions.fits(changeOf.apply(one), name)))
+            .toList();
+    return (fitting.isEmpty() ? List.of(Update.NONE) : fitting).stream().map(changeOf);
   }
 
   private static Stream<Update> apart(Update update) {
@@ -239,7 +216,10 @@ public final class Export {
         List<T> results = new ArrayList<>();
         var packer = new Batch.Packer(_ -> "", batch -> results.add(prepare.apply(batch.commit())));
         for (int i = 0; i < chunk.size(); i++) {
-          Change change = changeOf.apply(chunk.getLong(i));
+          Change change = omissions.withoutEmptyNames(changeOf.apply(chunk.getLong(i)));
+          if (change == null) {
+            continue;
+          }
           int chars = chars(change);
           if (chars <= Batch.MAX_CHARS) {
             packer.add(0, List.of(change), chars);

@@ -159,7 +159,7 @@ public final class Import {
    *
    * @param report takes lines of progress
    */
-  public long load(Client client, Consumer<String> report) throws IOException {
+  public long load(Client client, Http http, Consumer<String> report) throws IOException {
     List<Bookmark> existing = Bookmark.readAll(client);
     Reruns.Start start = reruns.findStart(existing);
     Lookup graph = (label, ids) -> existing(client, label, ids);
@@ -181,7 +181,7 @@ public final class Import {
     }
     List<Change> done = start == null ? List.of() : List.of(start.refusal().delete());
     Progress progress = new Progress(changes, report);
-    Loader loader = new Loader(client, bookmark, progress);
+    Loader loader = new Loader(client, http, bookmark, progress);
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
       int source = i;
       Consumer<Batch> out =

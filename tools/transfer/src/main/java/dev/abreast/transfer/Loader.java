@@ -11,6 +11,9 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
+import dev.abreast.protocol.RequestJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +42,10 @@ final class Loader {
   private static final long YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
-   * @param atRefusal gives the changes that record the refusal of one of the batch's lines
+   * @param atRefusal gives the changes that record the refusal of one of the batch's lines. It is
+   *     null if the input can't be corrected
    */
-  private record Step(long number, Batch batch, LongFunction<List<Change>> atRefusal) {}
+  private record Step(long number, Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {}
 
   /**
    * @param isFirstInFlight whether every batch before it had been acknowledged when it was sent
@@ -47,6 +53,7 @@ final class Loader {
   private record Sent(Step step, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
 
   private final Client client;
+  private final Http http;
   private final Bookmark bookmark;
   private final Progress progress;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
@@ -54,8 +61,9 @@ final class Loader {
   private long lastRevision = Long.MAX_VALUE;
   private long yieldUntilNanos = System.nanoTime();
 
-  Loader(Client client, Bookmark bookmark, Progress progress) {
+  Loader(Client client, Http http, Bookmark bookmark, Progress progress) {
     this.client = client;
+    this.http = http;
     this.bookmark = bookmark;
     this.progress = progress;
   }
@@ -76,25 +84,29 @@ final class Loader {
     return rows.isEmpty() ? null : rows.getFirst().getFirst();
   }
 
+  /** For input that can't be corrected. After a refusal, a later run tries the same batch again. */
+  void add(Batch batch) {
+    add(batch, null);
+  }
+
   /** If the data refuses a line, {@code atRefusal}'s changes commit with the lines before it. */
-  void add(Batch batch, LongFunction<List<Change>> atRefusal) {
+  void add(Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {
     Step step = new Step(++batches, batch, atRefusal);
     if (batches <= bookmark.batches()) {
       progress.add(batch.commit().changes().size());
       return;
     }
-    if (batch.commit().retryKey() == null) {
-      awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
-      send(step);
+    if (batch.commit().retryKey() != null) {
+      // Its own key makes it safe to repeat, but only if its body stays as it is.
+      sendAlone(step, commit -> commit(commit).join());
       return;
     }
-    // Its own key makes it safe to repeat, but only if its body stays as it is.
-    awaitFewerThan(1);
-    if (commit(batch.commit()).join() instanceof Failure failure) {
-      throw stop(step, failure);
+    awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
+    if (isTooLarge(send(step)) && CommitFile.isRepeatable(batch.commit())) {
+      // A line may fill a request, and leave no room for the bookmark.
+      inFlight.removeLast();
+      sendAlone(step, this::post);
     }
-    progress.add(batch.commit().changes().size());
-    send(new Step(batches, new Batch(Commit.of(), batch.lines(), batch.origin()), atRefusal));
   }
 
   /** Waits for every batch, and returns a revision that holds them all and {@code last}. */
@@ -103,15 +115,50 @@ final class Loader {
     return client.commit(closing(List.of(), last)).join().revision();
   }
 
+  /** Only HTTP adds nothing to a commit. Returns its refusal, or null. */
+  private @Nullable Failure post(Commit commit) {
+    try {
+      var _ = http.post("/v1/commit", RequestJson.encodeCommit(commit));
+      return null;
+    } catch (AbreastException refused) {
+      return refused.failure();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    }
+  }
+
   private Commit closing(List<Guard> guards, List<Change> changes) {
     List<Change> all = new ArrayList<>(changes);
     all.add(bookmark.delete());
     return new Commit(guards, all);
   }
 
-  private void send(Step step) {
+  private CompletableFuture<Outcome> send(Step step) {
     Commit commit = chained(step.number(), step.batch().commit());
     inFlight.add(new Sent(step, inFlight.isEmpty(), commit(commit)));
+    return inFlight.getLast().outcome();
+  }
+
+  /** Applies a batch that is safe to repeat just as it is, and then counts it. */
+  private void sendAlone(Step step, Function<Commit, @Nullable Outcome> sender) {
+    Batch batch = step.batch();
+    awaitFewerThan(1);
+    if (sender.apply(batch.commit()) instanceof Failure failure) {
+      throw stop(step, failure);
+    }
+    progress.add(batch.commit().changes().size());
+    Batch empty = new Batch(Commit.of(), batch.lines(), batch.origin());
+    var _ = send(new Step(step.number(), empty, step.atRefusal()));
+  }
+
+  /** The client says so at once, and sends nothing. */
+  private static boolean isTooLarge(CompletableFuture<Outcome> outcome) {
+    return outcome.state() == Future.State.SUCCESS
+        && outcome.resultNow() instanceof Failure failure
+        && failure.code() == ErrorCode.TOO_LARGE;
   }
 
   private Guard isTurnOf(long number) {
@@ -174,7 +221,9 @@ final class Loader {
     List<Sent> refused = List.copyOf(inFlight);
     refused.forEach(sent -> sent.outcome().join());
     inFlight.clear();
-    refused.forEach(sent -> send(sent.step()));
+    for (Sent sent : refused) {
+      var _ = send(sent.step());
+    }
   }
 
   /** Leaves the graph in a state that the message can describe, and returns that message. */
@@ -184,6 +233,12 @@ final class Loader {
     if (code.isTransient() || code == ErrorCode.UNAUTHORIZED || code == ErrorCode.FORBIDDEN) {
       return new AbreastException(
           code, failure.message() + ". Run the same command again to go on where this stopped");
+    }
+    if (step.atRefusal() == null) {
+      return new AbreastException(
+          code,
+          "%s. The cluster holds only a part of %s; once it can take the rest, run the same command again to go on"
+              .formatted(failure.message(), batch.origin().apply(0)));
     }
     long line = batch.lineOf(code == ErrorCode.GUARD_FAILED ? 0 : failure.index());
     List<Change> before = batch.commit().changes().subList(0, batch.lines().indexOf(line));
