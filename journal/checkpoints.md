@@ -51,7 +51,7 @@ machine with other work. Times are in ms.
 `O_DIRECT` gained nothing at that pace. Deleting 2 GB at once, on ext4 with `discard`, stalled the probe for 36 ms. Cutting
 8 MiB off at a time kept it under 5 ms, so replaced files shrink first, unless somebody is reading them.
 
-A replica never flushed its blocks, which left the kernel to write half a minute of them at once. It now flushes each batch.
+A replica never flushed its blocks, which left the kernel to write half a minute of them at once. It now flushes every 256 KiB.
 The first try passed `DSYNC` to `Files.write`, which writes 8 KiB at a time: the replica fell so far behind that it dropped blocks.
 
 ## Measured

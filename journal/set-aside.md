@@ -22,8 +22,17 @@ None of the first three was built.
 | A list of entries to skip, in each folder | A voter without the list, such as an emptied one, would fetch the entry and apply it. |
 | `recover`, stopping short of the entry | It makes a new cluster, so every replica copies the graph and every client must start again. |
 | Voters exchange statements, and promise not to apply it meanwhile | It takes two rounds by hand, and a way to withdraw a promise. |
-| Each voter checks itself, and ends its own log before the entry | Chosen. |
+| Each voter checks itself, and ends its own log before the entry | Chosen at first. |
 
 The last needs no agreement. The restart rules already treat every starting voter as a possible old disk, and with no leader they
 wait to hear from all. So if one voter keeps the entry, the others get it back. The price is that later entries go too, but none
 of them was applied either.
+
+## Why the voters now compare notes
+
+That reasoning had a hole. A voter that refuses protects the entry only if it still holds it, and one whose disk was lost does not. So the
+command now leaves a mark, and the log is cut at the next start, once every voter has shown the same mark. The operator's steps are the same.
+The mark is the promise of the third option, and it is withdrawn when the voter takes part again.
+
+Passing every voter's proof on the command line would have needed no new message, but it changes the steps, and a proof can go stale.
+Cutting the log at once and refusing to start would have left the cluster down, with the entry outside any log.

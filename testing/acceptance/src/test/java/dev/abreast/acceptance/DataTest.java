@@ -170,7 +170,11 @@ class DataTest extends InShell {
     first.process().destroyForcibly().waitFor();
     assertThat(shell.abreast("restore", url, "backup-1").awaitOutput("very file").exitCode())
         .isEqualTo(2);
-    shell.abreast("restore", url, "backup-0").result();
+    // It is the bytes that count, even where they can be read only once.
+    String piped = "cat \"$2\" | \"$0\" restore \"$1\" /dev/stdin";
+    var other = shell.start("bash", "-c", piped, Shell.LAUNCHER, url, "backup-1");
+    assertThat(other.awaitOutput("very file").exitCode()).isEqualTo(2);
+    shell.start("bash", "-c", piped, Shell.LAUNCHER, url, "backup-0").result();
     assertThat(rows(port, "MATCH (v) RETURN count(v)")).isEqualTo("[[" + TRUCKS + "]]");
   }
 
@@ -273,6 +277,7 @@ class DataTest extends InShell {
     var node =
         shell.abreast(
             "node", "--data=target", "--listen", self, "--voters", self, "--graph-mib", graphMib);
+    node.awaitOutput("serves clients");
     Shell.await(() -> Wire.probe(port, "GET") == 200);
     return node;
   }

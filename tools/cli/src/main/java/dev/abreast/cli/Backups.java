@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 
 /** Where the commands get a copy of a graph from. */
 final class Backups {
@@ -26,9 +28,13 @@ final class Backups {
   }
 
   static Graph read(Path file) throws IOException {
+    return read(file, UnaryOperator.identity());
+  }
+
+  static Graph read(Path file, UnaryOperator<ReadableByteChannel> through) throws IOException {
     FileChannel in = FileChannel.open(file);
     try (in) {
-      return Graph.read(in, GraphOptions.DEFAULT);
+      return Graph.read(through.apply(in), GraphOptions.DEFAULT);
     } catch (IOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

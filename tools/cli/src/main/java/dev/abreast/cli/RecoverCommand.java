@@ -1,6 +1,7 @@
 package dev.abreast.cli;
 
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.Milestone;
 import dev.abreast.replication.voter.NewCluster;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,24 +34,33 @@ final class RecoverCommand implements Callable<Integer> {
           "Go on even if this release decides the logged commits otherwise than the voter did. Acknowledged commits may then be lost or altered.")
   private boolean acceptsReplay;
 
+  @Option(
+      names = "--holding",
+      paramLabel = "COMMIT",
+      description =
+          "Refuse a folder that lacks this commit. Give the highest confirmed one that was printed for a copy of any folder.")
+  private @Nullable String holding;
+
   @Override
   public Integer call() throws IOException {
+    Milestone required = holding == null ? null : Milestone.parse(holding);
     if (!Files.isDirectory(data)) {
       throw new NoSuchFileException(data.toString());
     }
     try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
         Closeable _ = folder::returnToOwner) {
-      NewCluster cluster = NewCluster.recover(folder, acceptsReplay);
+      NewCluster cluster = NewCluster.recover(folder, acceptsReplay, required);
       cluster.leftOut().forEach(part -> System.err.println("abreast: left out: " + part));
       for (Path kept : folder.keptBeforeRecovery()) {
         System.err.printf(
             "abreast: %s has the files from before a recovery that left something out.%n", kept);
       }
       System.out.printf(
-          "%s now starts cluster %s, at revision %d.%nStart a voter on it, even if it was a"
+          "%s now starts cluster %s, at revision %d. Its last confirmed commit is %s.%n"
+              + "Start a voter on it, even if it was a"
               + " replica's (for 'abreast cluster', rename it to voter-1), and every other node on"
               + " an empty folder.%n",
-          data, cluster.clusterId(), cluster.revision());
+          data, cluster.clusterId(), cluster.revision(), cluster.confirmed());
       return Exit.OK;
     }
   }

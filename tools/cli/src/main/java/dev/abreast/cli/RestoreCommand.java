@@ -38,10 +38,11 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (data == null) {
-      try (Graph graph = Backups.read(file);
+      Fingerprint fingerprint = new Fingerprint();
+      try (Graph graph = Backups.read(file, fingerprint::over);
           Client client = connection.client()) {
         Restore restore = new Restore(graph, client, connection, System.err::println);
-        long revision = restore.load(file);
+        long revision = restore.load(fingerprint.toString());
         System.out.printf(
             "Restored %s, up to revision %d%n",
             Backups.describe(graph, restore.leftOut()), revision);

@@ -7,7 +7,6 @@ import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.protocol.DefinitionJson;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +40,13 @@ public final class Restore {
    * Fills a cluster that holds nothing, or only an unfinished run of this. Returns the last
    * revision.
    *
-   * @param backup the file that the graph was read from. Two backups of one revision hold their
-   *     vertices in different orders, so a run goes on only from one on the same bytes
+   * @param fingerprint stands for the bytes that the graph was read from. Two backups of one
+   *     revision hold their vertices in different orders, so a run goes on only from one on the
+   *     same bytes
    */
-  public long load(Path backup) throws IOException, InterruptedException {
+  public long load(String fingerprint) throws IOException, InterruptedException {
     List<Bookmark> existing = Bookmark.readAll(client);
-    Bookmark bookmark = Bookmark.of("backup " + TextFile.fingerprint(backup), List.of(), existing);
+    Bookmark bookmark = Bookmark.of("backup " + fingerprint, List.of(), existing);
     long before = countVertices();
     if (bookmark.batches() == 0 && before > 0) {
       throw new IllegalArgumentException(

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 
 /**
  * Starts a new cluster from a stopped node's folder. The folder ends up with a new cluster id, no
@@ -24,17 +23,28 @@ import java.util.function.BooleanSupplier;
 public final class Founding {
   private Founding() {}
 
+  /** Watches a replay. */
+  @FunctionalInterface
+  public interface Observer {
+    /**
+     * Is called after the checkpoint, and after each entry.
+     *
+     * @param isCommitted whether all that the machine holds is known to have committed
+     * @return whether the replay may go on
+     */
+    boolean onState(boolean isCommitted);
+  }
+
   /**
    * Gives the machine the folder's newest intact checkpoint, and every entry after it that can be
    * read and has not been set aside.
    *
    * @param checked whether to throw a {@link ReplayDiffersException} if the entries lead elsewhere
    *     than they did when the voter applied them
-   * @param mayGoOn is asked before each entry
    * @return what the folder holds or held, and the machine may lack
    */
   public static List<String> replay(
-      DataFolder folder, StateMachine machine, boolean checked, BooleanSupplier mayGoOn)
+      DataFolder folder, StateMachine machine, boolean checked, Observer observer)
       throws IOException {
     AtomicBoolean isLogOutdated = new AtomicBoolean();
     DamagedFileException damage =
@@ -53,10 +63,12 @@ public final class Founding {
             });
     List<String> leftOut = new ArrayList<>();
     boolean isMadeUpFor = false;
-    if (!isLogOutdated.get()) {
+    if (isLogOutdated.get()) {
+      var _ = observer.onState(true);
+    } else {
       long firstDamaged = damage == null ? Long.MAX_VALUE : Checkpoints.numberOf(damage.file());
       try (RaftDisk disk = new RaftDisk(folder, machine, machine::onFatal, firstDamaged)) {
-        leftOut.addAll(replayLog(disk, machine, checked, mayGoOn));
+        leftOut.addAll(replayLog(disk, machine, checked, observer));
         isMadeUpFor = disk.damage() == null && !disk.log().last().equals(LogPosition.NONE);
       }
     }
@@ -67,12 +79,14 @@ public final class Founding {
   }
 
   private static List<String> replayLog(
-      RaftDisk disk, StateMachine machine, boolean checked, BooleanSupplier mayGoOn)
-      throws IOException {
+      RaftDisk disk, StateMachine machine, boolean checked, Observer observer) throws IOException {
     SetAsideMark mark = SetAsideMark.read(disk.folder());
     List<String> leftOut = new ArrayList<>();
     long first = disk.checkpointPosition().index() + 1;
-    for (long i = first; i <= disk.position().index() && mayGoOn.getAsBoolean(); i++) {
+    long committed = Math.max(first - 1, disk.witness().entry().index());
+    for (long i = first;
+        observer.onState(i - 1 <= committed) && i <= disk.position().index();
+        i++) {
       if (mark != null && i == mark.index()) {
         leftOut.add("log entry " + i + " was set aside, with all that follow it");
         break;

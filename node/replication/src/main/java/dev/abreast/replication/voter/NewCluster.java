@@ -5,15 +5,18 @@ import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data folder that has been made the start of a new cluster. Start its node as one of any list of
  * voters, and the others on empty folders.
  *
  * @param revision the revision that the new cluster goes on from
+ * @param confirmed the last revision that is known to have committed in the old cluster
  * @param leftOut what the folder holds, or once held, that the new cluster may lack
  */
-public record NewCluster(String clusterId, long revision, List<String> leftOut) {
+public record NewCluster(
+    String clusterId, long revision, Milestone confirmed, List<String> leftOut) {
   /**
    * Founds a cluster on {@linkplain Salvage all that a stopped node holds}. If anything is left
    * out, the old files are {@linkplain DataFolder#keepBeforeRecovery kept}.
@@ -21,11 +24,17 @@ public record NewCluster(String clusterId, long revision, List<String> leftOut) 
    * @throws IOException if no intact file holds the first commit
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
-    return recover(folder, false);
+    return recover(folder, false, null);
   }
 
-  /** The same, perhaps even if the log now leads to other data than the voter had. */
-  public static NewCluster recover(DataFolder folder, boolean acceptsReplay) throws IOException {
+  /**
+   * The same, with an operator's choices.
+   *
+   * @param acceptsReplay whether to go on if the log now leads to other data than the voter had
+   * @param required a revision that another folder has confirmed, and that this one must hold
+   */
+  public static NewCluster recover(
+      DataFolder folder, boolean acceptsReplay, @Nullable Milestone required) throws IOException {
     try (Salvage salvage = new Salvage(folder, acceptsReplay)) {
       List<String> leftOut = salvage.read();
       if (salvage.graph().revision() == 0) {
@@ -33,10 +42,15 @@ public record NewCluster(String clusterId, long revision, List<String> leftOut) 
             (leftOut.isEmpty() ? folder.path() + " holds no data" : String.join("; ", leftOut))
                 + ". Recover from another node's folder, or restore a backup");
       }
+      if (required != null && !salvage.holds(required)) {
+        throw new IOException(
+            "%s reaches revision %d, but lacks the confirmed commit %s, so it would lose acknowledged commits. Recover from another node's folder"
+                .formatted(folder.path(), salvage.graph().revision(), required));
+      }
       if (!leftOut.isEmpty()) {
         folder.keepBeforeRecovery();
       }
-      return found(folder, salvage.graph(), leftOut);
+      return found(folder, salvage.graph(), salvage.confirmed(), leftOut);
     }
   }
 
@@ -47,13 +61,15 @@ public record NewCluster(String clusterId, long revision, List<String> leftOut) 
    */
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
     folder.requireNoCluster();
-    return found(folder, graph, List.of());
+    return found(folder, graph, Milestone.of(graph.head()), List.of());
   }
 
-  private static NewCluster found(DataFolder folder, Graph graph, List<String> leftOut)
+  private static NewCluster found(
+      DataFolder folder, Graph graph, Milestone confirmed, List<String> leftOut)
       throws IOException {
     try (var state = graph.checkpoint(true)) {
-      return new NewCluster(Founding.found(folder, state::writeTo), graph.revision(), leftOut);
+      return new NewCluster(
+          Founding.found(folder, state::writeTo), graph.revision(), confirmed, leftOut);
     }
   }
 }

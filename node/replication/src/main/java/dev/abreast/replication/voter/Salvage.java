@@ -25,6 +25,7 @@ final class Salvage implements AutoCloseable {
   private final Long2LongMap logged = new Long2LongOpenHashMap();
 
   private GraphMachine machine = GraphMachine.offline();
+  private Head confirmed = Head.EMPTY;
 
   Salvage(DataFolder folder, boolean acceptsReplay) {
     this.acceptsReplay = acceptsReplay;
@@ -46,7 +47,11 @@ final class Salvage implements AutoCloseable {
                   + " the cluster did not keep, so those that it got as a replica take their place")
               .formatted(fork));
     }
+    long withoutBlocks = graph().revision();
     String gap = blocks.replayInto(graph()).gap();
+    if (graph().revision() > withoutBlocks) {
+      confirmed = graph().head();
+    }
     if (gap != null) {
       leftOut.add(gap);
     }
@@ -57,22 +62,34 @@ final class Salvage implements AutoCloseable {
     return machine.graph();
   }
 
+  /** The last revision that is known to have committed. */
+  Milestone confirmed() {
+    return Milestone.of(confirmed);
+  }
+
+  /** Whether the graph holds a revision that has committed in this cluster. */
+  boolean holds(Milestone committed) {
+    return committed.revision() <= confirmed.revision()
+        || (committed.revision() <= graph().revision()
+            && isLogged(committed.revision(), committed.digest()));
+  }
+
   @Override
   public void close() {
     machine.close();
   }
 
   private List<String> replayLog(long lastRevision) throws IOException {
-    List<String> leftOut =
-        Founding.replay(folder, machine, !acceptsReplay, () -> noteHead() < lastRevision);
-    noteHead();
-    return leftOut;
-  }
-
-  private long noteHead() {
-    Head head = graph().head();
-    logged.put(head.revision(), head.digest());
-    return head.revision();
+    return Founding.replay(
+        folder,
+        machine,
+        !acceptsReplay,
+        isCommitted -> {
+          Head head = graph().head();
+          logged.put(head.revision(), head.digest());
+          confirmed = isCommitted ? head : confirmed;
+          return head.revision() < lastRevision;
+        });
   }
 
   /** The first revision of the log that a block goes on from, to one that the log lacks. */

@@ -68,6 +68,29 @@ class RecoveryTest extends VotersTestBase {
     assertWhole(10);
   }
 
+  /** A voter that has not witnessed the end of its log can't tell whether that committed. */
+  @Test
+  void aLongerLogIsRefusedIfItLacksACommitThatAnotherFolderConfirms() throws IOException {
+    node.start();
+    voters.awaitAll(voters.commit(3, 10));
+    List.copyOf(node.blocks).forEach(replica.graph()::replay);
+    voters.awaitAll(voters.commit(20, 10));
+    node.stop();
+    Milestone ownEnd = Milestone.of(node.blocks.getLast().head());
+    assertThat(recover(node.saveDisk()).confirmed()).isEqualTo(ownEnd);
+    Files.delete(node.path.resolve("raft/witness"));
+    Milestone elsewhere = Milestone.parse(Milestone.of(follow(5).getLast().head()).toString());
+
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThatIOException()
+          .isThrownBy(() -> NewCluster.recover(folder, false, elsewhere))
+          .withMessageContaining("lacks the confirmed commit 8-");
+      NewCluster recovered = NewCluster.recover(folder, false, ownEnd);
+      assertThat(recovered.revision()).isEqualTo(23);
+      assertThat(recovered.confirmed().revision()).isZero();
+    }
+  }
+
   @Test
   void aLookAtAReplicasLogDoesNotHideItsBlocks() throws IOException {
     store(follow(5));
@@ -147,6 +170,7 @@ class RecoveryTest extends VotersTestBase {
   private void assertWhole(long revision) throws IOException {
     NewCluster recovered = recover(node.path);
     assertThat(recovered.revision()).isEqualTo(revision);
+    assertThat(recovered.confirmed().revision()).isEqualTo(revision);
     assertThat(recovered.leftOut()).isEmpty();
     assertThat(node.path.resolve("before-recovery-1")).doesNotExist();
   }

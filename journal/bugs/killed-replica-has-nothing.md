@@ -1,0 +1,28 @@
+# A killed replica's folder lacked commits that it had long served
+
+## Who found it
+
+The tester of replication and storage, a model.
+
+## How it showed
+
+A replica served revision 3001, idled for 20 s and was killed. `recover` on its folder gave revision 1, with no warning.
+
+## Cause
+
+Blocks were written only once 256 KiB had gathered.
+
+## Fix
+
+The apply thread hands each batch to the writer at once. The writer flushes at 256 KiB, and within a second. After a failed write it goes
+back to large batches, or a full disk would get a file for each commit. A timer alone was the other choice, but then `kill -9` under load
+always loses served commits.
+
+## Test
+
+`ReplicationTest.aQuietReplicaHasStoredAllThatItServes`.
+
+## Cost
+
+A write and a thread wake-up for each batch, and up to three more flushes a second. The speed was not measured. Blocks that are on their way
+to the writer are still lost at a kill, since a slow disk must not delay consoles.
