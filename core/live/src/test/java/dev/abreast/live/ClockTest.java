@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
+import dev.abreast.view.operator.Tuning;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ClockTest {
   private static final Member LATE =
       new Member("MATCH (l:Load) WHERE l.due < timestamp() RETURN l.id AS id");
   private static final Member NOW = new Member("RETURN timestamp() AS now");
+
+  private static final LiveOptions SHARING =
+      TestNode.OPTIONS.withPacing(
+          new LiveOptions.Pacing(1, 100_000, 1000, 4, 1024, 100, 16, Tuning.small(0)));
 
   @AutoClose private final TestNode node = new TestNode();
   private final Screen screen = node.connect();
@@ -91,6 +98,36 @@ final class ClockTest {
 
     var delta = (Response.Delta) screen.read().getFirst();
     assertThat(List.of(delta.first(), delta.revision())).containsExactly(base + 1, base + 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sum, 50", "max, 30"})
+  void aWriteToAShiftThatHasJustEndedCountsOnceWhileTheNextPartIsMissing(String total, long tons) {
+    try (var sharing = new TestNode(SHARING)) {
+      long change = sharing.wallMillis + 2000;
+      sharing.commit("{'put':['Clerk',1]}", "{'put':['Depot',1]}", "{'put':['Depot',2]}");
+      for (int truck = 1; truck <= 3; truck++) {
+        sharing.commit(
+            "{'put':['Truck',%d],'set':{'tons':%d}}".formatted(truck, 10 * truck),
+            "{'link':[['Truck',%d],'BASED',['Depot',%d]]}".formatted(truck, Math.min(truck, 2)));
+      }
+      String shift = "{'link':[['Clerk',1],'WORKS',['Depot',%d]],'set':{'from':%d,'to':%d}}";
+      sharing.commit(shift.formatted(1, 0, change), shift.formatted(2, change, 2 * change));
+      String query =
+          "MATCH (:Clerk {id: 1})-[s:WORKS]->(d:Depot) WHERE s.from <= timestamp() AND s.to > timestamp()"
+              + " MATCH (d)<-[:BASED]-(t:Truck) RETURN %s(t.tons)".formatted(total);
+      Screen clerk = sharing.connect();
+      clerk.subscribe(1, Map.of("tons", new Member(query)));
+      sharing.settle();
+
+      sharing.workers.paused = true;
+      sharing.pass(3000);
+      sharing.commit("{'unlink':[['Clerk',1],'WORKS',['Depot',1]]}");
+      sharing.workers.paused = false;
+      sharing.pass(1000);
+
+      assertThat(clerk.rows(1, "tons")).containsExactly(List.of(tons));
+    }
   }
 
   @Test

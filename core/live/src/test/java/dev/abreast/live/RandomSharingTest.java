@@ -3,6 +3,7 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.operator.Tuning;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,6 +37,15 @@ final class RandomSharingTest {
           "<-[o:ON]-(l:Load) WHERE l.kg >= d.x RETURN d.x AS x, r.x AS y, o.x AS z, l.kg AS kg",
           "<-[:ON]-(l:Load) WHERE d.x < 3 RETURN count(l) + timestamp() / 300 AS n");
 
+  /** The clock alone takes these views from one part to another. */
+  private static final List<String> ENDS_BY_CLOCK =
+      List.of(
+          " WHERE r.x = timestamp() / 100 % 4 MATCH (t)<-[:ON]-(l:Load) RETURN sum(l.kg) AS kg",
+          " WHERE r.until > timestamp() MATCH (t)<-[:ON]-(l:Load) RETURN max(l.kg) AS kg",
+          " WHERE r.until <= timestamp() MATCH (t)<-[:ON]-(l:Load) RETURN sum(l.kg) AS kg",
+          " WHERE r.until - 150 <= timestamp() AND r.until > timestamp()"
+              + " MATCH (t)<-[:ON]-(l:Load) RETURN max(l.kg) AS kg, count(l) AS n");
+
   static LongStream seeds() {
     return RandomScheduleTest.seeds().limit(Long.getLong("seeds", 40));
   }
@@ -42,11 +53,25 @@ final class RandomSharingTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyPushEqualsTheOracleAndEveryGroupEndsUpToDate(long seed) {
+    run(seed, ENDS, (random, _) -> change(random));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soTheyDoWhereTheClockMovesWhileAPartIsMissing(long seed) {
+    run(
+        seed,
+        ENDS_BY_CLOCK,
+        (random, now) -> random.nextInt(4) == 0 ? change(random) : shift(random, now));
+  }
+
+  private static void run(
+      long seed, List<String> ends, BiFunction<Random, Long, String[]> changes) {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     var history = new GraphOptions(random.nextInt(4) == 0 ? 500 : 60_000, 1 << 30);
     try (var node = new TestNode(random, options(random), history)) {
       for (int i = 0; i < 3 * LOADS; i++) {
-        node.apply(change(random));
+        node.apply(changes.apply(random, node.wallMillis));
       }
       List<Screen> screens = new ArrayList<>();
       int pace = 1 << random.nextInt(1, 6);
@@ -54,16 +79,16 @@ final class RandomSharingTest {
         int roll = random.nextInt(100);
         if (roll < 70) {
           node.wallMillis += random.nextInt(20);
-          node.apply(change(random));
+          node.apply(changes.apply(random, node.wallMillis));
         } else if (roll < 82) {
-          screens.add(watch(node, random));
+          screens.add(watch(node, ends, random));
         } else if (roll < 90) {
           node.tick();
         } else {
           node.threads.pools().forEach(pool -> pool.paused = random.nextInt(4) == 0);
         }
         if (screens.size() > CONSOLES) {
-          screens.remove(random.nextInt(screens.size())).close();
+          leave(screens.remove(random.nextInt(screens.size())));
         }
         node.threads.run(random.nextInt(pace));
       }
@@ -71,6 +96,14 @@ final class RandomSharingTest {
       node.settle();
       screens.forEach(screen -> checkUpToDate(node, screen));
     }
+  }
+
+  private static void leave(Screen screen) {
+    assertThat(screen.read())
+        .noneMatch(each ->
+            each instanceof Response.Refused refused
+                && refused.failure().code() == ErrorCode.INTERNAL);
+    screen.close();
   }
 
   private static void checkUpToDate(TestNode node, Screen screen) {
@@ -95,10 +128,10 @@ final class RandomSharingTest {
             Tuning.small(random.nextInt())));
   }
 
-  private static Screen watch(TestNode node, Random random) {
+  private static Screen watch(TestNode node, List<String> ends, Random random) {
     Map<String, Member> members = new HashMap<>();
     for (int i = random.nextInt(3); i >= 0; i--) {
-      String query = START + ENDS.get(random.nextInt(ENDS.size()));
+      String query = START + ends.get(random.nextInt(ends.size()));
       members.put("m" + i, new Member(query, Map.of("me", (long) random.nextInt(DRIVERS))));
     }
     Screen screen = node.connect();
@@ -118,6 +151,20 @@ final class RandomSharingTest {
       case 9 -> set(truck, "x", value);
       case 10 -> new String[] {"{'delete':%s}".formatted(value == 0 ? truck : load)};
       default -> set(load, "kg", value);
+    };
+  }
+
+  /** Takes a truck from a driver, or gives one until about now. */
+  private static String[] shift(Random random, long nowMillis) {
+    String driver = "['Driver',%d]".formatted(random.nextInt(DRIVERS));
+    String truck = "['Truck',%d]".formatted(random.nextInt(TRUCKS));
+    if (random.nextInt(3) == 0) {
+      return new String[] {"{'unlink':[%s,'DRIVES',%s]}".formatted(driver, truck)};
+    }
+    return new String[] {
+      "{'put':%s},{'put':%s}".formatted(driver, truck),
+      "{'link':[%s,'DRIVES',%s],'set':{'x':%d,'until':%d}}"
+          .formatted(driver, truck, random.nextInt(4), nowMillis + random.nextInt(200))
     };
   }
 

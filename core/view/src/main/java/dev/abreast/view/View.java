@@ -56,7 +56,7 @@ public interface View {
    *
    * @param from any revision at which the graph was still as the last advance saw it, as far as the
    *     view watches it; or null to start over, as the first advance does anyway
-   * @param clockMillis what {@code timestamp()} gives; it never goes backwards
+   * @param clockMillis what {@code timestamp()} gives. If it goes backwards, the view starts over
    * @param parts the results at {@code to} of its {@link #parts}
    */
   void begin(@Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,6 +30,7 @@ class AgreementTest {
   private static final int QUERIES = 12;
   private static final int PATH_QUERIES = Integer.getInteger("pathQueries", 8);
   private static final int ADVANCES = 30;
+  private static final int CROWD = 8;
 
   /** Queries for the paths that random ones seldom take. Each seed runs some of them. */
   private static final List<String> RARE =
@@ -71,8 +73,32 @@ class AgreementTest {
   @MethodSource("seeds")
   void liveViewFreshReadAndNaiveEvaluatorAgree(long seed) {
     try (Graph graph = new Graph()) {
-      new Trial(seed, graph).run();
+      new Trial(seed, graph).run(members(seed), 1);
     }
+  }
+
+  /** Regions decide what a view hears of only where it is one of many that watch a key. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeWhereAShortcutMayNotHold(long seed) {
+    try (Graph graph = new Graph()) {
+      var queries = new RandomQueries(seed);
+      new Trial(seed, graph)
+          .run(Stream.generate(queries::nextOfShortcuts).limit(2 * QUERIES).toList(), CROWD);
+    }
+  }
+
+  private static List<Member> members(long seed) {
+    List<Member> members = new ArrayList<>();
+    Stream.generate(new RandomQueries(seed)::next).limit(QUERIES).forEach(members::add);
+    Stream.generate(new RandomQueries(seed)::nextOfPanels).limit(QUERIES).forEach(members::add);
+    Stream.generate(new RandomQueries(seed + 1)::nextOfPaths)
+        .limit(PATH_QUERIES)
+        .forEach(members::add);
+    for (int i = 0; i < 7; i++) {
+      members.add(new Member(RARE.get((int) ((7 * seed + i) % RARE.size()))));
+    }
+    return members;
   }
 
   private static final class Trial {
@@ -101,30 +127,15 @@ class AgreementTest {
       return seed % 4 == 0 ? Tuning.DEFAULT : Tuning.small(seed);
     }
 
-    void run() {
+    void run(List<Member> members, int copies) {
       RandomCommits commits = new RandomCommits(seed, true);
       if (seed % 3 == 1) {
         commits = commits.withSeveralLabels();
       }
-      RandomQueries queries = new RandomQueries(seed);
       if (seed % 7 != 0) {
         apply(commits.population(timeMillis));
       }
-      List<Subject> subjects = new ArrayList<>();
-      for (int i = 0; i < QUERIES; i++) {
-        subjects.add(new Subject(queries.next()));
-      }
-      RandomQueries panels = new RandomQueries(seed);
-      for (int i = 0; i < QUERIES; i++) {
-        subjects.add(new Subject(panels.nextOfPanels()));
-      }
-      RandomQueries paths = new RandomQueries(seed + 1);
-      for (int i = 0; i < PATH_QUERIES; i++) {
-        subjects.add(new Subject(paths.nextOfPaths()));
-      }
-      for (int i = 0; i < 7; i++) {
-        subjects.add(new Subject(new Member(RARE.get((int) ((7 * seed + i) % RARE.size())))));
-      }
+      List<Subject> subjects = members.stream().map(each -> new Subject(each, copies)).toList();
       for (int step = 0; step < ADVANCES; step++) {
         subjects.stream().filter(_ -> random.nextInt(5) > 0).forEach(Subject::check);
         if (random.nextInt(10) == 0) {
@@ -154,10 +165,11 @@ class AgreementTest {
 
       Result last;
 
-      Subject(Member member) {
+      Subject(Member member, int copies) {
         this.member = member;
         this.key = planner.key(member);
         this.watched = new Watched(planner, key, graph);
+        watched.copies = copies;
         this.twin = new Watched(planner, key, graph);
         watched.budget = random.nextBoolean() ? Long.MAX_VALUE : 1;
         if (random.nextBoolean()) {

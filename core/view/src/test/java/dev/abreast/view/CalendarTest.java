@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,22 +54,30 @@ class CalendarTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void randomQueriesAgreeAsDaysPass(long seed) {
+    passDays(seed, new RandomQueries(seed)::nextOfTimes, 27 * 60 * MINUTE);
+  }
+
+  /** Its views start days before the event, since they may sleep that long. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyFunctionOfTheClockAgreesAsDaysPass(long seed) {
+    passDays(seed, new RandomQueries(seed)::nextOfClockCalls, 60 * 60 * MINUTE);
+  }
+
+  private void passDays(long seed, Supplier<Member> queries, long reachMillis) {
     long event = Instant.parse(EVENTS.get((int) (seed % EVENTS.size()))).toEpochMilli();
     Random random = new Random(seed);
-    RandomQueries queries = new RandomQueries(seed);
     NaiveStore naive = new NaiveStore();
     Commit data = new RandomCommits(seed, true).population(event - random.nextInt(90) * MINUTE);
     try (Graph graph = new Graph()) {
       graph.apply(0, data);
       naive.apply(0, data);
       Map<Member, Watched> views = new LinkedHashMap<>();
-      Stream.generate(queries::nextOfTimes)
+      Stream.generate(queries)
           .limit(25)
           .forEach(member -> views.put(member, new Watched(planner, planner.key(member), graph)));
 
-      for (long now = event - 27 * 60 * MINUTE;
-          now < event + 27 * 60 * MINUTE;
-          now = next(now, random)) {
+      for (long now = event - reachMillis; now < event + reachMillis; now = next(now, random)) {
         graph.apply(now, NOTHING);
         NaiveGraph then = naive.newest().atTime(now);
         views.forEach((member, view) -> {
@@ -107,6 +116,27 @@ class CalendarTest {
         assertThat(watched.catchUp().toMemberResult())
             .isEqualTo(
                 NaiveEvaluator.evaluate(new Member(query), new NaiveStore().newest().atTime(now)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "duration.inMonths(datetime(), datetime('2027-03-01T12:00Z')).months",
+        "duration.inMonths(localdatetime(), localdatetime('2026-11-30T12:00'))",
+        "localtime.truncate('minute', localtime(), {hour: 0})",
+        "(timestamp() - 1800900000000) * 20000000000 + head([]) < 0"
+      })
+  void aValueThatComesBackOrFailsLaterIsFollowed(String value) {
+    var member = new Member("RETURN " + value);
+    long start = Instant.parse("2027-01-27T00:59:00Z").toEpochMilli();
+    try (Graph graph = new Graph()) {
+      Watched watched = new Watched(planner, planner.key(member), graph);
+      for (long now = start; now < start + 7 * 24 * 60 * MINUTE; now += 170 * MINUTE) {
+        graph.apply(now, NOTHING);
+        assertThat(watched.catchUp().toMemberResult())
+            .isEqualTo(NaiveEvaluator.evaluate(member, new NaiveStore().newest().atTime(now)));
       }
     }
   }

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Costs;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +64,35 @@ class NegativeCostTest {
       roads.commit(Warehouse.unlink(depot(FAR - 1), "ROAD", depot(FAR)));
       assertFails(roads, watched, member, false);
       watched.close();
+    }
+  }
+
+  @Test
+  void aLowerBoundOfMinusInfinityHidesNoNegativeCost() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member member =
+          new Member(
+              route("WHERE r.km > $least COST r.km").query(),
+              Map.of("from", 0L, "to", 2L, "least", Double.NEGATIVE_INFINITY));
+      Watched watched = roads.watch(member);
+      assertFails(roads, watched, member, false);
+      roads.commit(road(FAR, FAR - 1, -40L));
+      assertFails(roads, watched, member, true);
+    }
+  }
+
+  @Test
+  void aTermThatALookupDerivesCanMakeACostNegative() {
+    try (Roads roads = new Roads(SIDE, 9)) {
+      Member route = route("COST coalesce(r.toll, 5) + coalesce(t.bonus, 0)");
+      var member = new Member("MATCH (t:Truck {id: 1}) " + route.query(), route.params());
+      roads.commit(Warehouse.put(new VertexId("Truck", 1), Map.of("bonus", -1L)));
+      Watched watched = roads.watch(member);
+      assertFails(roads, watched, member, false);
+      roads.commit(
+          new Change.Link(
+              new EdgeId(depot(FAR), "ROAD", depot(FAR - 1)), Update.setting(Map.of("toll", 0L))));
+      assertFails(roads, watched, member, true);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.abreast.view.watch.Watches;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A view and its parts, driven as a node drives them: touched only through its own watches, and
@@ -24,6 +25,9 @@ final class Watched implements Watches {
 
   /** The units of work after which each advance is interrupted. */
   long budget = Long.MAX_VALUE;
+
+  /** How many views its watches stand for. Those of many are filed by their regions. */
+  int copies = 1;
 
   int advances;
 
@@ -85,6 +89,9 @@ final class Watched implements Watches {
       Batch batch = Batch.of(at.revision(), to, to.revision() % 3 == 0);
       router.route(batch, 0, batch.size(), index);
       for (int i = 1; i < router.hits.size(); i += 2) {
+        if (router.hits.getInt(i - 1) != 1) {
+          continue;
+        }
         int event = router.hits.getInt(i);
         view.touch(
             router.events.key(event), router.events.mask(event), router.events.detail(event));
@@ -148,13 +155,13 @@ final class Watched implements Watches {
   @Override
   public void watch(long key, long mask, int sieve) {
     assertThat(mask).isNotZero();
-    index.add(key, mask, sieve, 1);
+    IntStream.rangeClosed(1, copies).forEach(id -> index.add(key, mask, sieve, id));
     watches++;
   }
 
   @Override
   public void unwatch(long key, long mask, int sieve) {
-    index.remove(key, mask, sieve, 1);
+    IntStream.rangeClosed(1, copies).forEach(id -> index.remove(key, mask, sieve, id));
     watches--;
   }
 

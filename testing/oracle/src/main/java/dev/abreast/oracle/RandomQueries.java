@@ -51,6 +51,17 @@ public final class RandomQueries {
         });
   }
 
+  /** A query of one value for each vertex, which takes the clock through some function. */
+  public Member nextOfClockCalls() {
+    var calls = new ClockCalls(dice, new RandomTimes(dice, name -> "v." + name, mayUseClock));
+    return new Member("MATCH (v:A) RETURN v.id, " + calls.value());
+  }
+
+  /** A ranking or a route that tempts a view to take a shortcut which may not hold. */
+  public Member nextOfShortcuts() {
+    return new ShortcutQueries(dice).member();
+  }
+
   /** A query for shortest or cheapest paths, or for where long paths lead. */
   public Member nextOfPaths() {
     return new Member(new RandomPaths(dice, mayUseClock).query());

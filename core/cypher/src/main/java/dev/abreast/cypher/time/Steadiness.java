@@ -4,6 +4,7 @@ import dev.abreast.model.DateTime;
 import dev.abreast.model.IsoDuration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Locale;
 
 /**
  * For a value that <em>ticks</em> along with the clock: for how many milliseconds an operation on
@@ -14,7 +15,8 @@ import java.time.ZoneOffset;
 public final class Steadiness {
   public static final long FOR_EVER = Long.MAX_VALUE / 4;
 
-  private static final long DAY_NANOS = 86_400_000_000_000L;
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long DAY_NANOS = 86_400 * SECOND_NANOS;
 
   private Steadiness() {}
 
@@ -29,7 +31,21 @@ public final class Steadiness {
 
   /** What is read from its calendar or its hour: until its midnight. */
   public static long ofCalendar(Object ticking) {
-    return Math.ceilDiv(DAY_NANOS - TemporalParts.of(ticking).needTime().toNanoOfDay(), 1_000_000);
+    return untilMultiple(ticking, DAY_NANOS);
+  }
+
+  /**
+   * Its truncation: until the unit or the day ends. A later unit may give the same value again, if
+   * a field is overridden.
+   */
+  public static long ofTruncation(Object ticking, Object unit) {
+    return switch (unit.toString().toLowerCase(Locale.ROOT)) {
+      case "microsecond", "millisecond" -> 1;
+      case "second" -> untilMultiple(ticking, SECOND_NANOS);
+      case "minute" -> untilMultiple(ticking, 60 * SECOND_NANOS);
+      case "hour" -> untilMultiple(ticking, 3600 * SECOND_NANOS);
+      default -> ofCalendar(ticking);
+    };
   }
 
   /** Its sum with a duration, apart from what {@link #of} says of that sum. */
@@ -53,6 +69,11 @@ public final class Steadiness {
     boolean isAsGiven =
         TemporalParts.of(ticking).date() != null && other.date() != null && other.zone() == null;
     return isAsGiven ? FOR_EVER : 1;
+  }
+
+  private static long untilMultiple(Object ticking, long nanos) {
+    long ofDay = TemporalParts.of(ticking).needTime().toNanoOfDay();
+    return Math.ceilDiv(nanos - ofDay % nanos, 1_000_000);
   }
 
   private static long untilTransition(Zone zone, DateTime time) {

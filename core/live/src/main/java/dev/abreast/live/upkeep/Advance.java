@@ -46,6 +46,10 @@ public final class Advance {
   private final @Nullable Inbox touches;
   private final Map<ViewKey, Result> partsBefore;
   private final boolean stopsSharing;
+
+  /** If not, the view's clock may have passed the threshold, which is that of its last version. */
+  private final boolean wasWhole;
+
   private final @Nullable Version before;
   private final boolean hasConsoles;
   private Step step = Step.NEW;
@@ -85,6 +89,7 @@ public final class Advance {
     partsBefore = shared.partResults;
     before = shared.version;
     stopsSharing = shared.unwhole > MOST_UNWHOLE;
+    wasWhole = shared.unwhole == 0;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
   }
@@ -171,7 +176,7 @@ public final class Advance {
     if (touches != null) {
       touches.tell(view);
     }
-    boolean twoSteps = from != null && thresholdMillis <= to.timeMillis();
+    boolean twoSteps = from != null && wasWhole && thresholdMillis <= to.timeMillis();
     view.touchParts(partsBefore);
     if (stopsSharing) {
       view.stopSharing();

@@ -39,9 +39,9 @@ public final class Threshold implements Scalar {
     Object b = Timeline.evalOrRetry(right, frame);
     Object moving = leftMoves ? a : b;
     Object fixed = leftMoves ? b : a;
-    if (canMove(moving)) {
+    if (moving == null || canMove(moving)) {
       timeline.expireAtChange(frame, at -> state(at, fixed), gapMillis(moving, fixed));
-    } else if (moving != null) {
+    } else {
       frame.expireAt(frame.clockMillis() + 1);
     }
     return operator.apply(a, b);
@@ -60,7 +60,7 @@ public final class Threshold implements Scalar {
       return (long) Math.abs(end.doubleValue() - start.doubleValue());
     }
     // The ranks of times count microseconds.
-    return ValueType.of(moving) == ValueType.of(fixed)
+    return moving != null && ValueType.of(moving) == ValueType.of(fixed)
         ? Math.abs(Ranks.of(fixed) - Ranks.of(moving)) / 1000
         : 0;
   }

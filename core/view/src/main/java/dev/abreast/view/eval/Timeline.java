@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds when something that depends on the clock next changes, by trying clock values. It must
- * never return to an earlier state, but only for as long as the least of some spans says.
+ * never return to an earlier state, but only for as long as the least of some spans says. A null
+ * has to be followed too, since what it was added to may overflow.
  */
 public final class Timeline {
   /** Later than any clock, by thousands of years. */
@@ -24,9 +25,7 @@ public final class Timeline {
   public Scalar ofSteps(Scalar value) {
     return frame -> {
       Object now = evalOrRetry(value, frame);
-      if (now != null) {
-        expireAtChange(frame, value, HORIZON_MILLIS);
-      }
+      expireAtChange(frame, value, HORIZON_MILLIS);
       return now;
     };
   }
@@ -39,9 +38,9 @@ public final class Timeline {
     return frame -> {
       Object moving = evalOrRetry(operand, frame);
       Object now = evalOrRetry(value, frame);
-      if (isFinite(moving) && isFinite(now)) {
+      if (moving == null || (isFinite(moving) && isFinite(now))) {
         expireAtChange(frame, value, 1);
-      } else if (moving != null) {
+      } else {
         frame.expireAt(frame.clockMillis() + 1);
       }
       return now;

@@ -1,6 +1,5 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.cypher.value.Costs;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
@@ -9,6 +8,7 @@ import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.watch.Event;
 import dev.abreast.view.watch.Sieve;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +53,22 @@ public final class NegativeTerms implements Sieve.Test {
     return terms.stream().anyMatch(term -> isNegative(term, frame));
   }
 
+  /** Minus infinity counts, though as a cost it doesn't: a term may be a lower bound of costs. */
   private static boolean isNegative(Code term, Frame frame) {
     try {
-      return Costs.isNegative(term.scalar().eval(frame));
+      return term.scalar().eval(frame) instanceof Number number && number.doubleValue() < 0;
     } catch (QueryError _) {
       return false;
     }
+  }
+
+  /** The slots that the terms read. The cost may not, if a lookup derives a part of it. */
+  BitSet reads() {
+    BitSet reads = Code.over(_ -> null, fixed.toArray(Code[]::new)).reads();
+    if (ofStep != null) {
+      reads.or(ofStep.reads());
+    }
+    return reads;
   }
 
   /** Whether every edge is a suspect, for the frame's row. */

@@ -46,6 +46,7 @@ public final class Pipeline {
   private @Nullable Errors errors;
   private long work;
   private long fullWork;
+  private long lastClockMillis;
   private long memoryBytes;
   private long mostMemoryBytes;
   private boolean mayHaveChanged;
@@ -73,7 +74,14 @@ public final class Pipeline {
       long clockMillis,
       PendingChanges touches,
       Map<ViewKey, ? extends Output> parts) {
-    boolean exact = from != null && watches != null && run == null && operators.length > 0;
+    // What has expired is forgotten, so the state is of no use at an earlier time.
+    boolean exact =
+        from != null
+            && watches != null
+            && run == null
+            && operators.length > 0
+            && clockMillis >= lastClockMillis;
+    lastClockMillis = clockMillis;
     work = work();
     Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
     run = next;

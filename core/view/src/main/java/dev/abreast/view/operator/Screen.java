@@ -61,6 +61,7 @@ final class Screen {
   /** The load that the key is, or follows, unless an element might fail in some other way. */
   private final @Nullable Load load;
 
+  /** How the key follows the element, if all else that it reads is known for the row alone. */
   final @Nullable SortKey sortKey;
 
   /** The slot that holds the {@linkplain Cutoff#offerOrigin view's origin}. The plan sets it. */
@@ -86,6 +87,7 @@ final class Screen {
 
     fetches = readsMark || lookup.offers.loadsFor(reads).stream().anyMatch(Load::readsRecord);
     BitSet varying = Step.slotSet(lookup.output);
+    BitSet steady = Step.without(needed, varying);
     var fixed = new ArrayList<Assignment>();
     boolean onlyKeyFails = true;
     for (Assignment each : foreseen) {
@@ -94,6 +96,7 @@ final class Screen {
         onlyKeyFails &= each.slot() == key || !each.value().canFail();
       } else {
         fixed.add(each);
+        steady.set(each.slot());
       }
     }
     ofRow = fixed.toArray(Assignment[]::new);
@@ -105,7 +108,10 @@ final class Screen {
             : null;
     sortKey =
         onlyKeyFails
-            ? slopes.stream().filter(s -> s.step().equals(lookup)).findAny().orElse(null)
+            ? slopes.stream()
+                .filter(s -> s.step().equals(lookup) && Step.without(s.reads(), steady).isEmpty())
+                .findAny()
+                .orElse(null)
             : null;
   }
 

@@ -145,6 +145,9 @@ public final class SearchStep extends StatefulStep {
     BitSet reads = new BitSet();
     Stream.concat(rules.codes(), Stream.concat(Stream.of(source), Stream.ofNullable(target)))
         .forEach(code -> reads.or(code.reads()));
+    if (rules.cost != null) {
+      reads.or(rules.cost.terms.reads());
+    }
     rules.reads.forEach(read -> reads.clear(read.slot));
     BitSet rest = without(without(later, slotSet(slots.end, slots.path, slots.error)), reads);
     given = reads.stream().toArray();

@@ -70,8 +70,14 @@ final class Shortlist {
     run.hold(-heldBytes);
   }
 
-  /** Moves a walk to the next element of an input, and returns false if there is none. */
+  /**
+   * Moves a walk to the next element of an input, and returns false if there is none. Inputs come
+   * in ascending order, but any may have been walked without this list.
+   */
   boolean advance(Walk walk, int input) {
+    while (next < inputs.size() && inputs.getInt(next) < input) {
+      next++;
+    }
     if (next == inputs.size() || inputs.getInt(next) != input) {
       return false;
     }

@@ -8,6 +8,7 @@ import dev.abreast.view.eval.Frame;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Measure;
 import dev.abreast.view.watch.Region;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * then a bound on the load, which an index can use.
  *
  * @param operator addition, subtraction or multiplication
- * @param other reads nothing of the load's element
- * @param digits those that the result is rounded to, or null if it is not
+ * @param other doesn't name the load's element, but may read it through an alias
+ * @param digits the argument that says what the result is rounded to, or null if it is not
  */
 public record Slope(
     LookupStep step,
@@ -33,6 +34,11 @@ public record Slope(
   private static final long SMALL_FACTOR = 1 << 10;
 
   private static final long MOST_DIGITS = 15;
+
+  @Override
+  public BitSet reads() {
+    return other.reads();
+  }
 
   @Override
   public Region region(Frame frame, double limit, boolean atMost) {

@@ -43,6 +43,10 @@ public final class StepFormula {
     this.rowSlots = row.stream().toArray();
   }
 
+  BitSet reads() {
+    return code.reads();
+  }
+
   /** A sieve with the values that it reads of the run's arguments and row, and no others. */
   Sieve bind(Sieve.Test test, Run run) {
     width = run.pipeline.plan.width;

@@ -124,7 +124,10 @@ final class Constraints {
     return new Expressions(flow).compile(expr).code();
   }
 
-  /** Whether an expression has nothing to do with this lookup's element. */
+  /**
+   * Whether an expression doesn't name this lookup's element. One of the lookup's own conditions
+   * then can't depend on it. A later expression can, by an alias, and only its slots tell.
+   */
   boolean isApart(Expr expr) {
     return flow.draft
         .within(expr)

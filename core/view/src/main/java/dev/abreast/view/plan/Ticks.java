@@ -113,19 +113,35 @@ final class Ticks {
     } else if (expr instanceof Expr.Call(var function, _)
         && function.result().equals(Types.DURATION)) {
       spans.add(span(ticking, compile.apply(operands.get(1 - index)), Steadiness::ofDistance));
+      if (function == ScalarFunction.IN_MONTHS) {
+        // From the 29th of January, whole months to the 1st of March fall and rise again each day.
+        spans.add(untilMidnight(ticking));
+      }
+    } else if (expr instanceof Expr.Call(var function, _) && TRUNCATIONS.contains(function)) {
+      spans.add(span(ticking, compile.apply(operands.getFirst()), Steadiness::ofTruncation));
     } else if (isStep(expr)) {
-      spans.add(span(ticking, _ -> 0L, (value, _) -> Steadiness.ofCalendar(value)));
+      spans.add(untilMidnight(ticking));
     }
   }
 
-  /** What should tick may be something else, such as a string that a time was added to. */
+  private static Scalar untilMidnight(Scalar ticking) {
+    return span(ticking, _ -> 0L, (value, _) -> Steadiness.ofCalendar(value));
+  }
+
+  /**
+   * What should tick may be something else, such as a string that a time was added to. What is made
+   * of a null stays null.
+   */
   private static Scalar span(
       Scalar ticking, Scalar fixed, ToLongBiFunction<Object, Object> millis) {
     return frame -> {
       Object value = ticking.eval(frame);
       Object other = fixed.eval(frame);
+      if (value == null || other == null) {
+        return Steadiness.FOR_EVER;
+      }
       boolean isTime = Types.INSTANT.contains(ValueType.of(value)) && !(value instanceof LocalDate);
-      return value != null && other != null && isTime ? millis.applyAsLong(value, other) : 1L;
+      return isTime ? millis.applyAsLong(value, other) : 1L;
     };
   }
 
