@@ -126,7 +126,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     return backend
         .gate()
         .admit(request.headers())
-        .filter(grant -> grant.allows(Role.READ))
+        .filter(grant -> grant.allows(Role.METRICS))
         .isPresent();
   }
 
