@@ -190,7 +190,7 @@ class ClientPortTest {
   void aHandshakeWithABrokenEscapeIsRefused() throws Exception {
     try (var socket = new RawSocket(VOTER)) {
       socket.send(RawSocket.HANDSHAKE.replace("/v1/ws", "/v1/ws?label=100%"));
-      assertThat(socket.readThrough("\r\n")).contains("400");
+      assertThat(socket.readThrough("\r\n\r\n")).contains("400", "connection: close");
     }
   }
 

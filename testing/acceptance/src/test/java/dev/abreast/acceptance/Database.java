@@ -14,17 +14,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A PostgreSQL server of a test's own, from Debian's package. */
+/** A PostgreSQL server of a test's own. */
 final class Database {
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   final String url;
   private final Shell shell;
   private final int port;
+  private final Path programs;
   private final Path data;
   private Shell.Program server;
 
-  Database(Shell shell, int port) throws Exception {
+  /** The programs of the newest version that Debian's packages have installed. */
+  static Path installed() throws IOException {
+    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
+      return versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin");
+    }
+  }
+
+  Database(Shell shell, int port, Path programs) throws Exception {
+    this.programs = programs;
     this.shell = shell;
     this.port = port;
     url = "postgres://app@127.0.0.1:" + port + "/postgres";
@@ -54,6 +63,20 @@ final class Database {
   void crash() throws Exception {
     run("pg_ctl", "stop", "--mode=immediate").result();
     server.exitCode();
+  }
+
+  /** Copies its folder, as a snapshot of its disk would. */
+  void backUp() throws Exception {
+    crash();
+    shell.start("cp", "-a", data, data + ".backup").result();
+    start();
+  }
+
+  void restore() throws Exception {
+    crash();
+    shell.start("rm", "-r", data).result();
+    shell.start("cp", "-a", data + ".backup", data).result();
+    start();
   }
 
   /** Restarts with a certificate for 127.0.0.1, which it returns. Only {@code app} is trusted. */
@@ -100,9 +123,7 @@ final class Database {
     if (IS_ROOT) { // PostgreSQL refuses to run as root.
       command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--init-groups"));
     }
-    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
-      command.add(versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin/" + program));
-    }
+    command.add(programs.resolve(program));
     command.addAll(List.of("-D", data));
     command.addAll(List.of(arguments));
     return shell.start(command.toArray());

@@ -52,6 +52,27 @@ class FollowSchemaTest extends WithDatabase {
   }
 
   @Test
+  void soDoesAChangeOfKeyOrOfSchemaName() throws Exception {
+    expectStopAt(
+        "ALTER TABLE steps REPLICA IDENTITY FULL, DROP CONSTRAINT steps_pkey; ALTER TABLE steps ADD PRIMARY KEY (id)",
+        "the key of public.steps");
+    expectStopAt(
+        "ALTER TABLE trucks ALTER km SET NOT NULL; CREATE UNIQUE INDEX by_km ON trucks (km); ALTER TABLE trucks REPLICA IDENTITY USING INDEX by_km",
+        "the key of public.trucks");
+    database.execute("CREATE SCHEMA shop; CREATE TABLE shop.prices (id int PRIMARY KEY)");
+    expectStopAt("ALTER SCHEMA shop RENAME TO old", "the table shop.prices");
+  }
+
+  @Test
+  void aStopOutlastsItsCause() throws Exception {
+    expectStopAt(
+        MAKE_LATE.replace("TABLE", "UNLOGGED TABLE") + ";" + FILL_LATE,
+        "new partition public.late");
+    database.execute("ALTER TABLE late SET LOGGED");
+    expectStop(follow(), "an earlier run stopped, since the new partition public.late");
+  }
+
+  @Test
   void aChangeThatWasUndoneWhileTheFollowerWasAwayStopsIt() throws Exception {
     expectStopAfter("public.late is a partition", MAKE_LATE, FILL_LATE, "DROP TABLE late");
     expectStopAfter(

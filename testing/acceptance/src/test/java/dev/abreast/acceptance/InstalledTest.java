@@ -90,7 +90,7 @@ class InstalledTest extends InShell {
   @Test
   void aDatabaseLeadsToALivePage() throws Exception {
     installPackage();
-    Database database = new Database(shell, port + 18);
+    Database database = new Database(shell, port + 18, Database.installed());
     databaseUrl = database.url;
     try {
       followToThePage("docs/postgres.md");

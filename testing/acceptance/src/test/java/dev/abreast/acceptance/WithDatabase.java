@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.client.Client;
 import dev.abreast.model.Member;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,15 @@ abstract class WithDatabase extends InShell {
 
   @BeforeEach
   void startDatabase() throws Exception {
-    database = new Database(shell, port + 19);
+    database = new Database(shell, port + 19, programs());
     client =
         Client.builder(List.of("http://127.0.0.1:" + port))
             .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
             .connect();
+  }
+
+  Path programs() throws IOException {
+    return Database.installed();
   }
 
   @AfterEach

@@ -4,9 +4,12 @@ import dev.abreast.model.Change;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +30,29 @@ final class Batch {
    * @param isNew whether it was absent before the batch
    */
   @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
-  private record Row(Table table, @Nullable Object @Nullable [] values, boolean isNew) {}
+  record Row(Table table, @Nullable Object @Nullable [] values, boolean isNew) {}
 
+  private final Collection<Table> tables;
   private final Supplier<GraphReader> before;
+  private final Set<Table> truncated = new HashSet<>();
   private final Map<Object, Row> rows = new LinkedHashMap<>();
   private final List<Change> unlinks = new ArrayList<>();
+
+  /** The keys that the open transaction has removed, though it may insert them again. */
+  private final List<Object> removing = new ArrayList<>();
+
+  /**
+   * The rows from before that a whole transaction has deleted. A later one with that key is new.
+   */
+  private final Set<Object> deleted = new HashSet<>();
+
   private long heapBytes;
 
   /**
    * @param before waits until the graph is at the state just before this batch
    */
-  Batch(Supplier<GraphReader> before) {
+  Batch(Collection<Table> tables, Supplier<GraphReader> before) {
+    this.tables = tables;
     this.before = before;
   }
 
@@ -79,6 +94,7 @@ final class Batch {
   }
 
   void truncate(Table table) {
+    truncated.add(table);
     rows.replaceAll((_, row) -> row.table().equals(table) ? new Row(table, null, false) : row);
     Table.Reference link = table.link;
     before
@@ -95,13 +111,26 @@ final class Batch {
             });
   }
 
+  void endTransaction() {
+    for (Object key : removing) {
+      Row row = rows.get(key);
+      if (row != null && row.values() == null && !row.isNew()) {
+        deleted.add(key);
+      }
+    }
+    removing.clear();
+  }
+
   /** Gives the changes, with every vertex before any edge. */
   void write(Consumer<Change> out) {
+    List<Change> outdated = new OldEdges(rows, deleted, truncated, before).outdated(tables);
     unlinks.forEach(out);
+    outdated.forEach(out);
     rows.forEach((key, row) -> {
-      if (row.values() == null) {
+      if (row.values() == null || deleted.contains(key)) {
         out.accept(Table.removal(key));
-      } else {
+      }
+      if (row.values() != null) {
         row.table().writeVertex(key, row.values(), row.isNew(), out);
       }
     });
@@ -138,7 +167,9 @@ final class Batch {
   }
 
   private void remove(Table table, Object key) {
-    keep(key, new Row(table, null, false));
+    removing.add(key);
+    Row earlier = rows.get(key);
+    keep(key, new Row(table, null, earlier != null && earlier.isNew()));
   }
 
   private void keep(Object key, Row row) {

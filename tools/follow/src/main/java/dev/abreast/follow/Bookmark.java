@@ -6,17 +6,25 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The vertex in which the graph says how far it has followed.
  *
- * @param lsn the end, in PostgreSQL's log, of the last transaction that has applied. It is below 0
- *     while no copy is whole, and then differs for each attempt
+ * @param place its position is below 0 while no copy is whole, and then differs for each attempt
  * @param isEdited whether the user gave the mapping
  * @param facts the lines of the {@link CatalogAssumption}s that the copy relies on
+ * @param labels those under which a copy, whole or not, may have left vertices
+ * @param stop why only a new copy can go on, or null
  */
-record Bookmark(long lsn, Mapping mapping, boolean isEdited, List<String> facts) {
+record Bookmark(
+    Place place,
+    Mapping mapping,
+    boolean isEdited,
+    List<String> facts,
+    List<String> labels,
+    @Nullable String stop) {
   static final String LABEL = "AbreastFollower";
 
   static Bookmark of(Map<?, ?> properties) {
@@ -24,25 +32,49 @@ record Bookmark(long lsn, Mapping mapping, boolean isEdited, List<String> facts)
         && properties.get("mapping") instanceof String mapping
         && properties.get("edited") instanceof Boolean isEdited
         && properties.get("facts") instanceof List<?> facts) {
+      Mapping parsed = Mapping.parse(mapping);
+      List<String> labels =
+          properties.get("labels") instanceof List<?> kept ? texts(kept) : parsed.labels();
       return new Bookmark(
-          lsn, Mapping.parse(mapping), isEdited, facts.stream().map(String::valueOf).toList());
+          Place.of(lsn, properties.get("proof")),
+          parsed,
+          isEdited,
+          texts(facts),
+          labels,
+          properties.get("stop") instanceof String stop ? stop : null);
     }
     throw new CannotFollow(
         "the follower's " + LABEL + " vertex has been changed; delete it, and run with --recopy");
   }
 
+  private static List<String> texts(List<?> list) {
+    return list.stream().map(String::valueOf).toList();
+  }
+
+  /** With those that a copy under way is about to write. */
+  List<String> wantedLabels() {
+    return Stream.concat(labels.stream(), mapping.labels().stream()).distinct().toList();
+  }
+
   boolean hasCopy() {
-    return lsn >= 0;
+    return place.lsn() >= 0;
   }
 
-  /** Holds while the bookmark is at {@code lsn}, or for null while there is none. */
-  static Guard isAt(String name, @Nullable Long lsn) {
+  /** Holds while the bookmark is at {@code place}, or for null while there is none. */
+  static Guard isAt(String name, @Nullable Place place) {
     VertexId vertex = new VertexId(LABEL, name);
-    return lsn == null ? new Guard.Absent(vertex) : new Guard.Exists(vertex, Map.of("lsn", lsn));
+    return place == null
+        ? new Guard.Absent(vertex)
+        : new Guard.Exists(vertex, Map.of("lsn", place.lsn()));
   }
 
-  static Change moveTo(String name, long lsn) {
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("lsn", lsn)));
+  static Change moveTo(String name, Place place) {
+    return new Change.Put(new VertexId(LABEL, name), Update.setting(place.properties()));
+  }
+
+  static Change stop(String name, String cause) {
+    return new Change.Put(
+        new VertexId(LABEL, name), new Update(Map.of("stop", cause), Map.of(), false, true));
   }
 
   static Change relyOn(String name, List<String> facts) {
@@ -50,9 +82,10 @@ record Bookmark(long lsn, Mapping mapping, boolean isEdited, List<String> facts)
   }
 
   Change write(String name) {
-    return new Change.Put(
-        new VertexId(LABEL, name),
-        Update.setting(
-            Map.of("lsn", lsn, "mapping", mapping.toJson(), "edited", isEdited, "facts", facts)));
+    Map<String, @Nullable Object> properties = place.properties();
+    properties.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited, "facts", facts));
+    properties.put("labels", hasCopy() ? null : labels);
+    properties.put("stop", stop);
+    return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));
   }
 }

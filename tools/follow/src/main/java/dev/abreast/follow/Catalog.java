@@ -12,6 +12,8 @@ import java.util.Map;
 record Catalog(Map<String, Catalog.Relation> tables) {
   /**
    * @param key the columns that name a row in the replication stream; empty if none do
+   * @param hasVirtualIdentity whether its replica identity, or a partition's, takes in a virtual
+   *     column
    */
   record Relation(
       long oid,
@@ -21,12 +23,15 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       boolean isPartitioned,
       boolean isLogged,
       List<String> key,
+      boolean isKeyPrimary,
+      boolean hasVirtualIdentity,
       Map<String, Column> columns,
       List<ForeignKey> foreignKeys) {}
 
   /**
    * @param type as the replication stream names it
    * @param baseType what is under any domain, and for an array its elements' type
+   * @param ignoresCase whether it may call different texts equal
    */
   record Column(
       String name,
@@ -35,7 +40,8 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       int modifier,
       String baseType,
       boolean isArray,
-      boolean isGenerated) {
+      boolean isGenerated,
+      boolean ignoresCase) {
     boolean isEnum() {
       return baseType.equals("anyenum");
     }
@@ -60,7 +66,10 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       SELECT c.oid, c.oid::regclass::text, n.nspname, c.relname, c.relkind = 'p',
              c.relpersistence = 'p' AND NOT EXISTS (
                SELECT FROM pg_partition_tree(c.oid) t JOIN pg_class p ON p.oid = t.relid
-               WHERE t.isleaf AND p.relpersistence <> 'p'), %s
+               WHERE t.isleaf AND p.relpersistence <> 'p'), %s, i.indisprimary,
+             EXISTS (SELECT FROM pg_class p JOIN pg_attribute a ON a.attrelid = p.oid
+                     WHERE p.relreplident = 'f' AND a.attgenerated = 'v' AND NOT a.attisdropped
+                       AND coalesce(pg_partition_root(p.oid), p.oid) = c.oid)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND c.relreplident <> 'n'
            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
@@ -84,7 +93,9 @@ record Catalog(Map<String, Catalog.Relation> tables) {
           ON b.oid = CASE WHEN t.typtype = 'd' THEN t.typbasetype
                           WHEN t.typlen = -1 AND t.typdelim = ',' THEN t.typelem END)
       SELECT a.attrelid::regclass::text, a.attname, a.attnum, a.atttypid, a.atttypmod, b.name,
-             b.is_array, a.attgenerated <> ''
+             b.is_array, a.attgenerated <> '',
+             b.name = 'citext' OR a.attcollation IN (
+               SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
       FROM pg_attribute a JOIN base b ON b.oid = a.atttypid JOIN pg_class c ON c.oid = a.attrelid
       WHERE a.attnum > 0 AND NOT a.attisdropped AND c.relkind IN ('r', 'p')
       ORDER BY a.attnum\
@@ -127,6 +138,8 @@ record Catalog(Map<String, Catalog.Relation> tables) {
         row.getBoolean(5),
         row.getBoolean(6),
         names(row, 7),
+        row.getBoolean(8),
+        row.getBoolean(9),
         new LinkedHashMap<>(),
         new ArrayList<>());
   }
@@ -141,7 +154,8 @@ record Catalog(Map<String, Catalog.Relation> tables) {
             row.getInt(5),
             row.getString(6),
             row.getBoolean(7),
-            row.getBoolean(8)));
+            row.getBoolean(8),
+            row.getBoolean(9)));
   }
 
   private static Map.Entry<String, ForeignKey> foreignKey(ResultSet row) throws SQLException {

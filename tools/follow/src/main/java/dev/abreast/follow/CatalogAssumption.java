@@ -30,6 +30,8 @@ record CatalogAssumption(
     TABLE("table %1$s"),
     COLUMN("column %1$s.%2$s"),
     PRIMARY_KEY("primary key of %1$s"),
+    /** The columns that name a row, and the constraint that has kept them unique. */
+    KEY("key of %1$s"),
     FOREIGN_KEY("foreign key on %1$s.%2$s"),
     /** One that holds rows. */
     PARTITION("partition of %1$s"),
@@ -91,6 +93,10 @@ record CatalogAssumption(
           concat_ws('.', attnum, atttypid, CASE WHEN atttypid <> 1043 THEN atttypmod END) FROM columns
         UNION ALL SELECT 'primary_key', t, '', 0, '', conkey::text
         FROM tables JOIN pg_constraint ON conrelid = t AND contype = 'p'
+        UNION ALL SELECT 'key', t, '', 0, '', concat_ws('.', indkey,
+          (SELECT oid FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u')))
+        FROM tables JOIN pg_class c ON c.oid = t JOIN pg_index ON indrelid = t
+        WHERE CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
         UNION ALL SELECT 'foreign_key', t, name, 0, '', k.oid::text
         FROM columns JOIN pg_constraint k ON conrelid = t AND attnum = conkey[1]
         WHERE contype = 'f' AND convalidated AND conparentid = 0

@@ -37,6 +37,9 @@ final class CatalogWatch {
       """
       SELECT pg_current_snapshot(), md5(ARRAY(
         SELECT xmin FROM pg_class WHERE oid = ANY ('{%1$s}')
+        UNION ALL SELECT n.xmin FROM pg_namespace n JOIN pg_class c ON n.oid = relnamespace
+                  WHERE c.oid = ANY ('{%1$s}')
+        UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY ('{%1$s}')
         UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY ('{%1$s}') AND attnum > 0
         UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY ('{%1$s}')
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = ANY ('{%1$s}')

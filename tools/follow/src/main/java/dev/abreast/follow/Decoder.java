@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the messages of PostgreSQL's {@code pgoutput} plugin, version 1, into a {@link Batch}. */
 final class Decoder {
-  static final long NO_COMMIT = -1;
   private static final int IGNORED = -1;
 
   /** For each column that the stream has: its place in the table's rows, or {@link #IGNORED}. */
@@ -30,36 +29,75 @@ final class Decoder {
   private final CatalogWatch watch;
   private final Consumer<String> notes;
   private final Map<Long, Layout> layouts = new HashMap<>();
+  private Place place;
+  private Place.@Nullable Transaction open;
+  private boolean isRepeating;
 
-  Decoder(MappingResolver schema, CatalogWatch watch, Consumer<String> notes) {
+  /** The stream must start at {@link Place#resumeLsn}. */
+  Decoder(MappingResolver schema, CatalogWatch watch, Place place, Consumer<String> notes) {
     this.schema = schema;
     this.watch = watch;
+    this.place = place;
     this.notes = notes;
+    isRepeating = place.last() != null;
   }
 
-  /** Returns the end of a transaction in the log, if the message commits one. */
-  long read(ByteBuffer in, Batch batch) throws SQLException {
+  /** After the last whole transaction. */
+  Place place() {
+    return place;
+  }
+
+  boolean isInTransaction() {
+    return open != null;
+  }
+
+  /** Whether the stream has yet to repeat the transaction that the graph had last. */
+  boolean isRepeating() {
+    return isRepeating;
+  }
+
+  void read(ByteBuffer in, Batch batch) throws SQLException {
     char kind = (char) in.get();
     switch (kind) {
+      case 'B' -> begin(in);
       case 'C' -> {
         // Flags and the commit's start come first.
-        return in.getLong(in.position() + 1 + Long.BYTES);
+        place = new Place(in.getLong(in.position() + 1 + Long.BYTES), open, false);
+        batch.endTransaction();
+        open = null;
+        isRepeating = false;
       }
-      // The commit's place and time come first.
-      case 'B' -> watch.hasRead(in.getInt(in.position() + 2 * Long.BYTES));
       case 'R' -> readRelation(in);
-      case 'I', 'U', 'D' -> readRow(kind, in, batch);
-      case 'T' -> readTruncate(in, batch);
+      case 'I', 'U', 'D' -> {
+        if (!isRepeating) {
+          readRow(kind, in, batch);
+        }
+      }
+      case 'T' -> {
+        if (!isRepeating) {
+          readTruncate(in, batch);
+        }
+      }
       case 'O', 'Y', 'M' -> {} // An origin, a type and a free message.
       default -> throw new BrokenInvariant("PostgreSQL sent a message of kind " + kind);
     }
-    return NO_COMMIT;
+  }
+
+  private void begin(ByteBuffer in) {
+    long commitLsn = in.getLong();
+    long commitMicros = in.getLong();
+    int id = in.getInt();
+    open = new Place.Transaction(commitLsn, commitMicros, Integer.toUnsignedLong(id));
+    if (isRepeating && !open.equals(place.last())) {
+      throw CannotFollow.otherHistory();
+    }
+    watch.hasRead(id);
   }
 
   private void readRelation(ByteBuffer in) throws SQLException {
     long oid = oid(in);
     String name = string(in) + "." + string(in);
-    in.get(); // Its replica identity.
+    boolean isByIndex = in.get() == 'i';
     watch.check();
     String root = watch.tableOf(oid);
     Table table = schema.tables.get(root);
@@ -67,6 +105,10 @@ final class Decoder {
       throw CannotFollow.withoutNewCopy(
           "the table %s is a partition that has been removed, or was added to the publication by hand"
               .formatted(name));
+    }
+    if (!isByIndex && !table.relation.isKeyPrimary()) {
+      // Nothing in the catalog shows whether that index was there meanwhile.
+      throw CannotFollow.withoutNewCopy("the replica identity of " + root + " has been changed");
     }
     List<Column> missing = new ArrayList<>(table.columns);
     int[] places = new int[in.getShort()];

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Maps a database by its keys and the width of its decimals, and says what that leaves out. */
 final class DefaultMapping {
@@ -52,7 +53,17 @@ final class DefaultMapping {
 
   private Mapping.Entry entry(Relation table) throws SQLException {
     String name = (table.schema().equals("public") ? "" : table.schema() + "_") + table.bareName();
-    List<ForeignKey> keys = edgeKeys(table);
+    List<ForeignKey> toKeys = edgeKeys(table);
+    List<ForeignKey> keys = new ArrayList<>();
+    for (ForeignKey key : toKeys) {
+      if (isSpeltAlike(table, key)) {
+        keys.add(key);
+      } else {
+        notes.accept(
+            "No edge: %s (%s) spells a key otherwise than %s does, as in another case."
+                .formatted(table.name(), key.name(), key.table()));
+      }
+    }
     if (isJoinTable(table, keys)) {
       return new Mapping.Entry(
           null,
@@ -68,7 +79,7 @@ final class DefaultMapping {
     for (ForeignKey key : table.foreignKeys()) {
       if (keys.contains(key)) {
         edges.put(key.name(), unused(edgeType(key), Set.copyOf(edges.values())));
-      } else {
+      } else if (!toKeys.contains(key)) {
         notes.accept(
             "No edge: %s (%s) does not refer to the key of one table that is followed."
                 .formatted(table.name(), key.name()));
@@ -94,6 +105,28 @@ final class DefaultMapping {
       }
     }
     return wide;
+  }
+
+  /** An id is a key's text, so an edge needs each reference to have that very text. */
+  private boolean isSpeltAlike(Relation table, ForeignKey key) throws SQLException {
+    if (target(key).columns().values().stream()
+        .noneMatch(column -> column.ignoresCase() && key.referred().contains(column.name()))) {
+      return true;
+    }
+    String sql =
+        "SELECT 1 FROM %s a WHERE %2$s IS NOT NULL AND NOT EXISTS (SELECT FROM %3$s b WHERE %2$s = %4$s) LIMIT 1"
+            .formatted(
+                Slot.only(table),
+                asTexts("a", key.columns()),
+                Slot.only(target(key)),
+                asTexts("b", key.referred()));
+    return Postgres.texts(connection, sql).isEmpty();
+  }
+
+  private static String asTexts(String table, List<String> columns) {
+    return columns.stream()
+        .map(column -> table + "." + Postgres.quoted(column) + "::text COLLATE \"C\"")
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 
   /** The foreign keys that can be edges. */

@@ -3,12 +3,17 @@ package dev.abreast.follow;
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Failure;
+import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
@@ -87,12 +92,16 @@ public final class Follower {
       } catch (RuntimeException e) {
         trouble = "Abreast: " + passing(AbreastException.find(e).orElseThrow(() -> e));
       }
-      if (!trouble.equals(lastTrouble)) {
-        notes.accept("Waiting, since " + trouble);
-      }
-      lastTrouble = trouble;
-      Thread.sleep(RETRY_MILLIS);
+      waitSince(trouble);
     }
+  }
+
+  private void waitSince(String trouble) throws InterruptedException {
+    if (!trouble.equals(lastTrouble)) {
+      notes.accept("Waiting, since " + trouble);
+    }
+    lastTrouble = trouble;
+    Thread.sleep(RETRY_MILLIS);
   }
 
   /** Describes a failure that starting again from the bookmark mends, and throws for any other. */
@@ -130,33 +139,74 @@ public final class Follower {
     if (bookmark == null || !bookmark.hasCopy() || mustRecopy) {
       bookmark = copy(connection, slot, bookmark);
     } else if (options.mapping() != null && !options.mapping().equals(bookmark.mapping())) {
-      throw CannotFollow.withoutNewCopy("the graph was copied with another mapping");
+      throw new CannotFollow(
+          "the graph was copied with another mapping. Run again with --recopy to copy the database anew");
+    } else if (bookmark.stop() != null) {
+      throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
     }
+    requireUnshared(bookmark.labels(), Bookmark::labels);
+    try {
+      follow(connection, slot, bookmark);
+    } catch (CannotFollow stop) {
+      if (stop.needsNewCopy) {
+        remember(stop);
+      }
+      throw stop;
+    }
+  }
+
+  /** Ends only by throwing. */
+  private void follow(Connection connection, Slot slot, Bookmark bookmark)
+      throws SQLException, InterruptedException {
     CatalogWatch watch = new CatalogWatch(connection, slot.name, bookmark);
     MappingResolver schema =
         new MappingResolver(bookmark.mapping(), Catalog.read(connection), notes);
     if (slot.confirmedLsn() == null) {
       throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
     }
-    long lsn = bookmark.lsn();
+    Place place = bookmark.place();
     try (Connection replication = postgres.connectForReplication();
-        SlotStream stream = new SlotStream(replication, slot.name, lsn)) {
+        SlotStream stream = new SlotStream(replication, slot.name, place.resumeLsn())) {
       // The slot is ours now. PostgreSQL would skip what it no longer has without a word.
-      Long confirmed = slot.confirmedLsn();
-      if (confirmed != null && confirmed > lsn) {
+      long confirmed = Objects.requireNonNullElse(slot.confirmedLsn(), place.resumeLsn());
+      if (confirmed > place.resumeLsn()) {
+        // The follower before this one may have gone on until it lost the slot.
+        client.commit(new Commit(List.of(Bookmark.isAt(slot.name, place)), List.of())).join();
         throw CannotFollow.withoutNewCopy(
             "the slot is past the graph, which has been restored or shares the name " + slot.name);
       }
-      if (slot.endOfLog() < lsn) {
-        throw CannotFollow.withoutNewCopy(
-            "the graph is past the database, which has been restored");
+      if (slot.endOfLog() < place.lsn() || (place.isCopy() && confirmed < place.lsn())) {
+        throw CannotFollow.otherHistory();
       }
+      Sender sender = new Sender(client, slot.name, place, false);
+      Decoder decoder = new Decoder(schema, watch, place, notes);
+      var forwarder =
+          new SlotForwarder(slot, stream, decoder, watch, sender, graph, schema.tables.values());
+      forwarder.verify();
       notes.accept(
-          "Following from " + LogSequenceNumber.valueOf(lsn).asString() + ". The graph is ready.");
+          "Following from "
+              + LogSequenceNumber.valueOf(place.lsn()).asString()
+              + ". The graph is ready.");
       lastTrouble = "";
-      Sender sender = new Sender(client, slot.name, lsn, false);
-      Decoder decoder = new Decoder(schema, watch, notes);
-      new SlotForwarder(slot, stream, decoder, watch, sender, graph).run();
+      forwarder.run();
+    }
+  }
+
+  /** Keeps a stop in the bookmark, since its cause may leave no trace for the next start. */
+  private void remember(CannotFollow stop) throws InterruptedException {
+    Commit note = Commit.of(Bookmark.stop(options.name(), String.valueOf(stop.getMessage())));
+    while (true) {
+      try {
+        client.commit(note).join();
+        return;
+      } catch (RuntimeException e) {
+        Failure failure = AbreastException.find(e).orElseThrow(() -> e);
+        if (!failure.code().isTransient()) {
+          notes.accept("Warning: the graph can't keep this stop, since " + failure.message());
+          return;
+        }
+        waitSince("Abreast: " + failure.code().wireName());
+      }
     }
   }
 
@@ -174,19 +224,30 @@ public final class Follower {
             ? options.mapping()
             : DefaultMapping.of(connection, catalog, notes);
     MappingResolver schema = new MappingResolver(mapping, catalog, notes);
-    if (old == null && !mustRecopy) {
-      requireUnused(slot, mapping);
+    List<String> owned = old == null ? List.of() : old.labels();
+    requireUnshared(mapping.labels(), Bookmark::wantedLabels);
+    if (!options.recopy()) {
+      if (old == null) {
+        requireUnused(slot);
+      }
+      mapping.labels().stream()
+          .filter(label -> !owned.contains(label))
+          .forEach(this::requireUnused);
     }
+    List<String> replaced =
+        Stream.concat(owned.stream(), mapping.labels().stream()).distinct().toList();
     slot.publish(schema.tables.values());
     // This claims the slot, and shuts out whatever an earlier process still has on its way.
-    long attempt = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
-    Bookmark claim =
-        new Bookmark(attempt, old == null ? mapping : old.mapping(), isEdited, List.of());
+    Place attempt = Place.ofCopy(ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0));
+    // A copy at one revision leaves nothing behind if it is interrupted.
+    List<String> written = options.inSteps() ? replaced : owned;
+    Bookmark claim = new Bookmark(attempt, mapping, isEdited, List.of(), written, null);
     Sender sender =
-        new Sender(client, slot.name, old == null ? null : old.lsn(), options.inSteps());
+        new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
     sender.awaitAll();
     mustRecopy = false; // The claim says so from here on.
+    requireUnshared(replaced, Bookmark::wantedLabels); // Another may have claimed one meanwhile.
     slot.dropSlot();
     try (Connection replication = postgres.connectForReplication();
         Connection reading = postgres.connect()) {
@@ -207,12 +268,18 @@ public final class Follower {
       List<String> facts =
           CatalogAssumption.lines(CatalogAssumption.read(reading, slot.name, mapping));
       Bookmark bookmark =
-          new Bookmark(made.getConsistentPoint().asLong(), mapping, isEdited, facts);
-      for (String label : Mapping.labels(claim.mapping(), mapping)) {
+          new Bookmark(
+              Place.ofCopy(made.getConsistentPoint().asLong()),
+              mapping,
+              isEdited,
+              facts,
+              mapping.labels(),
+              null);
+      for (String label : replaced) {
         graph.vertices(label, vertex -> sender.accept(new Change.Delete(vertex)));
       }
       long rows = copy.write(sender);
-      sender.finish(bookmark.write(slot.name), bookmark.lsn());
+      sender.finish(bookmark.write(slot.name), bookmark.place());
       sender.awaitAll();
       notes.accept("Copied %,d rows of %d tables.".formatted(rows, schema.tables.size()));
       return bookmark;
@@ -223,18 +290,34 @@ public final class Follower {
     return schema.tables.values().stream().map(table -> table.relation).toList();
   }
 
-  private void requireUnused(Slot slot, Mapping mapping) throws SQLException {
+  private static void requireUnused(Slot slot) throws SQLException {
     if (slot.confirmedLsn() != null) {
       throw new CannotFollow(
           "the slot %s belongs to another graph: choose another --name, or take it over with --recopy"
               .formatted(slot.name));
     }
-    for (String label : Mapping.labels(mapping)) {
-      if (graph.hasVertices(label)) {
-        throw new CannotFollow(
-            "the graph already has vertices labelled %s: map the table to another label, or replace them with --recopy"
-                .formatted(label));
-      }
+  }
+
+  /** Two followers under one label would overwrite and delete each other's rows. */
+  private void requireUnshared(List<String> labels, Function<Bookmark, List<String>> held) {
+    graph
+        .bookmarksBesides(options.name())
+        .forEach((name, other) -> {
+          for (String label : held.apply(other)) {
+            if (labels.contains(label)) {
+              throw new CannotFollow(
+                  "the follower %s has the label %s: map the table to another label, or delete the vertex %s if that follower has ended for good"
+                      .formatted(name, label, new VertexId(Bookmark.LABEL, name)));
+            }
+          }
+        });
+  }
+
+  private void requireUnused(String label) {
+    if (graph.hasVertices(label)) {
+      throw new CannotFollow(
+          "the graph already has vertices labelled %s: map the table to another label, or replace them with --recopy"
+              .formatted(label));
     }
   }
 }

@@ -6,6 +6,8 @@ import dev.abreast.client.Client;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads back from the graph what PostgreSQL does not send. */
 final class GraphReader {
   private static final int PAGE_ROWS = 50_000;
+
+  /** So many of the longest ids fit a request. */
+  private static final int PAGE_IDS = 2000;
 
   private final Client client;
 
@@ -24,6 +29,18 @@ final class GraphReader {
   @Nullable Bookmark bookmark(String name) {
     Map<?, ?> properties = properties(new VertexId(Bookmark.LABEL, name));
     return properties.isEmpty() ? null : Bookmark.of(properties);
+  }
+
+  /** The bookmarks of all followers but one, by name. */
+  Map<Object, Bookmark> bookmarksBesides(String name) {
+    Map<Object, Bookmark> others = new LinkedHashMap<>();
+    String query =
+        "MATCH (b:" + Bookmark.LABEL + ") WHERE b.id <> $name RETURN b.id, properties(b)";
+    for (var row : rows(query, Map.of("name", name))) {
+      others.put(
+          requireNonNull(row.getFirst()), Bookmark.of((Map<?, ?>) requireNonNull(row.getLast())));
+    }
+    return others;
   }
 
   /** The properties of a {@link VertexId} or an {@link EdgeId}; none if it is absent. */
@@ -67,6 +84,37 @@ final class GraphReader {
         page = rows(query.formatted(quoted(label), ">"), Map.of("from", last));
       }
     }
+  }
+
+  /** The edges of a type that lead from these vertices, all of one label, to a label. */
+  List<EdgeId> edgesFrom(List<VertexId> vertices, String type, String label) {
+    List<EdgeId> edges = new ArrayList<>();
+    String rest = "-[:%s]->(other:%s) RETURN id, other.id".formatted(quoted(type), quoted(label));
+    for (List<@Nullable Object> row : rowsAt(vertices, rest)) {
+      VertexId from = new VertexId(vertices.getFirst().label(), requireNonNull(row.getFirst()));
+      edges.add(new EdgeId(from, type, new VertexId(label, requireNonNull(row.getLast()))));
+    }
+    return edges;
+  }
+
+  /** How many edges of a type lead from these vertices to a label, or else the other way. */
+  long countEdges(List<VertexId> vertices, boolean isOutward, String type, String label) {
+    String edge = (isOutward ? "-[:%s]->" : "<-[:%s]-").formatted(quoted(type));
+    return rowsAt(vertices, edge + "(:" + quoted(label) + ") RETURN count(*)").stream()
+        .mapToLong(row -> (Long) requireNonNull(row.getFirst()))
+        .sum();
+  }
+
+  /** The rows of a query whose pattern starts at each vertex, which it knows by {@code id}. */
+  private List<List<@Nullable Object>> rowsAt(List<VertexId> vertices, String rest) {
+    List<List<@Nullable Object>> found = new ArrayList<>();
+    for (int from = 0; from < vertices.size(); from += PAGE_IDS) {
+      List<VertexId> page = vertices.subList(from, Math.min(from + PAGE_IDS, vertices.size()));
+      String start =
+          "UNWIND $ids AS id MATCH (:%s {id: id})".formatted(quoted(page.getFirst().label()));
+      found.addAll(rows(start + rest, Map.of("ids", page.stream().map(VertexId::id).toList())));
+    }
+    return found;
   }
 
   private List<List<@Nullable Object>> rows(String query, Map<String, @Nullable Object> params) {

@@ -69,10 +69,8 @@ public record Mapping(Map<String, Mapping.Entry> tables) {
     }
   }
 
-  /** The labels that any of these uses. */
-  static List<String> labels(Mapping... mappings) {
-    return Stream.of(mappings)
-        .flatMap(mapping -> mapping.tables().values().stream())
+  List<String> labels() {
+    return tables.values().stream()
         .flatMap(entry -> Stream.ofNullable(entry.label()))
         .distinct()
         .toList();

@@ -42,6 +42,9 @@ final class MappingResolver {
     if (table.key().isEmpty()) {
       return "has no primary key, or one that is deferrable or not its replica identity";
     }
+    if (table.hasVirtualIdentity()) {
+      return "has REPLICA IDENTITY FULL and a virtual column, which PostgreSQL can't publish";
+    }
     return table.key().stream().anyMatch(name -> column(table, name).isGenerated())
         ? "has a key that " + GENERATED
         : null;

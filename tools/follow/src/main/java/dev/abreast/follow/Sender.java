@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,15 +28,15 @@ final class Sender implements Consumer<Change> {
   /** Small commits don't wait for each other's answers, unless the cluster stalls. */
   private static final int MOST_IN_FLIGHT = 64;
 
-  private record Sent(CompletableFuture<?> answer, long bytes, @Nullable Long lsn) {}
+  private record Sent(CompletableFuture<?> answer, long bytes, @Nullable Place place) {}
 
   private final Client client;
   private final String name;
   private final boolean inSteps;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long bytesInFlight;
-  private @Nullable Long sentLsn;
-  private @Nullable Long acknowledgedLsn;
+  private @Nullable Place sent;
+  private @Nullable Place acknowledged;
 
   private List<Change> changes = new ArrayList<>();
   private long bytes;
@@ -43,15 +44,15 @@ final class Sender implements Consumer<Change> {
   private int parts;
 
   /**
-   * @param lsn where the bookmark is, or null if there is none
+   * @param place where the bookmark is, or null if there is none
    * @param inSteps whether each part applies at once, instead of being staged
    */
-  Sender(Client client, String name, @Nullable Long lsn, boolean inSteps) {
+  Sender(Client client, String name, @Nullable Place place, boolean inSteps) {
     this.client = client;
     this.name = name;
     this.inSteps = inSteps;
-    sentLsn = lsn;
-    acknowledgedLsn = lsn;
+    sent = place;
+    acknowledged = place;
   }
 
   @Override
@@ -67,13 +68,13 @@ final class Sender implements Consumer<Change> {
     bytes += size;
   }
 
-  /** Sends the rest, with a change that moves the bookmark to {@code lsn}. */
-  void finish(Change bookmark, long lsn) {
+  /** Sends the rest, with a change that moves the bookmark to {@code place}. */
+  void finish(Change bookmark, Place place) {
     accept(bookmark);
     send(parts == 0 ? null : new Stage(stage, parts, true));
     Sent last = inFlight.removeLast();
-    inFlight.add(new Sent(last.answer(), last.bytes(), lsn));
-    sentLsn = lsn;
+    inFlight.add(new Sent(last.answer(), last.bytes(), place));
+    sent = place;
     parts = 0;
   }
 
@@ -93,8 +94,8 @@ final class Sender implements Consumer<Change> {
   }
 
   /** Where the bookmark is known to be, or to have been. */
-  long acknowledgedLsn() {
-    return acknowledgedLsn == null ? 0 : acknowledgedLsn;
+  Place acknowledged() {
+    return Objects.requireNonNull(acknowledged);
   }
 
   private void send(@Nullable Stage part) {
@@ -104,7 +105,7 @@ final class Sender implements Consumer<Change> {
     } else {
       awaitRoom();
     }
-    List<Guard> guards = List.of(Bookmark.isAt(name, sentLsn));
+    List<Guard> guards = List.of(Bookmark.isAt(name, sent));
     inFlight.add(new Sent(client.commit(new Commit(guards, changes).asPart(part)), bytes, null));
     bytesInFlight += bytes;
     changes = new ArrayList<>();
@@ -115,8 +116,8 @@ final class Sender implements Consumer<Change> {
     Sent oldest = inFlight.getFirst();
     oldest.answer().join();
     bytesInFlight -= inFlight.removeFirst().bytes();
-    if (oldest.lsn() != null) {
-      acknowledgedLsn = oldest.lsn();
+    if (oldest.place() != null) {
+      acknowledged = oldest.place();
     }
   }
 

@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class Slot {
   private static final int OLDEST_VERSION = 14;
 
+  /** From here on, PostgreSQL refuses updates whose replica identity has an unpublished column. */
+  private static final int PUBLISHES_GENERATED_VERSION = 18;
+
   private static final String PUBLISHED =
       """
       SELECT r.prrelid::regclass::text FROM pg_publication_rel r
       JOIN pg_publication p ON p.oid = r.prpubid
       WHERE p.pubname = ? AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
         AND NOT p.pubviaroot AND to_jsonb(r) ->> 'prqual' IS NULL
-        AND to_jsonb(r) ->> 'prattrs' IS NULL\
+        AND to_jsonb(r) ->> 'prattrs' IS NULL
+        AND (to_jsonb(p) ->> 'pubgencols' IS DISTINCT FROM 'n' OR NOT EXISTS (
+          SELECT FROM pg_attribute WHERE attrelid = r.prrelid AND attgenerated = 's'))\
       """;
 
   final String name;
@@ -66,11 +71,17 @@ final class Slot {
   void publish(Collection<Table> tables) throws SQLException {
     List<String> names = tables.stream().map(table -> table.relation.name()).toList();
     if (!Set.copyOf(texts(connection, PUBLISHED, name)).equals(Set.copyOf(names))) {
+      String with =
+          connection.getMetaData().getDatabaseMajorVersion() >= PUBLISHES_GENERATED_VERSION
+              ? "WITH (publish_generated_columns = stored)"
+              : "";
       Postgres.execute(
           connection,
-          "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s FOR TABLE %2$s"
+          "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s FOR TABLE %2$s %3$s"
               .formatted(
-                  name, tables.stream().map(table -> only(table.relation)).collect(joining(", "))));
+                  name,
+                  tables.stream().map(table -> only(table.relation)).collect(joining(", ")),
+                  with));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.abreast.follow;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
@@ -27,12 +28,10 @@ final class SlotForwarder {
   private final CatalogWatch watch;
   private final Sender sender;
   private final GraphReader graph;
+  private final Collection<Table> tables;
 
   private Batch batch;
   private long sentLsn;
-
-  /** The end of the batch's last transaction, or {@link Decoder#NO_COMMIT} in the middle of one. */
-  private long readLsn;
 
   SlotForwarder(
       Slot slot,
@@ -40,16 +39,34 @@ final class SlotForwarder {
       Decoder decoder,
       CatalogWatch watch,
       Sender sender,
-      GraphReader graph) {
+      GraphReader graph,
+      Collection<Table> tables) {
     this.slot = slot;
     this.stream = stream;
     this.decoder = decoder;
     this.watch = watch;
     this.sender = sender;
     this.graph = graph;
-    sentLsn = sender.acknowledgedLsn();
-    readLsn = sentLsn;
-    batch = new Batch(this::settledGraph);
+    this.tables = tables;
+    sentLsn = sender.acknowledged().lsn();
+    batch = new Batch(tables, this::settledGraph);
+  }
+
+  /** Returns once the stream has shown that it is of the graph's history, and else throws. */
+  void verify() throws SQLException, InterruptedException {
+    boolean hasAsked = false;
+    while (decoder.isRepeating()) {
+      ByteBuffer message = stream.next(IDLE_MILLIS);
+      if (message != null) {
+        decoder.read(message, batch);
+      } else if (hasAsked) {
+        watch.check();
+      } else {
+        // Another history may have no transaction of its own to show.
+        slot.sendHeartbeat();
+        hasAsked = true;
+      }
+    }
   }
 
   /** Ends only by throwing. */
@@ -57,13 +74,13 @@ final class SlotForwarder {
     while (true) {
       ByteBuffer message = stream.next(IDLE_MILLIS);
       if (message != null) {
-        readLsn = decoder.read(message, batch);
+        decoder.read(message, batch);
       }
       boolean isDue =
           !stream.hasMore()
               || batch.heapBytes() > BATCH_BYTES
               || watch.uncheckedCount() > BATCH_TRANSACTIONS;
-      if (readLsn != Decoder.NO_COMMIT && isDue) {
+      if (!decoder.isInTransaction() && isDue) {
         pass(message == null);
       }
     }
@@ -73,19 +90,20 @@ final class SlotForwarder {
     long startNanos = System.nanoTime();
     watch.check();
     List<String> facts = watch.takeNewFacts();
-    if (batch.size() > 0 || facts != null || readLsn - sentLsn > IDLE_LOG_BYTES) {
+    Place read = decoder.place();
+    if (batch.size() > 0 || facts != null || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
       batch.write(sender);
       if (facts != null) {
         sender.accept(Bookmark.relyOn(slot.name, facts));
       }
-      sender.finish(Bookmark.moveTo(slot.name, readLsn), readLsn);
-      sentLsn = readLsn;
-      batch = new Batch(this::settledGraph);
+      sender.finish(Bookmark.moveTo(slot.name, read), read);
+      sentLsn = read.lsn();
+      batch = new Batch(tables, this::settledGraph);
     }
     // The next batch is what arrives during these waits.
     sender.awaitRoom();
     LockSupport.parkNanos(startNanos + PACE_NANOS - System.nanoTime());
-    stream.confirm(sender.acknowledgedLsn());
+    stream.confirm(sender.acknowledged().resumeLsn());
     if (isIdle && slot.endOfLog() - sentLsn > IDLE_LOG_BYTES) {
       slot.sendHeartbeat();
     }

@@ -45,7 +45,8 @@ final class Table {
   /** The rest of the row's edge, or null if the row is a vertex. */
   final @Nullable Reference link;
 
-  private final List<Reference> references;
+  /** The edges of a row that is a vertex. */
+  final List<Reference> references;
 
   Table(
       Relation relation,
@@ -93,20 +94,14 @@ final class Table {
     }
   }
 
-  /** Writes the row's edges. Their ends must have been written. */
+  /** Writes the row's edges. Their ends must have been written, and any to other ends removed. */
   void writeEdges(Object key, @Nullable Object[] row, boolean isNew, Consumer<Change> out) {
     if (key instanceof EdgeId edge) {
       out.accept(new Change.Link(edge, update(row, isNew)));
       return;
     }
     for (Reference reference : references) {
-      if (isUnchanged(reference.to(), row)) {
-        continue;
-      }
-      if (!isNew) {
-        out.accept(new Change.Unlink(new EdgePattern((VertexId) key, reference.type(), null)));
-      }
-      VertexId to = vertex(reference.to(), row);
+      VertexId to = isUnchanged(reference.to(), row) ? null : vertex(reference.to(), row);
       if (to != null) {
         out.accept(new Change.Link(new EdgeId((VertexId) key, reference.type(), to), Update.NONE));
       }
@@ -118,7 +113,7 @@ final class Table {
     return value == UNCHANGED;
   }
 
-  private static boolean isUnchanged(End end, @Nullable Object[] row) {
+  static boolean isUnchanged(End end, @Nullable Object[] row) {
     for (KeyPart part : end.parts()) {
       if (!isUnchanged(row[part.place()])) {
         return false;
@@ -149,7 +144,7 @@ final class Table {
   }
 
   /** Null if a column is. The parts of a composite key are joined by colons. */
-  private @Nullable VertexId vertex(End end, @Nullable Object[] row) {
+  @Nullable VertexId vertex(End end, @Nullable Object[] row) {
     StringJoiner joined = new StringJoiner(":");
     for (KeyPart part : end.parts()) {
       Object value = row[part.place()];

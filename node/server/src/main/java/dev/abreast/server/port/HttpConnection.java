@@ -90,10 +90,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     String origin = request.headers().get(HttpHeaderNames.ORIGIN);
     boolean readable = request.decoderResult().isSuccess();
-    boolean keepAlive = readable && HttpUtil.isKeepAlive(request);
+    boolean isHandshake = readable && path(request).equals(Protocol.WEBSOCKET_PATH);
+    boolean keepAlive = readable && !isHandshake && HttpUtil.isKeepAlive(request);
     CompletableFuture<Reply> reply;
     try {
-      if (readable && path(request).equals(Protocol.WEBSOCKET_PATH)) {
+      if (isHandshake) {
         SocketConnection.open(context, request, backend, thread, readControl);
         return;
       }

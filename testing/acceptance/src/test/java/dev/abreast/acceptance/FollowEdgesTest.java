@@ -1,0 +1,152 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.acceptance.Shell.Program;
+import dev.abreast.client.CommitBuilder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The follower loses no edge in silence, and harms nothing of the user's own. */
+class FollowEdgesTest extends WithDatabase {
+  private static final String EDGES =
+      "MATCH (a)-[e]->(b) RETURN a.id, type(e), b.id ORDER BY a.id, type(e)";
+  private static final String FLEET =
+      """
+      DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+      CREATE TABLE depots (id int PRIMARY KEY);
+      CREATE TABLE trucks (id int PRIMARY KEY, km int, depot_id int REFERENCES depots ON DELETE SET NULL);
+      CREATE TABLE visits (truck_id int REFERENCES trucks ON DELETE CASCADE,
+        depot_id int REFERENCES depots ON DELETE CASCADE, PRIMARY KEY (truck_id, depot_id));
+      INSERT INTO depots VALUES (1), (2);
+      INSERT INTO trucks VALUES (7, 0, 1), (8, 0, NULL);
+      INSERT INTO visits VALUES (8, 2)\
+      """;
+  private static final String ALL = "[[7, DEPOT, 1], [8, VISITS, 2]]";
+
+  @BeforeEach
+  void startNode() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+  }
+
+  @Test
+  void deletingARowThatOthersStillReferToStopsIt() throws Exception {
+    for (String row :
+        new String[] {"depots WHERE id = 1", "depots WHERE id = 2", "trucks WHERE id = 8"}) {
+      Program follower = followFleet();
+      database.execute("SET session_replication_role = replica; DELETE FROM " + row);
+      expectStop(follower, "a foreign key does not hold");
+      assertThat(rows(EDGES).toString()).isEqualTo(ALL);
+    }
+  }
+
+  @Test
+  void deletesWhoseReferencesGoWithThemAreFollowed() throws Exception {
+    Program follower = followFleet();
+    database.execute(
+        "INSERT INTO visits VALUES (7, 2); DELETE FROM depots; INSERT INTO depots VALUES (3); UPDATE trucks SET depot_id = 3");
+    awaitRows(follower, EDGES, "[[7, DEPOT, 3], [8, DEPOT, 3]]");
+    database.execute("DELETE FROM trucks; DELETE FROM depots");
+    awaitRows(follower, EDGES, "[]");
+  }
+
+  @Test
+  void anUpdateKeepsTheUsersOwnEdgesAndTheirProperties() throws Exception {
+    Program follower = followFleet();
+    write("MATCH (t:trucks {id: 7})-[e]->() SET e.dock = 4 CREATE (t)-[:DEPOT]->(:Own {id: 9})");
+    String ends = "MATCH (t:trucks {id: 7})-[e]->(d) RETURN t.km, d.id, e.dock ORDER BY d.id";
+
+    database.execute("UPDATE trucks SET km = 1");
+    awaitRows(follower, ends, "[[1, 1, 4], [1, 9, null]]");
+    database.execute("UPDATE trucks SET depot_id = 2");
+    awaitRows(follower, ends, "[[1, 2, null], [1, 9, null]]");
+  }
+
+  @Test
+  void aKeyInAnotherCaseStopsItAndANewCopyLeavesThatEdgeOut() throws Exception {
+    database.execute(
+        """
+        CREATE EXTENSION citext;
+        CREATE TABLE users (id citext PRIMARY KEY); INSERT INTO users VALUES ('ann');
+        CREATE TABLE posts (id int PRIMARY KEY, author citext REFERENCES users);
+        INSERT INTO posts VALUES (1, 'ann'), (2, NULL)\
+        """);
+    Program follower = follow();
+    awaitRows(follower, EDGES, "[[1, AUTHOR, ann]]");
+    database.execute("UPDATE users SET id = 'Ann'");
+    expectStop(follower, "spells its key otherwise");
+
+    follower = follow("--recopy").awaitOutput("Following");
+    assertThat(follower.err()).contains("No edge: public.posts (author)");
+    awaitRows(follower, "MATCH (u:users) RETURN u.id", "[[Ann]]");
+  }
+
+  @Test
+  void anInterruptedCopyGivesNoRightToOtherLabelsAndLeavesNothingBehind() throws Exception {
+    database.execute(FLEET);
+    write("CREATE (:Own {id: 9})");
+    // A slot can't be made while a transaction is open, so the copy waits after its claim.
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      interruptAfterClaim();
+      expectStop(follow("--mapping", depotsAs("Own")), "already has vertices labelled Own");
+      interruptAfterClaim("--in-steps", "--mapping", depotsAs("Mistake"));
+      write("CREATE (:Mistake {id: 1})");
+    }
+    Program follower = follow("--mapping", depotsAs("Depot")).awaitOutput("Following");
+    awaitRows(follower, "MATCH (v:Depot|Mistake|Own) RETURN v.id ORDER BY v.id", "[[1], [2], [9]]");
+  }
+
+  @Test
+  void aRowInheritsNothingFromOneThatAnEarlierTransactionDeleted() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    write("MATCH (t:trucks {id: 7}) SET t.own = true CREATE (t)-[:OWN]->(:Own {id: 9})");
+    database.execute("DELETE FROM trucks WHERE id = 7");
+    database.execute("INSERT INTO trucks VALUES (7, 5, 1)");
+
+    Program follower = follow();
+
+    awaitRows(follower, "MATCH (t:trucks {km: 5}) RETURN t.id", "[[7]]");
+    assertThat(rows("MATCH (t:trucks {own: true}) RETURN t.id")).isEmpty();
+    assertThat(rows(EDGES).toString()).isEqualTo(ALL);
+  }
+
+  @Test
+  void noFollowerTakesAnothersLabel() throws Exception {
+    Program first = followFleet();
+    expectStop(follow("--name", "second", "--recopy"), "the follower abreast has the label");
+    database.execute("UPDATE trucks SET km = 1");
+    awaitRows(first, "MATCH (t:trucks) RETURN sum(t.km)", "[[2]]");
+  }
+
+  private void interruptAfterClaim(Object... options) throws Exception {
+    String place = "MATCH (b:AbreastFollower) RETURN b.lsn";
+    var before = rows(place);
+    Program follower = follow(options);
+    Shell.await(() -> !rows(place).equals(before) || !follower.process().isAlive());
+    follower.process().destroyForcibly().waitFor();
+  }
+
+  private Path depotsAs(String label) throws Exception {
+    return Files.writeString(
+        shell.folder.resolve(label + ".json"),
+        "{\"tables\":{\"public.depots\":{\"label\":\"%s\"}}}".formatted(label));
+  }
+
+  private void write(String statement) {
+    client.commit(new CommitBuilder().cypher(statement, Map.of()).build()).join();
+  }
+
+  private Program followFleet() throws Exception {
+    database.execute(FLEET);
+    Program follower = follow("--recopy").awaitOutput("Following");
+    awaitRows(follower, EDGES, ALL);
+    return follower;
+  }
+}

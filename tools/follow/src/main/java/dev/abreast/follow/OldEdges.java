@@ -1,0 +1,132 @@
+package dev.abreast.follow;
+
+import dev.abreast.follow.Batch.Row;
+import dev.abreast.follow.Table.Reference;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What becomes of the edges that the graph has before a {@link Batch}.
+ *
+ * <p>PostgreSQL doesn't say what a foreign key was before an update, so that is read from the
+ * graph. An edge that stays is left alone, since it may carry a user's own properties. And a
+ * deleted vertex must not take with it an edge whose row still refers to it, which would never come
+ * back.
+ */
+final class OldEdges {
+  private final Map<Object, Row> rows;
+  private final Set<Object> deleted;
+  private final Set<Table> truncated;
+  private final Supplier<GraphReader> before;
+
+  /** The keys of the rows that each table had before, of those in the batch. */
+  private final Map<Table, List<Object>> oldKeys = new HashMap<>();
+
+  private final Map<String, List<VertexId>> deletedByLabel = new HashMap<>();
+
+  OldEdges(
+      Map<Object, Row> rows,
+      Set<Object> deleted,
+      Set<Table> truncated,
+      Supplier<GraphReader> before) {
+    this.rows = rows;
+    this.deleted = deleted;
+    this.truncated = truncated;
+    this.before = before;
+    rows.forEach((key, row) -> {
+      if (!row.isNew()) {
+        oldKeys.computeIfAbsent(row.table(), _ -> new ArrayList<>()).add(key);
+        if (key instanceof VertexId vertex && deleted.contains(key)) {
+          deletedByLabel.computeIfAbsent(vertex.label(), _ -> new ArrayList<>()).add(vertex);
+        }
+      }
+    });
+  }
+
+  /**
+   * The changes that remove the edges whose foreign keys now lead elsewhere.
+   *
+   * @throws CannotFollow if a row still refers to one that is deleted
+   */
+  List<Change> outdated(Collection<Table> tables) {
+    List<Change> unlinks = new ArrayList<>();
+    for (Table table : tables) {
+      for (Reference reference : table.references) {
+        List<EdgeId> rewritten = rewritten(table, reference);
+        requireOnly(rewritten, table, reference, false);
+        for (EdgeId edge : rewritten) {
+          var values = valuesOf(edge.from());
+          if (values != null && !edge.to().equals(table.vertex(reference.to(), values))) {
+            unlinks.add(Table.removal(edge));
+          }
+        }
+      }
+      if (table.link != null) {
+        List<EdgeId> rewritten = oldKeysOf(table).stream().map(EdgeId.class::cast).toList();
+        requireOnly(rewritten, table, table.link, false);
+        requireOnly(rewritten, table, table.link, true);
+      }
+    }
+    return unlinks;
+  }
+
+  /**
+   * A foreign key's edges from the rows that give it anew, and from deleted ones if those count.
+   */
+  private List<EdgeId> rewritten(Table table, Reference reference) {
+    boolean withDeleted =
+        !truncated.contains(table) && deletedByLabel.containsKey(reference.to().label());
+    List<VertexId> starts = new ArrayList<>();
+    for (Object key : oldKeysOf(table)) {
+      var values = valuesOf(key);
+      if (values == null ? withDeleted : !Table.isUnchanged(reference.to(), values)) {
+        starts.add((VertexId) key);
+      }
+    }
+    return starts.isEmpty()
+        ? List.of()
+        : before.get().edgesFrom(starts, reference.type(), reference.to().label());
+  }
+
+  /**
+   * Throws unless the edges at deleted vertices are all among {@code rewritten}. If one of those
+   * still leads there, the commit that links it again is refused.
+   */
+  private void requireOnly(
+      List<EdgeId> rewritten, Table table, Reference reference, boolean isAtStart) {
+    String label = isAtStart ? table.start.label() : reference.to().label();
+    String other = isAtStart ? reference.to().label() : table.start.label();
+    List<VertexId> ends = deletedByLabel.get(label);
+    if (ends == null || truncated.contains(table)) {
+      return;
+    }
+    long released =
+        rewritten.stream()
+            .filter(edge -> deleted.contains(isAtStart ? edge.from() : edge.to()))
+            .count();
+    if (before.get().countEdges(ends, isAtStart, reference.type(), other) > released) {
+      throw CannotFollow.withoutNewCopy(
+          "a foreign key does not hold, or spells its key otherwise: %s still refers to a row under %s that is gone"
+              .formatted(table.relation.name(), label));
+    }
+  }
+
+  private List<Object> oldKeysOf(Table table) {
+    return oldKeys.getOrDefault(table, List.of());
+  }
+
+  /** Null for a row that is deleted. */
+  private @Nullable Object @Nullable [] valuesOf(Object key) {
+    return Objects.requireNonNull(rows.get(key)).values();
+  }
+}
