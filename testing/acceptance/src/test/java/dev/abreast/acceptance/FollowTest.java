@@ -209,7 +209,7 @@ class FollowTest extends WithDatabase {
     database.execute(FLEET);
     Program follower = follow().awaitOutput("Following");
     follower.process().destroyForcibly().waitFor();
-    expectStop(follow("--name=other"), "the graph already has vertices labelled");
+    expectStop(follow("--name=other"), "the follower abreast has the label");
 
     database.execute("UPDATE trucks SET km = 1");
     Shell.await(() -> database.value("SELECT active FROM pg_replication_slots").equals("f"));
