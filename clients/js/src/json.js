@@ -7,6 +7,10 @@ const MOST_BYTES_PER_CHARACTER = 3;
 const MOST_DEPTH = 64;
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
+/** The texts that a node takes for numbers. It sends any other as part of a map. */
+const INT_TEXT = /^-?\d{1,19}$/;
+const DOUBLE_TEXT = /^(NaN|-?Infinity|-?\d{1,400}(\.\d{1,400})?([eE][-+]?\d{1,4})?)$/;
+
 /**
  * A request as text. What JSON would silently turn into something else is refused.
  * @param {object} request
@@ -67,8 +71,9 @@ function write(value, path) {
     refuse(path, `is a ${object.constructor?.name ?? kind}; ${advice}`);
   }
   // Leaving out a value that a guard expects would weaken the guard.
-  const mayOmit = path[0] !== "if" || path.length < 3;
+  const isInGuard = path[0] === "if";
   const fields = names.flatMap((name) => {
+    const mayOmit = !isInGuard || (path.length < 3 && name !== "with");
     if (object[name] === undefined && mayOmit) return [];
     if (HALF_A_PAIR.test(name)) refuse([...path, name], "has half of a surrogate pair in its name");
     return `${JSON.stringify(name)}:${writeAt(object[name], path, name)}`;
@@ -141,9 +146,10 @@ function settle(value, inFeed, isProperties = false) {
   if (keys.length === 1 && !isProperties) {
     const { $int, $double, $datetime } = object;
     if (typeof $datetime === "string") return toDate($datetime) ?? Object.freeze(object);
-    if (typeof $int === "string" && /^-?\d+$/.test($int)) return BigInt($int);
-    if (typeof $double === "string" && /^(NaN|-?Infinity|-?\d[\d.eE+-]*)$/.test($double)) {
-      return Number($double);
+    if (typeof $double === "string" && DOUBLE_TEXT.test($double)) return Number($double);
+    if (typeof $int === "string" && INT_TEXT.test($int)) {
+      const int = BigInt($int);
+      if (int === BigInt.asIntN(64, int)) return int;
     }
   }
   for (const key of keys)

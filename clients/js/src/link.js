@@ -288,7 +288,7 @@ export class Link {
    * @param {Hello} hello
    * @returns {Failure | undefined}
    */
-  #objection({ protocol, cluster, epoch }) {
+  #objection({ protocol, cluster, epoch, features }) {
     if (protocol !== PROTOCOL) {
       const message = `the node speaks protocol ${protocol}, and this client ${PROTOCOL}`;
       return { code: "unsupported", message };
@@ -297,8 +297,10 @@ export class Link {
       const message = `the node is in cluster ${cluster}, not ${this.cluster}`;
       return { code: "wrong_cluster", message };
     }
-    if (epoch && epoch < this.#epoch) {
-      const message = `the node is in epoch ${epoch} of a cluster that has reached ${this.#epoch}; it may have an old disk`;
+    // A new folder has no epoch yet, and may turn out to be in the first. Release 0.2.0 has none.
+    const leastEpoch = epoch || (features?.length ? 1 : Infinity);
+    if (leastEpoch < this.#epoch) {
+      const message = `the node is in epoch ${leastEpoch} of a cluster that has reached ${this.#epoch}; it may have an old disk`;
       // It may only be behind, so nothing is given up.
       return { code: "behind", message };
     }

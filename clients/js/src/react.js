@@ -82,7 +82,8 @@ export function useGroup(...given) {
   const [client, members, options] = /** @type {[Client | undefined, Members, WatchOptions?]} */ (
     typeof given[0]?.watch === "function" ? given : [undefined, ...given]
   );
-  return useMembers(useShared(client), members, EVERY_REVISION, options);
+  const { state, error } = useMembers(useShared(client), members, EVERY_REVISION, options);
+  return { state, error };
 }
 
 /**
@@ -97,31 +98,40 @@ export function useQuery(query, params, options) {
   const shared = useShared(undefined);
   const member = typeof query === "string" ? { query, params } : { name: query.name, params };
   const needsRevision = useRef(false);
-  const { state, error } = useMembers(shared, { rows: member }, needsRevision, options);
+  const { state, error, want, shown } = useMembers(
+    shared,
+    { rows: member },
+    needsRevision,
+    options,
+  );
+  const wantedKey = want?.get("rows");
+  const shownKey = shown?.get("rows");
   const result = state?.members.rows;
   const revision = state?.revision ?? -1;
   /** @typedef {(rows: readonly Readonly<Row>[]) => readonly Readonly<Row>[]} Edit */
-  const [edits, setEdits] = useState(/** @type {{ edit: Edit, until: number }[]} */ ([]));
+  /** @typedef {{ edit: Edit, from: SharedGroup, key: string | undefined, until: number }} Entry */
+  const [edits, setEdits] = useState(/** @type {Entry[]} */ ([]));
 
   /**
    * Shows `edit(rows)` until the rows hold the commit, or it fails. The rows may get the commit a
-   * moment before its answer comes, so `edit` must be safe to apply to those too.
+   * moment before its answer comes, so `edit` must be safe to apply to those too. It belongs to
+   * this render's query and parameters, and never shows on the rows of others.
    */
   const optimistic = useCallback(
     (/** @type {Promise<Committed>} */ commit, /** @type {Edit} */ edit) => {
-      const entry = { edit, until: Infinity };
+      const entry = { edit, from: shared, key: wantedKey, until: Infinity };
       needsRevision.current = true;
       setEdits((all) => [...all, entry]);
       commit.then(
         ({ revision: until }) => {
-          setEdits((all) => all.map((one) => (one === entry ? { edit, until } : one)));
+          setEdits((all) => all.map((one) => (one === entry ? { ...entry, until } : one)));
           shared.sync(until);
         },
         () => setEdits((all) => all.filter((one) => one !== entry)),
       );
       return commit;
     },
-    [shared],
+    [shared, wantedKey],
   );
   if (edits.some(({ until }) => until <= revision)) {
     setEdits((all) => all.filter(({ until }) => until > revision));
@@ -130,8 +140,9 @@ export function useQuery(query, params, options) {
   const rows = useMemo(() => {
     if (!result || result.error) return undefined;
     const stored = /** @type {readonly Readonly<Row>[]} */ (records(result));
-    return edits.reduce((edited, { edit }) => edit(edited), stored);
-  }, [result, edits]);
+    const own = edits.filter(({ from, key }) => from === shared && key === shownKey);
+    return own.reduce((edited, { edit }) => edit(edited), stored);
+  }, [result, edits, shared, shownKey]);
   const failure = useMemo(() => result?.error && new AbreastError(result.error), [result]);
   return {
     rows,
@@ -164,7 +175,8 @@ function useShared(client) {
  * @param {Members<Name>} members
  * @param {{ current: boolean }} needsRevision whether a new revision alone is worth a render
  * @param {WatchOptions} [options]
- * @returns {GroupResult<Name>}
+ * @returns {GroupResult<Name> & { want: Want | undefined, shown: Want | undefined }} with the members
+ *   that are asked for, and those that the state is of
  */
 function useMembers(shared, members, needsRevision, { paused = false, ...others } = {}) {
   refuseOthers("a hook", others);
@@ -180,7 +192,7 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
   const snapshot = useSnapshot(shared, isNews);
   /** What it last showed. A pause takes its members out of the group, so then this is all there is. */
   const last = useRef(
-    /** @type {{ from: SharedGroup, state?: GroupState, isKept: boolean }} */ ({}),
+    /** @type {{ from: SharedGroup, state?: GroupState, shown?: Want, isKept: boolean }} */ ({}),
   );
 
   useEffect(() => {
@@ -196,20 +208,26 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
     if (refusal) return { error: refusal };
     const { error } = snapshot;
     const state = paused ? undefined : stateOf(want, snapshot);
-    if (state) return { state, error, isFresh: true };
-    const { from, isKept, state: kept } = last.current;
-    const candidates = paused ? [] : earlier.current.map((one) => stateOf(one, snapshot));
-    if (from === shared && (paused || isKept)) candidates.push(kept);
-    const old = candidates.find((one) => one && [...want.keys()].every((n) => n in one.members));
+    if (state) return { state, shown: want, error, isFresh: true };
+    const { from, isKept } = last.current;
+    /** @type {{ state?: GroupState | undefined, shown?: Want | undefined }[]} */
+    const candidates = paused
+      ? []
+      : earlier.current.map((shown) => ({ state: stateOf(shown, snapshot), shown }));
+    if (from === shared && (paused || isKept)) candidates.push(last.current);
+    const { state: old, shown } =
+      candidates.find(({ state }) => state && [...want.keys()].every((n) => n in state.members)) ??
+      {};
     const staleReason = paused ? "the group is paused" : "the rows asked for have not come yet";
-    return { state: old && Object.freeze({ ...old, live: false, staleReason }), error };
+    return { state: old && Object.freeze({ ...old, live: false, staleReason }), shown, error };
   }, [shared, snapshot, want, fault, paused]);
 
   useEffect(() => {
     const isKept = paused || (last.current.isKept && !result.isFresh);
-    last.current = { from: shared, state: result.state, isKept };
+    last.current = { from: shared, state: result.state, shown: result.shown, isKept };
   }, [shared, result, paused]);
-  return { state: /** @type {GroupState<Name> | undefined} */ (result.state), error: result.error };
+  const state = /** @type {GroupState<Name> | undefined} */ (result.state);
+  return { state, error: result.error, want, shown: result.shown };
 }
 
 /**

@@ -13,6 +13,9 @@ export class Tokens {
   /** @type {Timer} */
   #refresh;
   #closed = false;
+  #requests = 0;
+  /** The latest request that gave a token. A slow answer to an earlier one may be another user's. */
+  #answered = 0;
   /** How far the nodes' clock, which decides when a token expires, is ahead of this device's. */
   #skewMs = 0;
 
@@ -44,16 +47,20 @@ export class Tokens {
 
   async #fetch() {
     this.#fetchIn(FETCH_TIMEOUT_MS);
+    const request = ++this.#requests;
     let token;
     try {
       token = await this.#source();
       if (typeof token !== "string" || !token)
         throw new TypeError(`it gave "${token}", not a token`);
     } catch (error) {
+      if (request < this.#answered) return;
       console.warn("abreast: the token source failed; asking it again", error);
       this.#fetchIn(LEAST_WAIT_MS);
       return;
     }
+    if (request < this.#answered) return;
+    this.#answered = request;
     this.#fetchBeforeExpiry(token);
     if (token !== this.current && !this.#closed) {
       this.current = token;

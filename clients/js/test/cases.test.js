@@ -6,9 +6,21 @@ import { FakeSocket } from "./fake-socket.js";
 
 const CASES = new URL("../../../node/protocol/cases/", import.meta.url);
 const SEEDS = 20;
+const LISTENER_FAULT = new Error("the listener's own fault");
+const { queueMicrotask } = globalThis;
 
 beforeEach(() => {
   vi.useFakeTimers();
+  // The client throws a listener's error again, in a task of its own.
+  vi.spyOn(globalThis, "queueMicrotask").mockImplementation((task) =>
+    queueMicrotask(() => {
+      try {
+        task();
+      } catch (error) {
+        if (error !== LISTENER_FAULT) throw error;
+      }
+    }),
+  );
   vi.spyOn(console, "warn").mockReturnValue();
 });
 afterEach(() => {
@@ -53,8 +65,11 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   let lastPlace;
   let handling;
   let isInParts = false;
+  const unanswered = [];
+  const nextToken = () =>
+    tokensLeft.length > 0 ? tokensLeft.shift() : new Promise((give) => unanswered.push(give));
   const client = connect(urls, {
-    token: tokens && (() => (tokensLeft.length > 0 ? tokensLeft.shift() : new Promise(() => {}))),
+    token: tokens && nextToken,
     openSocket: (url) => sockets[sockets.push(new FakeSocket(url)) - 1],
   });
   let told = client.connection;
@@ -84,9 +99,12 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   }
 
   const actions = {
-    watch(name, { members, every_ms }) {
+    watch(name, { members, every_ms, throws }) {
       states.set(name, []);
-      const onState = (state) => states.get(name).push(state);
+      function onState(state) {
+        states.get(name).push(state);
+        if (throws) throw LISTENER_FAULT;
+      }
       const given = structuredClone(members);
       groups.set(name, client.watch(given, onState, failedAs(name), { everyMs: every_ms }));
       spoil(given);
@@ -136,6 +154,7 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       socket().receiveText((isInParts ? "." : "") + JSON.stringify(bound(message)));
       isInParts = false;
     },
+    token: (token, { request }) => unanswered[request](token),
     drop: () => socket().drop(),
     wait: (ms) => vi.advanceTimersByTimeAsync(ms),
     async sent(message) {

@@ -239,3 +239,22 @@ test("an optimistic edit drops out at its commit's revision, or when the commit 
   await act(async () => refuse(new Error("guard_failed")));
   expect(shown()).toEqual(["1@4"]);
 });
+
+test("an optimistic edit shows only on the rows of the parameters that it was made for", async () => {
+  const turnTo = (x) => show(provided(panel(x, { key: "same" })));
+  const add = (x) => (rows) => [...rows, { x }];
+  const unanswered = new Promise(() => {});
+  await turnTo(1);
+  await serve();
+  const ofFirst = optimistic;
+  await act(async () => void ofFirst(unanswered, add("a")));
+  await turnTo(2);
+  await act(async () => void optimistic(unanswered, add("b")));
+  expect(shown()).toEqual(["1,a@2 stale"]);
+  await serve();
+  await act(async () => void ofFirst(unanswered, add("c")));
+  expect(shown()).toEqual(["2,b@3"]);
+  await turnTo(1);
+  await serve();
+  expect(shown()).toEqual(["1,a,c@4"]);
+});

@@ -47,7 +47,8 @@ test("what JSON would turn into something else is refused", () => {
   expect(() => encode({ set: { due: new Date("soon") } })).toThrow(/"set.due" is an invalid Date/);
   const exists = ["Load", 5];
   expect(() => encode({ if: [{ exists, with: { v: undefined } }] })).toThrow(/with.v"/);
-  encode({ if: [{ exists, with: { v: null } }, { exists }] });
+  expect(() => encode({ if: [{ exists, with: undefined }] })).toThrow(/with" is undefined/);
+  encode({ if: [{ exists, with: { v: null } }, { exists }, { none: "Q", params: undefined }] });
   expect(encode({ unlink: [null, "ON", exists], min: undefined })).not.toContain("min");
 });
 

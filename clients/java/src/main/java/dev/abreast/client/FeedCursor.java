@@ -118,7 +118,7 @@ final class FeedCursor extends Subscription {
       CompletableFuture<?> handled;
       try {
         handled = handler.apply(next).toCompletableFuture();
-      } catch (RuntimeException | Error e) {
+      } catch (Throwable e) {
         handled = CompletableFuture.failedFuture(e);
       }
       if (!handled.isDone() || handled.isCompletedExceptionally()) {

@@ -294,12 +294,15 @@ final class Link {
           "the node is in cluster %s, and this client's revisions are those of %s"
               .formatted(hello.cluster(), cluster));
     }
-    if (hello.epoch() != 0 && hello.epoch() < epoch) {
+    // A new folder has no epoch yet, and may turn out to be in the first. Release 0.2.0 has none.
+    boolean knowsEpochs = hello.epoch() != 0 || !hello.features().isEmpty();
+    long leastEpoch = Math.max(1, hello.epoch());
+    if (knowsEpochs && leastEpoch < epoch) {
       // It may only be behind, so nothing is given up.
       return new Failure(
           ErrorCode.BEHIND,
           "the node is in epoch %d of a cluster that has reached %d; it may have an old disk"
-              .formatted(hello.epoch(), epoch));
+              .formatted(leastEpoch, epoch));
     }
     return null;
   }

@@ -114,14 +114,22 @@ final class RecordMapper<T> {
       List<String> names = map.keySet().stream().map(Object::toString).toList();
       return new RecordMapper<>(wanted, names).map(new ArrayList<>(map.values()));
     }
-    if (wanted.isEnum()) {
-      for (Object constant : wanted.getEnumConstants()) {
-        if (value instanceof String name && ((Enum<?>) constant).name().equalsIgnoreCase(name)) {
-          return constant;
-        }
+    return value instanceof String name && wanted.isEnum() ? findConstant(name, wanted) : null;
+  }
+
+  /** The constant of exactly this name, or else the only one that differs from it just in case. */
+  private static @Nullable Object findConstant(String name, Class<?> type) {
+    List<Object> alike = new ArrayList<>();
+    for (Object constant : type.getEnumConstants()) {
+      String own = ((Enum<?>) constant).name();
+      if (own.equals(name)) {
+        return constant;
+      }
+      if (own.equalsIgnoreCase(name)) {
+        alike.add(constant);
       }
     }
-    return null;
+    return alike.size() == 1 ? alike.get(0) : null;
   }
 
   private static @Nullable Object convertTime(DateTime time, Class<?> wanted) {

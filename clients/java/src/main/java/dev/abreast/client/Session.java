@@ -53,7 +53,7 @@ final class Session implements Link.Listener {
   static <T> void tell(Consumer<T> listener, T event) {
     try {
       listener.accept(event);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.log(System.Logger.Level.ERROR, "a listener threw an exception", e);
     }
   }

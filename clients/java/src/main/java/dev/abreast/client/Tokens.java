@@ -22,6 +22,12 @@ final class Tokens {
   private Environment.Timer refresh = Environment.Timer.NONE;
   private @Nullable String token;
   private boolean closed;
+  private long requests;
+
+  /**
+   * The latest request that gave a token. A slow answer to an earlier one may be another user's.
+   */
+  private long answered;
 
   /** How far the nodes' clock, which decides when a token expires, is ahead of this machine's. */
   private long skewMillis;
@@ -61,13 +67,14 @@ final class Tokens {
 
   private void fetch() {
     fetchIn(FETCH_TIMEOUT_MILLIS);
+    long request = ++requests;
     Futures.whenDone(
         CompletableFuture.completedFuture(source).<String>thenCompose(Supplier::get),
-        (fetched, error) -> environment.execute(() -> accept(fetched, error)));
+        (fetched, error) -> environment.execute(() -> accept(request, fetched, error)));
   }
 
-  private void accept(@Nullable String fetched, @Nullable Throwable error) {
-    if (closed) {
+  private void accept(long request, @Nullable String fetched, @Nullable Throwable error) {
+    if (closed || request < answered) {
       return;
     }
     if (fetched == null || fetched.isEmpty()) {
@@ -75,6 +82,7 @@ final class Tokens {
       fetchIn(LEAST_WAIT_MILLIS);
       return;
     }
+    answered = request;
     fetchBeforeExpiry(fetched);
     if (!fetched.equals(token)) {
       token = fetched;

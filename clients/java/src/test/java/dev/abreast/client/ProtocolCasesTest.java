@@ -40,11 +40,11 @@ import org.junit.jupiter.api.TestFactory;
 class ProtocolCasesTest {
   private static final int SEEDS = 20;
 
-  /** The cases break the protocol and withhold tokens on purpose, which the client would log. */
+  /** The cases break the protocol, throw and withhold tokens, which the client would log. */
   private static final Logger LOG = Logger.getLogger(Client.class.getName());
 
   static {
-    LOG.setLevel(Level.SEVERE);
+    LOG.setLevel(Level.OFF);
   }
 
   @TestFactory
@@ -82,6 +82,7 @@ class ProtocolCasesTest {
     final Map<Object, CompletableFuture<?>> outcomes = new HashMap<>();
     final Map<Object, ArrayDeque<GroupState>> states = new HashMap<>();
     final List<Long> fed = new ArrayList<>();
+    final List<CompletableFuture<String>> unanswered = new ArrayList<>();
     GroupState lastState;
     String lastPlace;
     CompletableFuture<Void> handling;
@@ -96,10 +97,15 @@ class ProtocolCasesTest {
         builder.tokens(() ->
             tokens.hasNext()
                 ? CompletableFuture.completedFuture((String) tokens.next())
-                : new CompletableFuture<>());
+                : answerLater());
       }
       client = builder.environment(world).onConnection(state -> told = state).connect();
       told = client.connection();
+    }
+
+    CompletableFuture<String> answerLater() {
+      unanswered.add(new CompletableFuture<>());
+      return unanswered.getLast();
     }
 
     void play(Map<String, Object> step) {
@@ -115,7 +121,12 @@ class ProtocolCasesTest {
               client.watch(
                   given,
                   Duration.ofMillis((Long) step.getOrDefault("every_ms", 0L)),
-                  states.get(subject)::add));
+                  state -> {
+                    states.get(subject).add(state);
+                    if (step.containsKey("throws")) {
+                      throw new AssertionError("the listener's own fault");
+                    }
+                  }));
           spoil(given);
           outcomes.put(subject, groups.get(subject).ended());
         }
@@ -182,6 +193,8 @@ class ProtocolCasesTest {
           world.socket().listener.onMessage(ValueJson.encode(hello));
         }
         case "node" -> world.socket().listener.onMessage(ValueJson.encode(bound(subject)));
+        case "token" ->
+            unanswered.get(((Long) step.get("request")).intValue()).complete((String) subject);
         case "drop" -> world.socket().listener.onClose((String) subject);
         case "wait" -> world.advance((Long) subject);
         default -> expect(kind, subject, step);

@@ -14,6 +14,13 @@ class RecordMapperTest {
     IDLE
   }
 
+  enum Unit {
+    mW,
+    MW
+  }
+
+  record Power(Unit unit) {}
+
   record Load(long id) {}
 
   record Truck(int id, double tons, Status status, String note, List<Load> loads) {}
@@ -36,6 +43,15 @@ class RecordMapperTest {
       assertThatThrownBy(() -> map(Load.class, List.of("id"), value))
           .hasMessage("Load.id needs a long, but the row has " + value);
     }
+  }
+
+  @Test
+  void constantsThatDifferOnlyInCaseNeedTheirExactNames() {
+    for (Unit unit : Unit.values()) {
+      assertThat(map(Power.class, List.of("unit"), unit.name()).unit()).isEqualTo(unit);
+    }
+    assertThatThrownBy(() -> map(Power.class, List.of("unit"), "mw"))
+        .hasMessage("Power.unit needs a Unit, but the row has mw");
   }
 
   @Test

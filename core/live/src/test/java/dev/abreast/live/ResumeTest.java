@@ -114,7 +114,9 @@ final class ResumeTest {
     screen.resume(1, new State(held.revision(), 0, "other", held.members(), held.results()));
     node.settle();
 
-    assertThat(screen.read()).hasExactlyElementsOfTypes(Subscribed.class, Snapshot.class);
+    assertThat(screen.read())
+        .hasExactlyElementsOfTypes(Subscribed.class, Snapshot.class)
+        .startsWith(new Subscribed(1, held.revision() + 1));
     assertThat(screen.state(1).revision()).isEqualTo(held.revision() + 1);
   }
 

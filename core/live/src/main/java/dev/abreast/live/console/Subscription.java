@@ -106,9 +106,10 @@ public final class Subscription {
     cursor = start;
     mailbox = new Mailbox(lane, this, pushedMillis);
     coordinator.open(start.roster(), mailbox);
-    long newest = context.graph.revision();
-    boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < newest;
-    console.send(new Response.Subscribed(id, isOutOfDate ? newest : Protocol.NONE));
+    // Rows of another meaning, such as another user's, are out of date even if nothing is newer.
+    long due = Math.max(context.graph.revision(), start.revision() + (start.isOwedPush() ? 1 : 0));
+    boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < due;
+    console.send(new Response.Subscribed(id, isOutOfDate ? due : Protocol.NONE));
     tellOfLag(lane.engine.lagMillis());
     if (modifies != null) {
       modifies.startNext();
