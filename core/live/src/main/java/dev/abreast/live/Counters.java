@@ -29,9 +29,9 @@ public final class Counters {
   final LongAdder refusals = new LongAdder();
   final LongAdder tooExpensive = new LongAdder();
 
-  /** Takes over the counts of a router that has ended a stretch. */
+  /** Takes over the counts of a router that has ended a slice. */
   public void routed(Router router) {
-    events.add(router.events.size());
+    events.add(router.hasProbedAll() ? router.events.size() : 0);
     candidates.add(router.probe.candidates);
     sifts.add(router.probe.sifts);
     relayed.add(router.edgesWalked);

@@ -36,7 +36,8 @@ public record LiveOptions(
    * @param batchWork what it spends on one batch before it hands the other views to the workers
    * @param sliceWork what a view may do before it goes to the back of the slow lane
    * @param chunkViews how many views a worker takes at once
-   * @param inboxChanges how many changes a view may fall behind before it is run again instead
+   * @param inboxChanges how many changes a view may fall behind before it is run again instead. The
+   *     limits of routing are multiples of it
    * @param stretchChanges how many changes of a batch one thread routes at once
    * @param mergedRevisions a batch of more revisions than this is routed as one change
    */
@@ -57,6 +58,16 @@ public record LiveOptions(
     /** With the usual routing. */
     public Pacing(long viewWork, long batchWork, long sliceWork, int chunkViews, int inboxChanges) {
       this(viewWork, batchWork, sliceWork, chunkViews, inboxChanges, 128, 2_000, Tuning.DEFAULT);
+    }
+
+    /** How many views or edges one change may reach before the limits of routing count it. */
+    public int freeReach() {
+      return stretchChanges / 2;
+    }
+
+    /** How many changes of a batch are listed at once. */
+    public int pieceChanges() {
+      return Math.ceilDiv(inboxChanges, 4);
     }
 
     /** These budgets, with routing and operators at one of the small settings that a seed picks. */

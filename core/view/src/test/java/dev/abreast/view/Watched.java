@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.watch.Batch;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Router;
+import dev.abreast.view.watch.Routing;
 import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.WatchIndex;
 import dev.abreast.view.watch.Watches;
@@ -35,7 +35,7 @@ final class Watched implements Watches {
   private final Planner planner;
   private final Map<ViewKey, Watched> parts = new HashMap<>();
   private final WatchIndex index = WatchIndex.forOneView();
-  private final Router router = new Router(index.interest);
+  private final Router router = new Router(index.interest, 0);
   private int watches;
   private int relays;
   private final Dependents<Watched> dependents = new Dependents<>();
@@ -86,17 +86,19 @@ final class Watched implements Watches {
       });
     }
     if (at != null) {
-      Batch batch = Batch.of(at.revision(), to, to.revision() % 3 == 0);
-      router.route(batch, 0, batch.size(), index);
-      for (int i = 1; i < router.hits.size(); i += 2) {
-        if (router.hits.getInt(i - 1) != 1) {
-          continue;
-        }
-        int event = router.hits.getInt(i);
-        view.touch(
-            router.events.key(event), router.events.mask(event), router.events.detail(event));
-        due[0] = true;
-      }
+      Routing.route(
+          router,
+          index,
+          at.revision(),
+          to,
+          to.revision() % 3 == 0,
+          (id, event) -> {
+            if (id == 1) {
+              view.touch(
+                  router.events.key(event), router.events.mask(event), router.events.detail(event));
+              due[0] = true;
+            }
+          });
     }
     if (due[0]) {
       advances++;

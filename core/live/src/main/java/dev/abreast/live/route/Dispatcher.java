@@ -11,23 +11,31 @@ import dev.abreast.view.watch.Events;
 import dev.abreast.view.watch.ReadAhead;
 import dev.abreast.view.watch.Router;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
 /**
  * Takes each change of a batch to the views that it concerns. A large batch is routed in stretches,
  * on as many threads as are free, and what they find is then handed out in order. Coordinator only.
+ *
+ * <p>A batch with too much {@link Excess} is routed again, merged. If that is still too much, the
+ * keys that cost it are <b>flooded</b>: their views start over, and hear of no more changes.
  */
 public final class Dispatcher {
-  /** Hears of a change that concerns a view. */
+  /** Hears of the changes that concern views. */
   public interface Listener {
     /** The view is as it was through the revision before the one given. */
     void touch(SharedView view, long key, long mask, long detail, long revision);
+
+    /** The view will not be told of all that the batch does to it. */
+    void lose(SharedView view);
   }
 
   /** How many stretches are routed before their events are handed out, which bounds those. */
   private static final int STRETCHES = 64;
 
   private final Context context;
+  private final LiveOptions.Pacing pacing;
   private final Views views;
   private final RecentChanges recent;
   private final Listener listener;
@@ -35,36 +43,99 @@ public final class Dispatcher {
 
   public Dispatcher(Context context, Views views, RecentChanges recent, Listener listener) {
     this.context = context;
+    this.pacing = context.options.pacing();
     this.views = views;
     this.recent = recent;
     this.listener = listener;
-    Arrays.setAll(routers, _ -> new Router(context.watches.interest));
+    Arrays.setAll(routers, _ -> new Router(context.watches.interest, pacing.freeReach()));
   }
 
-  /** Routes some revisions, or returns false if they have left history. */
+  /** Routes some revisions, or returns false if every view has to start over instead. */
   public boolean route(long after, Snapshot upTo) {
-    LiveOptions.Pacing pacing = context.options.pacing();
-    int stretch = pacing.stretchChanges();
+    long revisions = upTo.revision() - after;
     try {
       recent.beginBatch(after);
-      Batch batch = Batch.of(after, upTo, upTo.revision() - after > pacing.mergedRevisions());
-      for (int start = 0; start < batch.size(); start += STRETCHES * stretch) {
+      boolean triesApart = revisions > 1 && revisions <= pacing.mergedRevisions();
+      return (triesApart && new Pass(upTo, false).route(after))
+          || new Pass(upTo, true).route(after);
+    } catch (AbreastException compacted) {
+      return false;
+    }
+  }
+
+  /** One attempt at a batch. The touches of one that gives up are true, and do no harm. */
+  private final class Pass {
+    private final Snapshot upTo;
+    private final boolean isMerged;
+    private final Excess excess = new Excess(pacing);
+
+    /** The aspects of each key that are flooded. It changes only while no router works. */
+    private final Long2LongOpenHashMap flooded = new Long2LongOpenHashMap(0);
+
+    Pass(Snapshot upTo, boolean isMerged) {
+      this.upTo = upTo;
+      this.isMerged = isMerged;
+    }
+
+    /** Returns false if it gave up. */
+    boolean route(long after) {
+      return Batch.inPieces(after, upTo, isMerged, pacing.pieceChanges(), this::routePiece);
+    }
+
+    private boolean routePiece(Batch piece) {
+      int stretch = pacing.stretchChanges();
+      for (int start = 0; start < piece.size(); start += STRETCHES * stretch) {
         int first = start;
-        int parts = Math.min(STRETCHES, Math.ceilDiv(batch.size() - start, stretch));
+        int parts = Math.min(STRETCHES, Math.ceilDiv(piece.size() - start, stretch));
         context.parallelLoop.run(
             parts,
             part -> {
               int from = first + part * stretch;
-              routers[part].route(
-                  batch, from, Math.min(batch.size(), from + stretch), context.watches);
+              routers[part].begin(piece, from, Math.min(piece.size(), from + stretch));
+              routers[part].proceed(context.watches, flooded);
             });
         for (int part = 0; part < parts; part++) {
-          handOut(routers[part]);
+          if (!finish(routers[part])) {
+            return false;
+          }
         }
       }
       return true;
-    } catch (AbreastException compacted) {
-      return false;
+    }
+
+    /** Hands out a router's first slice, and then makes and hands out any others. */
+    private boolean finish(Router router) {
+      while (true) {
+        handOut(router);
+        excess.add(router);
+        if (isMerged ? excess.hasWalkedTooFar(upTo) : excess.callsForMerging()) {
+          return false;
+        }
+        for (int i = 0; i < router.costlyEvents.size(); i++) {
+          int event = router.costlyEvents.getInt(i);
+          floodIfDue(router.events.key(event), router.events.mask(event));
+        }
+        if (router.isDone()) {
+          return true;
+        }
+        router.proceed(context.watches, flooded);
+      }
+    }
+
+    private void floodIfDue(long key, long mask) {
+      long fresh = mask & ~flooded.get(key);
+      if (fresh != 0 && excess.floods(key)) {
+        flooded.put(key, flooded.get(key) | fresh);
+        context.watches.forEachWatcher(
+            key,
+            fresh,
+            id -> {
+              SharedView view = views.byId(id);
+              if (view != null) {
+                listener.lose(view);
+              }
+            });
+      }
     }
   }
 
@@ -77,7 +148,9 @@ public final class Dispatcher {
       read += view == null ? 0 : view.readAhead();
     }
     ReadAhead.keep(read);
-    recent.addAll(events);
+    if (router.hasProbedAll()) {
+      recent.addAll(events);
+    }
     for (int i = 0; i < hits.size(); i += 2) {
       SharedView view = views.byId(hits.getInt(i));
       int event = hits.getInt(i + 1);

@@ -3,6 +3,7 @@ package dev.abreast.live.route;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
+import dev.abreast.live.LiveOptions;
 import dev.abreast.live.upkeep.Advance;
 import dev.abreast.model.AbreastException;
 import dev.abreast.view.watch.Batch;
@@ -15,33 +16,40 @@ import java.util.List;
  * can't serve. One pass serves any number of them.
  */
 final class HistoryScan {
-  private static final int REVISIONS_AT_ONCE = 256;
-  private static final int CHANGES_AT_ONCE = 64;
+  private static final int CHANGES_AT_ONCE = 1024;
 
   /** All its advances together may miss as much as this many could alone. */
   private static final int FULL_INBOXES = 4;
 
   private final List<Advance> ended;
-  private final int limit;
+  private final LiveOptions.Pacing pacing;
+  private final WatchIndex index;
+  private final Router router;
+  private final Excess excess;
   private long missed;
 
-  private HistoryScan(List<Advance> ended, int limit) {
+  private HistoryScan(WatchIndex live, List<Advance> ended, LiveOptions.Pacing pacing) {
     this.ended = ended;
-    this.limit = limit;
+    this.pacing = pacing;
+    index = live.scratch();
+    router = new Router(live.interest, pacing.freeReach());
+    excess = new Excess(pacing);
   }
 
-  /** Fills in what each advance missed. The snapshot is no older than any of that. */
-  static void run(WatchIndex live, List<Advance> ended, Snapshot newest, int limit) {
-    try {
-      new HistoryScan(ended, limit).route(live, newest);
-    } catch (AbreastException compacted) {
-      ended.forEach(advance -> advance.lostTrack = true);
+  /**
+   * Fills in what each advance missed, or has them all lose track if that is too much to route. The
+   * snapshot is no older than any of it.
+   */
+  static void run(
+      WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
+    boolean isComplete = new HistoryScan(live, ended, pacing).route(newest);
+    for (Advance advance : ended) {
+      advance.lostTrack |= !isComplete;
+      advance.checkedThrough = advance.lateThrough();
     }
-    ended.forEach(advance -> advance.checkedThrough = advance.lateThrough());
   }
 
-  private void route(WatchIndex live, Snapshot newest) {
-    WatchIndex index = live.scratch();
+  private boolean route(Snapshot newest) {
     long after = Long.MAX_VALUE;
     long upTo = 0;
     for (int i = 0; i < ended.size(); i++) {
@@ -49,17 +57,25 @@ final class HistoryScan {
       after = Math.min(after, ended.get(i).checkedThrough);
       upTo = Math.max(upTo, ended.get(i).lateThrough());
     }
-    var router = new Router(live.interest);
-    for (; after < upTo; after += REVISIONS_AT_ONCE) {
-      Batch batch = Batch.of(after, newest.at(Math.min(upTo, after + REVISIONS_AT_ONCE)), false);
-      for (int from = 0; from < batch.size(); from += CHANGES_AT_ONCE) {
-        router.route(batch, from, Math.min(batch.size(), from + CHANGES_AT_ONCE), index);
-        handOut(router);
-      }
+    try {
+      return Batch.inPieces(after, newest.at(upTo), false, CHANGES_AT_ONCE, this::routePiece);
+    } catch (AbreastException compacted) {
+      return false;
     }
   }
 
-  private void handOut(Router router) {
+  private boolean routePiece(Batch piece) {
+    router.begin(piece, 0, piece.size());
+    while (!router.isDone() && !excess.isFlood()) {
+      router.proceed(index, _ -> 0);
+      handOut();
+      excess.add(router);
+    }
+    return router.isDone();
+  }
+
+  private void handOut() {
+    int limit = pacing.inboxChanges();
     for (int i = 0; i < router.hits.size(); i += 2) {
       Advance advance = ended.get(router.hits.getInt(i) - 1);
       int event = router.hits.getInt(i + 1);

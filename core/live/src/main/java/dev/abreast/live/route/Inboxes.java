@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * loses it, and is evaluated from nothing instead. Coordinator only.
  */
 public final class Inboxes {
-  /** An inbox this small is kept even when the node's total is spent. */
+  /** An inbox this small is kept until the node's total has been spent twice. */
   static final int SMALL = 256;
+
+  /** One this small is always kept. It is less than its view. */
+  private static final int TINY = 8;
 
   private final int limitEach;
   private final long limitInAll;
@@ -56,7 +59,7 @@ public final class Inboxes {
   }
 
   private boolean hasRoomBeyond(int size) {
-    return size < limitEach && (size < SMALL || inAll < limitInAll);
+    return size < limitEach && (size < TINY || inAll < (size < SMALL ? 2 : 1) * limitInAll);
   }
 
   /** Takes out the changes up to a revision, if there are any. */

@@ -86,7 +86,7 @@ public final class Reconciler {
       toScan = new ArrayList<>();
       Snapshot upTo = frontier.newest;
       context.slowLane.execute(() -> {
-        HistoryScan.run(context.watches, advances, upTo, limit);
+        HistoryScan.run(context.watches, advances, upTo, context.options.pacing());
         scanning.set(false);
         handBack.accept(advances);
       });

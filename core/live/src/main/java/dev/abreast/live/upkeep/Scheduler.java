@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * comes in a large batch goes to the workers. A view that must be evaluated from nothing waits in
  * line for the slow lane, and takes its revision only when its turn comes.
  */
-final class Scheduler {
+final class Scheduler implements Dispatcher.Listener {
   /** What an advance costs besides the work that the view reports. */
   static final int WORK_TO_START = 50;
 
@@ -97,7 +96,7 @@ final class Scheduler {
     pacing = context.options.pacing();
     backlog = new Backlog(context.options, frontier);
     reconciler = new Reconciler(context, frontier, returns::add);
-    dispatcher = new Dispatcher(context, views, reconciler.recent, this::touch);
+    dispatcher = new Dispatcher(context, views, reconciler.recent, this);
     toWorkers = new Offloader(context, context.host.workers(), returns::add);
     toBulk = new Offloader(context, context.host.bulk(), returns::add);
     toSlowLane = new Offloader(context, context.slowLane, returns::add);
@@ -106,7 +105,8 @@ final class Scheduler {
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
   }
 
-  private void touch(SharedView view, long key, long mask, long detail, long revision) {
+  @Override
+  public void touch(SharedView view, long key, long mask, long detail, long revision) {
     if (view.state().keepsChanges()) {
       backlog.touch(view, revision);
       if (!backlog.inboxes.add(view, key, mask, detail, revision)) {
@@ -115,11 +115,17 @@ final class Scheduler {
     }
   }
 
+  @Override
+  public void lose(SharedView view) {
+    backlog.putBehind(view, frontier.previous.revision());
+    backlog.loseTrack(view);
+  }
+
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
   void startOver() {
     reconciler.recent.skipTo(frontier.revision());
     labelsVersion = frontier.newest.otherLabelsInUse().version();
-    startOver(views.all());
+    views.all().forEach(this::lose);
   }
 
   /** The same for the views that would miss a label which this batch may have given a vertex. */
@@ -127,15 +133,8 @@ final class Scheduler {
     long version = frontier.newest.otherLabelsInUse().version();
     if (version != labelsVersion) {
       labelsVersion = version;
-      startOver(views.all().filter(view -> !view.runner.isRightFor(frontier.newest)));
+      views.all().filter(view -> !view.runner.isRightFor(frontier.newest)).forEach(this::lose);
     }
-  }
-
-  private void startOver(Stream<SharedView> some) {
-    some.forEach(view -> {
-      backlog.putBehind(view, frontier.previous.revision());
-      backlog.loseTrack(view);
-    });
   }
 
   /** An open cut may hold a part's rows, whose handles are those of the graph before. */

@@ -3,18 +3,21 @@ package dev.abreast.view.watch;
 import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.model.AbreastException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The vertices and edges that some revisions touched. A backlog must get cheaper for each commit as
- * it grows, so a large batch is <b>merged</b>: each of its subjects is one change from the batch's
- * first revision to its last. A view is then known to be true only at the two ends.
+ * The vertices and edges that some revisions touched, or a piece of that list. All that one
+ * revision does to a subject is one change. A backlog must get cheaper for each commit as it grows,
+ * so a large batch is <b>merged</b>: each of its subjects is one change from the batch's first
+ * revision to its last. A view is then known to be true only at the two ends.
  */
-public final class Batch implements ChangeVisitor {
+public final class Batch {
   enum Kind {
     VERTEX,
     EDGE,
@@ -22,7 +25,7 @@ public final class Batch implements ChangeVisitor {
     ID
   }
 
-  /** One touch, or all that a merged batch has of one subject. */
+  /** All that a piece has of one subject: in one revision, or in any if the batch is merged. */
   static final class Change {
     final Kind kind;
     final long subject;
@@ -41,57 +44,97 @@ public final class Batch implements ChangeVisitor {
 
   final Snapshot upTo;
   final long after;
+  final boolean isMerged;
   final List<Change> changes = new ArrayList<>();
+  private final Long2ObjectOpenHashMap<Change> lastBySubject = new Long2ObjectOpenHashMap<>();
 
-  /** Null unless it is merged. */
-  private final @Nullable Long2ObjectOpenHashMap<Change> bySubject;
-
-  private Batch(Snapshot upTo, long after, boolean merged) {
+  private Batch(Snapshot upTo, long after, boolean isMerged) {
     this.upTo = upTo;
     this.after = after;
-    this.bySubject = merged ? new Long2ObjectOpenHashMap<>() : null;
+    this.isMerged = isMerged;
   }
 
   /**
-   * The changes after a revision, up to that of a snapshot.
+   * Gives a taker the changes after a revision, up to that of a snapshot, so many at a time. It
+   * returns false if the taker did, which then gets no more.
    *
    * @throws AbreastException {@code compacted} if they have left history
    */
-  public static Batch of(long after, Snapshot upTo, boolean merged) {
-    var batch = new Batch(upTo, after, merged);
-    upTo.changes(after, batch);
-    return batch;
+  public static boolean inPieces(
+      long after, Snapshot upTo, boolean merged, int mostChanges, Predicate<Batch> taker) {
+    var lister = new Lister(new Batch(upTo, after, merged), mostChanges, taker);
+    upTo.changes(after, lister);
+    return lister.piece != null && taker.test(lister.piece);
   }
 
   public int size() {
     return changes.size();
   }
 
-  boolean isMerged() {
-    return bySubject != null;
-  }
-
-  @Override
-  public void vertex(int vertex, Name label, long mask, long revision) {
-    add(~(long) vertex, new Change(Kind.VERTEX, vertex, label, mask, revision));
-  }
-
-  @Override
-  public void edge(long edge, long mask, long revision) {
-    add(edge, new Change(Kind.EDGE, edge, null, mask, revision));
-  }
-
-  @Override
-  public void id(long key, int vertex, long revision) {
-    changes.add(new Change(Kind.ID, vertex, null, key, revision));
-  }
-
-  private void add(long identity, Change change) {
-    Change earlier = bySubject == null ? null : bySubject.putIfAbsent(identity, change);
-    if (earlier != null && Objects.equals(earlier.label, change.label)) {
+  /** Returns whether the change is now a part of an earlier one. */
+  private boolean absorbs(Change change) {
+    Change earlier = change.kind == Kind.ID ? null : lastBySubject.get(identity(change));
+    boolean fits =
+        earlier != null
+            && (isMerged || earlier.revision == change.revision)
+            && Objects.equals(earlier.label, change.label);
+    if (earlier != null && fits) {
       earlier.mask |= change.mask;
-    } else {
-      changes.add(change);
+    }
+    return fits;
+  }
+
+  private void append(Change change) {
+    changes.add(change);
+    if (change.kind != Kind.ID) {
+      lastBySubject.put(identity(change), change);
+    }
+  }
+
+  private static long identity(Change change) {
+    return change.kind == Kind.VERTEX ? ~change.subject : change.subject;
+  }
+
+  private static final class Lister implements ChangeVisitor {
+    private final int mostChanges;
+    private final Predicate<Batch> taker;
+
+    /** Null once the taker wants no more. */
+    private @Nullable Batch piece;
+
+    Lister(Batch first, int mostChanges, Predicate<Batch> taker) {
+      this.piece = first;
+      this.mostChanges = mostChanges;
+      this.taker = taker;
+    }
+
+    @Override
+    public void vertex(int vertex, Name label, long mask, long revision) {
+      add(new Change(Kind.VERTEX, vertex, label, mask, revision));
+    }
+
+    @Override
+    public void edge(long edge, long mask, long revision) {
+      add(new Change(Kind.EDGE, edge, null, mask, revision));
+    }
+
+    @Override
+    public void id(long key, int vertex, long revision) {
+      add(new Change(Kind.ID, vertex, null, key, revision));
+    }
+
+    private void add(Change change) {
+      Batch open = piece;
+      if (open == null || open.absorbs(change)) {
+        return;
+      }
+      if (open.size() >= mostChanges) {
+        open = taker.test(open) ? new Batch(open.upTo, open.after, open.isMerged) : null;
+        piece = open;
+      }
+      if (open != null) {
+        open.append(change);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.abreast.view.watch;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
@@ -118,6 +119,14 @@ final class Crowd {
       }
       if (probe.passes(entry.sieve, ViewBag.size(entry.views))) {
         ViewBag.collect(entry.views, probe.views);
+      }
+    }
+  }
+
+  void collectAll(long mask, IntArrayList views) {
+    for (Entry entry : entries.keySet()) {
+      if ((entry.mask & mask) != 0) {
+        ViewBag.collect(entry.views, views);
       }
     }
   }

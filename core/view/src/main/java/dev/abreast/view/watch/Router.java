@@ -8,13 +8,18 @@ import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Routes a stretch of a batch: makes its events, and finds the views that each concerns. It is for
  * one thread at a time, and several may share a batch and an index.
+ *
+ * <p>One change can make millions of events, and one event can concern every view. So it works in
+ * <b>slices</b> of a bounded size, each of which must be taken before the next is made.
  *
  * <p>Nearly every probe of the index misses the processor's cache. So events are taken in runs, and
  * a first pass only reads what the second will need: the processor overlaps those loads.
@@ -22,11 +27,25 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private static final int RUN = 64;
 
-  /** The events of the last stretch, in the order of their revisions. */
+  /** A slice ends once it has passed either of these. */
+  private static final int SLICE_EVENTS = Scale.of(2048, 3);
+
+  private static final int SLICE_PROBES = Scale.of(16_384, 2);
+  private static final Interest.Running[] NO_RELAYS = {};
+
+  /** The events of the last slice, in the order of their revisions. Slices may share them. */
   public final Events events = new Events(RUN);
 
-  /** Each view that an event concerns, followed by the event's index. */
+  /** Each view that an event of the slice concerns, followed by the event's index. */
   public final IntArrayList hits = new IntArrayList();
+
+  /** The indexes of the slice's events that took more than the allowance. */
+  public final IntArrayList costlyEvents = new IntArrayList();
+
+  /** What the slice took beyond the allowances: watches and views, and edges of relays. */
+  public long excessProbes;
+
+  public long excessEdges;
 
   public final Probe probe = new Probe();
 
@@ -34,77 +53,179 @@ public final class Router {
   public long edgesWalked;
 
   private final Interest interest;
+  private final int allowance;
   private final Cursor cursor = new Cursor();
+
+  /** Null once the stretch is done. */
+  private @Nullable Batch batch;
+
+  private int nextChange;
+  private int endChange;
+  private int nextEvent;
+
+  /** The revisions around the change whose events are being made. */
   private long before;
+
   private long after;
 
-  public Router(Interest interest) {
+  /** The relays of that change, and how far the first that is left has walked, if it has begun. */
+  private Interest.Running[] relays = NO_RELAYS;
+
+  private int nextRelay;
+  private int walked;
+
+  /** An event may reach {@code allowance} watches and views for free, and a relay so many edges. */
+  public Router(Interest interest, int allowance) {
     this.interest = interest;
+    this.allowance = allowance;
+  }
+
+  /** Takes the changes from one position in a batch up to but not including another. */
+  public void begin(Batch piece, int from, int to) {
+    batch = piece;
+    nextChange = from;
+    endChange = to;
+    events.clear();
+    nextEvent = 0;
+    relays = NO_RELAYS;
+    nextRelay = 0;
+    walked = 0;
+  }
+
+  public boolean isDone() {
+    return batch == null;
+  }
+
+  /** Whether the last slice was the last of its {@link #events}. */
+  public boolean hasProbedAll() {
+    return nextEvent == events.size();
   }
 
   /**
-   * Routes the changes from one position in the batch up to but not including another.
+   * Routes a slice.
    *
+   * @param ignored for each key, the aspects that no view needs to hear of any more
    * @throws AbreastException {@code compacted} if the batch's start has left history
    */
-  public void route(Batch batch, int from, int to, WatchIndex index) {
-    events.clear();
+  public void proceed(WatchIndex index, LongUnaryOperator ignored) {
+    Batch piece = requireNonNull(batch);
     hits.clear();
-    for (int i = from; i < to; i++) {
-      Batch.Change change = batch.changes.get(i);
-      before = batch.isMerged() ? batch.after : change.revision - 1;
-      after = batch.isMerged() ? batch.upTo.revision() : change.revision;
+    hits.trim(4 * SLICE_PROBES);
+    costlyEvents.clear();
+    excessProbes = 0;
+    excessEdges = 0;
+    if (hasProbedAll()) {
+      makeEvents(piece);
+    }
+    probe(index, ignored, piece.upTo);
+    // The handle of what was deleted may stand for something else once its revision has left
+    // history.
+    var _ = piece.upTo.at(piece.after);
+    batch = hasProbedAll() && !hasMoreEvents() ? null : piece;
+  }
+
+  private boolean hasMoreEvents() {
+    return nextRelay < relays.length || nextChange < endChange;
+  }
+
+  private void makeEvents(Batch piece) {
+    events.clear();
+    nextEvent = 0;
+    while (hasMoreEvents() && events.size() < SLICE_EVENTS) {
+      if (nextRelay < relays.length) {
+        nextRelay +=
+            relay(relays[nextRelay], piece.changes.get(nextChange - 1), piece.upTo) ? 1 : 0;
+        continue;
+      }
+      Batch.Change change = piece.changes.get(nextChange++);
+      before = piece.isMerged ? piece.after : change.revision - 1;
+      after = piece.isMerged ? piece.upTo.revision() : change.revision;
       int vertex = (int) change.subject;
       switch (change.kind) {
-        case VERTEX -> ofVertex(vertex, requireNonNull(change.label), change.mask, batch.upTo);
-        case EDGE -> ofEdge(change.subject, change.mask, batch.upTo);
+        case VERTEX -> ofVertex(vertex, requireNonNull(change.label), change.mask);
+        case EDGE -> ofEdge(change.subject, change.mask, piece.upTo);
         case ID -> add(change.mask, Keys.EXISTENCE, vertex, vertex, Events.COMES_OR_GOES);
       }
     }
-    for (int start = 0; start < events.size(); start += RUN) {
-      probe(start, Math.min(start + RUN, events.size()), index, batch.upTo);
-    }
-    // The handle of what was deleted may stand for something else once its revision has left
-    // history.
-    var _ = batch.upTo.at(batch.after);
   }
 
-  private void probe(int start, int end, WatchIndex index, Snapshot newest) {
-    long read = 0;
-    for (int event = start; event < end; event++) {
-      read += index.readAhead(events.key(event));
-    }
-    ReadAhead.keep(read);
-    for (int event = start; event < end; event++) {
-      index.collect(probe.open(events, event, newest));
-      for (int i = 0; i < probe.views.size(); i++) {
-        hits.add(probe.views.getInt(i));
-        hits.add(event);
+  private void probe(WatchIndex index, LongUnaryOperator ignored, Snapshot newest) {
+    for (long work = 0; !hasProbedAll() && work < SLICE_PROBES; nextEvent++) {
+      if (nextEvent % RUN == 0) {
+        readAhead(index);
+      }
+      if ((events.mask(nextEvent) & ~ignored.applyAsLong(events.key(nextEvent))) != 0) {
+        work += collect(index, newest);
       }
     }
   }
 
-  private void ofVertex(int vertex, Name label, long mask, Snapshot graph) {
+  private void readAhead(WatchIndex index) {
+    long read = 0;
+    for (int event = nextEvent; event < Math.min(nextEvent + RUN, events.size()); event++) {
+      read += index.readAhead(events.key(event));
+    }
+    ReadAhead.keep(read);
+  }
+
+  /** Finds the views of the next event, and returns the work. */
+  private long collect(WatchIndex index, Snapshot newest) {
+    long candidates = probe.candidates;
+    index.collect(probe.open(events, nextEvent, newest));
+    for (int i = 0; i < probe.views.size(); i++) {
+      hits.add(probe.views.getInt(i));
+      hits.add(nextEvent);
+    }
+    long work = Math.max(probe.candidates - candidates, probe.views.size());
+    if (work > allowance) {
+      excessProbes += work - allowance;
+      costlyEvents.add(nextEvent);
+    }
+    return work;
+  }
+
+  private void ofVertex(int vertex, Name label, long mask) {
     int flags = flagsOf(mask);
     add(Keys.vertex(vertex), mask, vertex, vertex, flags);
     add(Keys.label(label), mask, vertex, vertex, flags);
     add(Keys.label(null), mask, vertex, vertex, flags);
-    for (Interest.Running running : interest.relaysOf(label)) {
-      if ((running.mask & mask) != 0) {
-        switch (running.relay) {
-          case Relay.AlongEdges relay ->
-              running.noteWalk(alongEdges(relay, vertex, mask & ~Keys.EXISTENCE, graph.at(after)));
-          case Relay.ByValue relay -> byValue(relay, vertex, mask, graph);
-        }
-      }
-    }
+    relays = interest.relaysOf(label);
+    nextRelay = 0;
   }
 
-  /** An edge that came or went meanwhile has an event of its own. */
-  private int alongEdges(Relay.AlongEdges relay, int vertex, long mask, Snapshot graph) {
-    int walked = 0;
-    graph.edges(vertex, relay.type(), relay.direction().reverse(), cursor);
-    for (; cursor.next(); walked++) {
+  /** Returns whether it has come to the end. */
+  private boolean relay(Interest.Running running, Batch.Change change, Snapshot graph) {
+    int vertex = (int) change.subject;
+    if (walked == 0 && (running.mask & change.mask) == 0) {
+      return true;
+    }
+    switch (running.relay) {
+      case Relay.ByValue relay -> byValue(relay, vertex, change.mask, graph);
+      case Relay.AlongEdges relay -> {
+        if (!alongEdges(relay, vertex, change.mask & ~Keys.EXISTENCE, graph)) {
+          return false;
+        }
+        running.noteWalk(walked);
+        walked = 0;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether it has come to the end. An edge that came or went meanwhile has an event of its
+   * own.
+   */
+  private boolean alongEdges(Relay.AlongEdges relay, int vertex, long mask, Snapshot graph) {
+    if (walked == 0) {
+      graph.at(after).edges(vertex, relay.type(), relay.direction().reverse(), cursor);
+    }
+    while (events.size() < SLICE_EVENTS) {
+      if (!cursor.next()) {
+        return true;
+      }
+      edgesWalked++;
+      excessEdges += ++walked > allowance ? 1 : 0;
       add(
           Keys.edges(cursor.vertex(), relay.type(), relay.direction()),
           mask,
@@ -112,8 +233,7 @@ public final class Router {
           vertex,
           0);
     }
-    edgesWalked += walked;
-    return walked;
+    return false;
   }
 
   private void byValue(Relay.ByValue relay, int vertex, long mask, Snapshot graph) {

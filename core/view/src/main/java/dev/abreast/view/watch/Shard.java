@@ -118,6 +118,16 @@ final class Shard extends StampedLock {
     }
   }
 
+  void collectAll(long key, long mask, IntArrayList views) {
+    for (int slot = find(key, home(key)); slot >= 0; slot = find(key, slot + 1)) {
+      if (owner(slot) < 0) {
+        crowd(slot).collectAll(mask, views);
+      } else if ((table[slot * STRIDE + 1] & mask) != 0) {
+        views.add((int) owner(slot));
+      }
+    }
+  }
+
   long readAhead(long key) {
     long[] known = table;
     return known[((int) hash(key) & (known.length / STRIDE - 1)) * STRIDE + OWNER];

@@ -1,7 +1,9 @@
 package dev.abreast.view.watch;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Which views wait on which keys. Any thread may call it.
@@ -84,6 +86,21 @@ public final class WatchIndex {
     return sieve == null
         || !sieve.test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
         || (sieve.region.mayHold(event) && sieve.test.passes(event, sieve));
+  }
+
+  /**
+   * Visits each view that watches some aspects of a key, whatever its sieve, perhaps repeatedly.
+   */
+  public void forEachWatcher(long key, long mask, IntConsumer visitor) {
+    var views = new IntArrayList();
+    Shard shard = shardOf(key);
+    long stamp = shard.lockToRead();
+    try {
+      shard.collectAll(key, mask, views);
+    } finally {
+      shard.unlockRead(stamp);
+    }
+    views.forEach(visitor);
   }
 
   void collect(Probe probe) {

@@ -59,7 +59,7 @@ class WatchIndexTest {
   void aMoveReachesTheBoxesThatItLeavesOrEntersAndLooksAtFewOthers() {
     var random = new Random(1);
     var index = new WatchIndex();
-    var router = new Router(index.interest);
+    var router = new Router(index.interest, 0);
     List<Box> boxes = new ArrayList<>();
     long[][] points = new long[50][];
     try (Graph graph = new Graph()) {
@@ -80,13 +80,9 @@ class WatchIndexTest {
             Commit.of(
                 new Change.Put(
                     new VertexId("P", id), Update.setting(Map.of("x", now[0], "y", now[1])))));
-        Batch batch = Batch.of(round, graph.pinNewest(), false);
-        router.route(batch, 0, batch.size(), index);
-
         Set<Integer> reached = new HashSet<>();
-        for (int i = 0; i < router.hits.size(); i += 2) {
-          reached.add(router.hits.getInt(i));
-        }
+        Routing.route(
+            router, index, round, graph.pinNewest(), false, (view, _) -> reached.add(view));
         Set<Integer> concerned =
             boxes.stream()
                 .filter(box -> box.holds(old) || box.holds(now))
@@ -102,8 +98,9 @@ class WatchIndexTest {
   @Test
   void aStringReachesItsOwnPrefixesHoweverLongAStartTheyShare() {
     var index = new WatchIndex();
-    var router = new Router(index.interest);
+    var router = new Router(index.interest, 0);
     List<String> prefixes = new ArrayList<>();
+    Set<Integer> reached = new HashSet<>();
     for (int i = 0; i < 5000; i++) {
       String prefix = "https://fleet.example/order-" + i;
       prefixes.add(prefix);
@@ -120,12 +117,7 @@ class WatchIndexTest {
           Commit.of(
               new Change.Put(
                   new VertexId("P", 1), Update.setting(Map.of("x", prefixes.get(4321) + "9")))));
-      Batch batch = Batch.of(0, graph.pinNewest(), false);
-      router.route(batch, 0, batch.size(), index);
-    }
-    Set<Integer> reached = new HashSet<>();
-    for (int i = 0; i < router.hits.size(); i += 2) {
-      reached.add(router.hits.getInt(i) - 1);
+      Routing.route(router, index, 0, graph.pinNewest(), false, (view, _) -> reached.add(view - 1));
     }
     assertThat(reached).containsExactlyInAnyOrder(4, 43, 432, 4321);
     assertThat(router.probe.candidates).isLessThan(100);

@@ -1,0 +1,116 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Routing never costs the product of the writes and of the views or edges that each reaches. */
+final class FloodTest {
+  private static final int VIEWS = 300;
+  private static final int WRITES = 1000;
+
+  /** A batch is merged past this excess, and views start over past sixteen times as much. */
+  private static final int INBOX = 2048;
+
+  @AutoClose
+  private final TestNode node =
+      new TestNode(
+          TestNode.OPTIONS.withPacing(new LiveOptions.Pacing(500, 4_000, 5_000, 16, INBOX)));
+
+  private final Screen screen = node.connect();
+
+  @Test
+  void manyWritesOfOneCommitToAVertexAreOneChange() {
+    watchDepot();
+    long before = routing().candidates() + routing().events();
+
+    node.commit(each(WRITES, _ -> count("Depot")));
+
+    assertThat(screen.rows(1, "m0")).containsExactly(List.of((long) WRITES));
+    assertThat(routing().candidates() + routing().events() - before).isLessThan(2 * VIEWS);
+  }
+
+  @Test
+  void manyCommitsToAPopularVertexAreMerged() {
+    watchDepot();
+    long before = routing().candidates();
+
+    IntStream.range(0, WRITES).forEach(_ -> node.apply(count("Depot")));
+    node.settle();
+
+    assertThat(screen.rows(VIEWS, "m0")).containsExactly(List.of((long) WRITES));
+    assertThat(routing().candidates() - before).isLessThan(VIEWS * WRITES / 2);
+    assertThat(node.engine.stats().resyncs()).isZero();
+  }
+
+  @Test
+  void aVertexThatHasBecomeAHubIsNotWalkedForEachWrite() {
+    node.commit(
+        each(WRITES, i -> "{'put':['Load',%1$d]},{'put':['Bay',%1$d]},".formatted(i) + at(i, i)));
+    screen.subscribe(
+        1, Map.of("bay", new Member("MATCH (:Load {id: 7})-[:AT]->(b:Bay) RETURN b.loads")));
+    node.settle();
+    node.commit(each(WRITES, i -> "{'unlink':[['Load',%d],'AT',null]},".formatted(i) + at(i, 0)));
+    long before = routing().relayedEdges();
+
+    IntStream.range(0, WRITES).forEach(_ -> node.apply(count("Bay")));
+    node.settle();
+
+    assertThat(screen.rows(1, "bay")).containsExactly(List.of((long) WRITES));
+    assertThat(routing().relayedEdges() - before).isBetween((long) WRITES, 50L * WRITES);
+  }
+
+  @Test
+  void viewsThatABulkCommitFloodsStartOverAndOthersAreLeftAlone() {
+    int parcels = 4 * WRITES;
+    node.commit(
+        each(parcels, i -> "{'put':['Parcel',%d],'set':{'grams':-1,'zone':1}}".formatted(i)));
+    watch("MATCH (p:Parcel) WHERE p.grams > $i RETURN count(*)");
+    Screen other = node.connect();
+    other.subscribe(1, Map.of("zones", new Member("MATCH (p:Parcel) RETURN sum(p.zone)")));
+    node.settle();
+    long candidates = routing().candidates();
+    long advances = node.engine.stats().advances();
+
+    node.commit(
+        each(parcels, i -> "{'put':['Parcel',%d],'set':{'grams':%d}}".formatted(i, VIEWS + i)));
+
+    assertThat(screen.rows(VIEWS, "m0")).containsExactly(List.of((long) parcels));
+    assertThat(routing().candidates() - candidates).isLessThan(VIEWS * parcels / 4);
+    assertThat(node.engine.stats().advances() - advances).isEqualTo(VIEWS);
+  }
+
+  private void watchDepot() {
+    node.commit("{'put':['Depot',0]}");
+    watch("MATCH (d:Depot {id: 0}) WHERE coalesce(d.loads, 0) <> $i + 0.5 RETURN d.loads");
+  }
+
+  private void watch(String query) {
+    for (int i = 1; i <= VIEWS; i++) {
+      screen.subscribe(i, Map.of("m0", new Member(query, Map.of("i", i - 1L))));
+    }
+    node.settle();
+  }
+
+  private LiveStats.Routing routing() {
+    return node.engine.stats().routing();
+  }
+
+  private static String count(String label) {
+    return "{'put':['%s',0],'add':{'loads':1}}".formatted(label);
+  }
+
+  private static String at(int load, int bay) {
+    return "{'link':[['Load',%d],'AT',['Bay',%d]]}".formatted(load, bay);
+  }
+
+  private static String[] each(int count, IntFunction<String> change) {
+    return IntStream.range(0, count).mapToObj(change).toArray(String[]::new);
+  }
+}
