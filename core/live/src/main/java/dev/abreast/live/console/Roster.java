@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The members of a group or a read, checked, in the order in which the client gave them. */
 public record Roster(List<Panel> panels) {
-  /** Raise this when a release gives any query another result, so that no resume spans it. */
-  private static final long SEMANTICS = 2;
+  /**
+   * Raise this when a release gives any query another result, so that no resume spans it. {@code
+   * SemanticsTest} holds each number to the answers of a corpus.
+   */
+  static final long SEMANTICS = 3;
 
   private static final int FINGERPRINT_BYTES = 16;
 
