@@ -84,3 +84,21 @@ each view, from its target revision to the node's. With 10,000 overlapping clock
 that took turns of ten seconds, and an unrelated console waited 9.8 s. Now only events that were routed before the watch entered the
 index are looked up, a turn has a budget for it, and the rest go to a shared scan on the slow lane. The changes that advances
 carry count towards the inboxes' limit too. The unrelated console's p99 in the same overload was 0.9 s, in one run on a busy machine.
+
+## Bounds
+
+Routing cost the product of the writes and of the views or edges that each reached, in time and in memory, and ordinary commits ran nodes out of heap.
+Memory is now bounded by listing changes in pieces and routing them in slices. Time is bounded by counting the *excess*: what a change reaches beyond its first 64 views or edges.
+
+1. Past an excess of 262,144, the batch is routed again from its start, merged. The touches already given are true, so nothing has to be taken back.
+2. Past sixteen times that, a key that has had eight costly events is flooded. The views that watch the written properties on it start over, and its other events skip the index.
+   They still go to the recent changes, for watches that are being made meanwhile.
+3. If relays then walk over four times the graph's edges, every view starts over. That takes hubs that come again in many pieces.
+
+A scan of history for new watches can't merge, so at the second limit its views start over.
+
+| Option | Verdict |
+| --- | --- |
+| Start every view over past some count of changes | not built. A stage would then cost all consoles a fresh evaluation, though routing it is linear |
+| Cut a relay's walk short | not built. Only the walk tells which views it concerns, and once merged it is at most the graph's edges |
+| Flood a key at its first costly event | not built. A commit that writes many popular vertices once each costs only as much as their watches |

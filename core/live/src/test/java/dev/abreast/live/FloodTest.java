@@ -2,13 +2,19 @@ package dev.abreast.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Member;
+import dev.abreast.view.operator.Tuning;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Routing never costs the product of the writes and of the views or edges that each reaches. */
 final class FloodTest {
@@ -17,6 +23,16 @@ final class FloodTest {
 
   /** A batch is merged past this excess, and views start over past sixteen times as much. */
   private static final int INBOX = 2048;
+
+  private static final int FEW = 30;
+
+  private static final List<String> SELECTIVE =
+      List.of(
+          "MATCH (l:Load) WHERE l.n + 0 = $i RETURN l.id",
+          "MATCH (l:Load) WHERE l.m + 0 = $i RETURN l.id",
+          "MATCH (l:Load {n: $i}) RETURN l.id, l.m",
+          "MATCH (:Load {id: $i})-[:AT]->(b:Bay) RETURN b.id, b.n",
+          "MATCH (:Bay {id: 0})<-[:AT]-(l:Load) WHERE l.n + 0 = $i RETURN l.id");
 
   @AutoClose
   private final TestNode node =
@@ -84,6 +100,53 @@ final class FloodTest {
     assertThat(screen.rows(VIEWS, "m0")).containsExactly(List.of((long) parcels));
     assertThat(routing().candidates() - candidates).isLessThan(VIEWS * parcels / 4);
     assertThat(node.engine.stats().advances() - advances).isEqualTo(VIEWS);
+  }
+
+  /** Each view is concerned by few of the writes, so one that is not told of a flood goes wrong. */
+  @ParameterizedTest
+  @MethodSource("dev.abreast.live.RandomSharingTest#seeds")
+  void everyPushEqualsTheOracleWhateverIsMergedOrFlooded(long seed) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var pacing =
+        new LiveOptions.Pacing(
+            1L << random.nextInt(8),
+            1L << random.nextInt(4, 12),
+            64,
+            2,
+            1 << random.nextInt(2, 6),
+            random.nextInt(1, 5),
+            50,
+            Tuning.small(seed));
+    try (var small =
+        new TestNode(random, TestNode.OPTIONS.withPacing(pacing), GraphOptions.DEFAULT)) {
+      List<Screen> screens = new ArrayList<>();
+      for (int step = 0; step < 60; step++) {
+        small.apply(each(1 << random.nextInt(7), _ -> anyChange(random)));
+        if (step % 4 == 0) {
+          screens.add(small.connect());
+          String query = SELECTIVE.get(random.nextInt(SELECTIVE.size()));
+          screens
+              .getLast()
+              .subscribe(1, Map.of("m", new Member(query, Map.of("i", random.nextLong(FEW)))));
+        }
+        small.threads.run(random.nextInt(16));
+      }
+      small.settle();
+      screens.forEach(each -> small.history.checkUnchangedAt(small.revision(), each.state(1)));
+    }
+  }
+
+  private static String anyChange(Random random) {
+    int load = random.nextInt(FEW);
+    int bay = random.nextInt(random.nextBoolean() ? 2 : FEW);
+    return switch (random.nextInt(8)) {
+      case 0 -> "{'delete':['Load',%d]}".formatted(load);
+      case 1, 2 -> "{'put':['Load',%d]},{'put':['Bay',%d]},".formatted(load, bay) + at(load, bay);
+      case 3, 4 -> "{'put':['Bay',%d],'set':{'n':%d}}".formatted(bay, random.nextInt(FEW));
+      default ->
+          "{'put':['Load',%d],'set':{'%s':%d}}"
+              .formatted(load, random.nextBoolean() ? "n" : "m", random.nextInt(FEW));
+    };
   }
 
   private void watchDepot() {

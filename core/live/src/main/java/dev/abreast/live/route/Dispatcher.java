@@ -12,7 +12,9 @@ import dev.abreast.view.watch.ReadAhead;
 import dev.abreast.view.watch.Router;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Takes each change of a batch to the views that it concerns. A large batch is routed in stretches,
@@ -83,43 +85,46 @@ public final class Dispatcher {
     }
 
     private boolean routePiece(Batch piece) {
-      int stretch = pacing.stretchChanges();
-      for (int start = 0; start < piece.size(); start += STRETCHES * stretch) {
-        int first = start;
-        int parts = Math.min(STRETCHES, Math.ceilDiv(piece.size() - start, stretch));
-        context.parallelLoop.run(
-            parts,
-            part -> {
-              int from = first + part * stretch;
-              routers[part].begin(piece, from, Math.min(piece.size(), from + stretch));
-              routers[part].proceed(context.watches, flooded);
-            });
-        for (int part = 0; part < parts; part++) {
-          if (!finish(routers[part])) {
-            return false;
-          }
+      List<Router> begun = new ArrayList<>();
+      for (int from = 0; from < piece.size(); from += pacing.stretchChanges()) {
+        int to = Math.min(piece.size(), from + pacing.stretchChanges());
+        begun.add(routers[begun.size()]);
+        begun.getLast().begin(piece, from, to);
+        if ((begun.size() == STRETCHES || to == piece.size()) && !finish(begun)) {
+          return false;
         }
       }
       return true;
     }
 
-    /** Hands out a router's first slice, and then makes and hands out any others. */
-    private boolean finish(Router router) {
-      while (true) {
-        handOut(router);
-        excess.add(router);
-        if (isMerged ? excess.hasWalkedTooFar(upTo) : excess.callsForMerging()) {
-          return false;
+    /** Empties the list. Unless the batch is merged, its routers' slices must come in order. */
+    private boolean finish(List<Router> begun) {
+      while (!begun.isEmpty()) {
+        context.parallelLoop.run(begun.size(), i -> begun.get(i).proceed(context.watches, flooded));
+        for (Router router : begun) {
+          boolean goesOn = takeSlice(router);
+          while (goesOn && !isMerged && !router.isDone()) {
+            router.proceed(context.watches, flooded);
+            goesOn = takeSlice(router);
+          }
+          if (!goesOn) {
+            return false;
+          }
         }
-        for (int i = 0; i < router.costlyEvents.size(); i++) {
-          int event = router.costlyEvents.getInt(i);
-          floodIfDue(router.events.key(event), router.events.mask(event));
-        }
-        if (router.isDone()) {
-          return true;
-        }
-        router.proceed(context.watches, flooded);
+        begun.removeIf(Router::isDone);
       }
+      return true;
+    }
+
+    /** Returns false if the pass has to give up. */
+    private boolean takeSlice(Router router) {
+      handOut(router);
+      excess.add(router);
+      for (int i = 0; i < router.costlyEvents.size(); i++) {
+        int event = router.costlyEvents.getInt(i);
+        floodIfDue(router.events.key(event), router.events.mask(event));
+      }
+      return !(isMerged ? excess.hasWalkedTooFar(upTo) : excess.callsForMerging());
     }
 
     private void floodIfDue(long key, long mask) {
