@@ -48,6 +48,8 @@
                 <include>QueriesTest</include>
                 <include>IncrementTest</include>
                 <include>RaceTest</include>
+                <include>RefusalTraceTest</include>
+                <include>NameHistoryTest</include>
                 <include>IndexTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>

@@ -18,9 +18,12 @@ The export wrote what no request can hold.
 `export` and `restore --url` name each such value or name, carry all the rest, and exit with 1. Carrying a value in pieces, by Cypher
 appends, was the other choice. By the tester's report the budget of steps stops plain text at 4 MB, so it was not tried.
 
+From feature level 3, a statement that would write more to one vertex or edge than a request holds gets `too_large`. So no new such value arises,
+and a mirror can take each change of the feed.
+
 ## Test
 
-`OmissionsTest`.
+`OmissionsTest`, and `PortableWritesTest.aValueCannotGrowPastWhatARequestHolds`.
 
 ## Cost
 

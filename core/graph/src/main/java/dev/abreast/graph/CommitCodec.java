@@ -84,6 +84,22 @@ public final class CommitCodec {
   /** The level that the commit needs. Whatever writes a newer feature raises it. */
   private FeatureLevel level = FeatureLevel.ONE;
 
+  /** The log's own codec checks nothing that a released feature level let pass. */
+  private final boolean isInLog;
+
+  public CommitCodec() {
+    this(false);
+  }
+
+  private CommitCodec(boolean isInLog) {
+    this.isInLog = isInLog;
+  }
+
+  /** For the plain changes that a logged commit comes to. */
+  public static CommitCodec inLog() {
+    return new CommitCodec(true);
+  }
+
   /**
    * Checks all that can be checked without the data, and encodes.
    *
@@ -280,6 +296,7 @@ public final class CommitCodec {
             String property = OtherLabels.property(vertex.label(), label);
             if (!namePlaces.containsKey(property)) {
               addName(property, property.getBytes(UTF_8));
+              limitNames();
             }
             set.put(property, isAdded ? true : null);
           } else if (!isAdded) {
@@ -288,6 +305,16 @@ public final class CommitCodec {
           }
         });
     return set;
+  }
+
+  /** A label's property repeats the first label, so names can far outgrow the request. */
+  private void limitNames() {
+    if (names.length > Limits.REQUEST_BYTES && !isInLog) {
+      throw new AbreastException(
+          TOO_LARGE,
+          "a commit's names have at most %d MiB, where each further label counts with its vertex's first"
+              .formatted(Limits.REQUEST_BYTES >> 20));
+    }
   }
 
   /** The name of a label's property may have a place already, which spares it the usual check. */
@@ -341,7 +368,7 @@ public final class CommitCodec {
     if (from != null) {
       steps.writeVarint(place(from));
     }
-    steps.writeVarint(place(type, "an edge type"));
+    steps.writeVarint(placeOfKind(type, "an edge type"));
     if (to != null) {
       steps.writeVarint(place(to));
     }
@@ -415,6 +442,14 @@ public final class CommitCodec {
     return addName(name, utf8(name, what, Limits.NAME_BYTES));
   }
 
+  /** For a label or a type, which may not share the place of a label's property. */
+  private int placeOfKind(String name, String what) {
+    if (!isInLog) {
+      refuseReserved(name);
+    }
+    return place(name, what);
+  }
+
   private int addName(String name, byte[] utf8) {
     namePlaces.put(name, namePlaces.size());
     names.writeSized(utf8);
@@ -422,7 +457,7 @@ public final class CommitCodec {
   }
 
   private int place(VertexId vertex) {
-    Bytes out = vertices.bytes.writeVarint(place(vertex.label(), "a label"));
+    Bytes out = vertices.bytes.writeVarint(placeOfKind(vertex.label(), "a label"));
     if (vertex.id() instanceof String id) {
       out.writeByte(Values.STRING).writeSized(utf8(id, "a vertex id", Limits.ID_BYTES));
     } else {

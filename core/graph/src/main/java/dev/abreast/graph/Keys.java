@@ -128,7 +128,7 @@ public final class Keys {
       case Double number ->
           number == Math.rint(number) && number >= -0x1p63 && number < 0x1p63
               ? number.longValue()
-              : Double.doubleToLongBits(number);
+              : Double.doubleToLongBits(number) + seed;
       case String text -> {
         long hash = seed + text.length();
         for (int i = 0; i < text.length(); i++) {
@@ -136,7 +136,7 @@ public final class Keys {
         }
         yield hash;
       }
-      case Boolean truth -> combine(0, truth.hashCode());
+      case Boolean truth -> combine(seed, truth.hashCode());
       case List<?> list -> {
         long hash = seed + list.size();
         for (Object element : list) {
@@ -147,7 +147,7 @@ public final class Keys {
       case null, default -> {
         CompoundType type = CompoundType.of(value);
         // No stored value equals any other.
-        yield value == null || type == null ? 0 : hashOfValue(type.parts(value), seed);
+        yield seed + (value == null || type == null ? 0 : hashOfValue(type.parts(value), seed));
       }
     };
   }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * history, indexes and watches need nothing more. That property's name also has the vertex's first
  * label, so the dictionary of names tells where to look for a label: under these <em>carriers</em>.
  *
- * <p>A graph has one instance, which its writer changes and any thread reads. It knows at least the
- * carriers of every revision in history.
+ * <p>The graph's writer changes an instance, and any thread reads it. That of a snapshot knows at
+ * least the carriers of every revision in history.
  */
 public final class OtherLabels {
   /** No other name may start with this. */
@@ -73,6 +73,12 @@ public final class OtherLabels {
           return firsts.isEmpty() ? null : firsts;
         });
     version.incrementAndGet();
+  }
+
+  /** For the writer: these are all such names in the dictionary. */
+  public void noteOnly(List<String> properties) {
+    carriers.clear();
+    properties.forEach(property -> note(property, true));
   }
 
   private static int endOfFirst(String property) {

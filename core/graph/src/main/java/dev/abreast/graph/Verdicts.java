@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * revision. So the outcome is still a function of the log.
  *
  * @param objections for each guard by query, why it refuses the commit, or null if it holds
+ * @param readClock whether a guard reads the clock. The views took that to be their revision's
+ *     time, so from feature level 3 the verdicts count only if the commit has that time too
  */
-public record Verdicts(long revision, List<@Nullable Failure> objections) {
+public record Verdicts(long revision, List<@Nullable Failure> objections, boolean readClock) {
   /** The revision of a refusal that doesn't depend on the data. */
   public static final long ANY_REVISION = -1;
 
@@ -32,6 +34,11 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
               ErrorCode.OVERLOADED,
               "the leader is evaluating this commit's guards; nothing was applied")
           .retryAfter(10);
+
+  /** Verdicts that hold at any time. */
+  public Verdicts(long revision, List<@Nullable Failure> objections) {
+    this(revision, objections, false);
+  }
 
   /** Refuses a commit at its first guard by query. */
   public static Verdicts refusing(Failure failure) {
@@ -72,7 +79,19 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
           (objection == null ? "" : remembered(objection.code()).name()).getBytes(UTF_8));
       out.writeSized((objection == null ? "" : objection.message()).getBytes(UTF_8));
     }
+    if (readClock) {
+      out.writeByte(1);
+    }
     return out.writeLong(commit.length).toArray();
+  }
+
+  /** Whether an encoded commit has verdicts that {@link #readClock}. */
+  public static boolean readClockIn(byte[] commit) {
+    if ((commit[Envelope.commitStart(commit) + 1] & CommitFormat.HAS_VERDICTS) == 0) {
+      return false;
+    }
+    Bytes in = new Bytes(0).wrap(commit);
+    return read(in.seek((int) in.longAt(commit.length - Long.BYTES))).readClock();
   }
 
   /** Only some codes can be stored as an outcome. */
@@ -92,6 +111,6 @@ public record Verdicts(long revision, List<@Nullable Failure> objections) {
       String message = in.readString();
       objections.add(code.isEmpty() ? null : new Failure(ErrorCode.valueOf(code), message));
     }
-    return new Verdicts(revision, objections);
+    return new Verdicts(revision, objections, in.at + Long.BYTES < in.length);
   }
 }

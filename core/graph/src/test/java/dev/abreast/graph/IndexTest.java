@@ -16,6 +16,7 @@ import dev.abreast.model.Ranks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -106,6 +107,26 @@ class IndexTest {
       hashes.add(Keys.hashOfValue(List.of(i, second), 7));
     }
     assertThat(hashes).hasSize(2000);
+  }
+
+  @Test
+  void aValueOfOneTypeHashesApartFromThoseOfAnother() {
+    List<Object> values =
+        List.of(
+            0L, Map.of("fee", 1L), 1.5, Double.doubleToLongBits(1.5), true, Keys.hashOfValue(true));
+    assertThat(values.stream().map(value -> Keys.hashOfValue(value, 7))).doesNotHaveDuplicates();
+    assertThat(values.stream().map(value -> Keys.hashOfValue(List.of(value), 7)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRevisionNeedsNoIndexOnAPropertyThatCameLater() {
+    IndexDefinition byFee = IndexDefinition.ofValues(Name.of("Truck"), Name.of("fee"));
+    graph.apply(0, Commit.of(Graphs.put(Graphs.truck(1))));
+    IndexLookups before = graph.pinNewest().indexes();
+    assertThat(before.has(byFee)).isTrue();
+    graph.apply(0, Commit.of(Graphs.put(Graphs.truck(1), "fee", 1L)));
+    assertThat(before.verticesWith(byFee, 1L, new Cursor()).next()).isFalse();
   }
 
   @Test

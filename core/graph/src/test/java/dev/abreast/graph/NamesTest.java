@@ -10,12 +10,15 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -87,6 +90,32 @@ class NamesTest {
       assertThat(copy.apply(0, more)).isInstanceOf(Committed.class);
     }
     assertThat(loaded.pinNewest().labels()).isEqualTo(full.pinNewest().labels());
+  }
+
+  @Test
+  void namesFitTheSmallestHeapOnEveryVoterAndDeletingMakesRoom() throws IOException {
+    Stamp small = new Stamp(FeatureLevel.NEWEST, 0, 0, Stamp.NO_LIMIT, 64 << 20);
+    Graph replica = new Graph();
+    int first = -BATCH;
+    Applied applied;
+    do {
+      first += BATCH;
+      applied = graph.apply(small, List.of(encode(useNames(first))), () -> {});
+      Optional.ofNullable(applied.block()).ifPresent(replica::replay);
+    } while (applied.block() != null && first < 20 * BATCH);
+    assertThat(first).isEqualTo(14 * BATCH);
+    assertThat(((Failure) applied.outcomes().getFirst()).code()).isEqualTo(ErrorCode.GRAPH_FULL);
+
+    Graph restarted = Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT);
+    List<byte[]> entry =
+        Stream.of(useNames(first), useNames(0), dropNames(5 * BATCH), useNames(first))
+            .map(NamesTest::encode)
+            .toList();
+    for (Graph voter : List.of(graph, restarted)) {
+      assertThat(voter.apply(small, entry, () -> {}).outcomes())
+          .map(Committed.class::isInstance)
+          .containsExactly(false, true, true, true);
+    }
   }
 
   private void apply(List<Change> changes) {

@@ -49,6 +49,15 @@ class OrderTest {
   }
 
   @Test
+  void aCommitWithoutAnOrderCountsForThoseWithOne() {
+    save(1, RetryKey.UNORDERED);
+    assertThat(save(2, 1)).isInstanceOf(Committed.class);
+    save(5, RetryKey.UNORDERED);
+    save(3, RetryKey.UNORDERED);
+    assertThat(code(save(4, 0))).isEqualTo(ErrorCode.EXPIRED);
+  }
+
+  @Test
   void aCommitThatItsNodeGaveUpNeverLandsLate() throws IOException {
     forward(77, 2);
     restart();

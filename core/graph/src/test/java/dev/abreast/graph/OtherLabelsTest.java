@@ -12,6 +12,7 @@ import dev.abreast.model.VertexId;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,25 @@ final class OtherLabelsTest {
             CommitCodec.encode(
                 put(new Update(Map.of(), Map.of(), false, false, Map.of("Boat", false)))))
         .hasMessageContaining("cannot be removed");
+  }
+
+  @Test
+  void noLabelOrTypeIsSpelledLikeTheHiddenProperty() {
+    String hidden = OtherLabels.property("Boat", "Ferry");
+    Change labelled = new Change.Put(BOAT, Update.NONE.addingLabels(List.of("Ferry")));
+    for (Change posing :
+        List.of(Graphs.put(new VertexId(hidden, 1)), Graphs.link(BOAT, hidden, BOAT))) {
+      assertThatThrownBy(() -> CommitCodec.encode(Commit.of(labelled, posing)))
+          .hasMessageContaining("cannot start");
+    }
+  }
+
+  @Test
+  void labelsCannotMakeACommitManyTimesItsRequest() {
+    List<String> labels = IntStream.range(0, 70_000).mapToObj(Integer::toString).toList();
+    Change many =
+        new Change.Put(new VertexId("L".repeat(250), 1), Update.NONE.addingLabels(labels));
+    assertThatThrownBy(() -> CommitCodec.encode(Commit.of(many))).hasMessageContaining("16 MiB");
   }
 
   @Test

@@ -65,10 +65,10 @@ final class RecordedLog implements AutoCloseable {
     commit(new Commit(List.of(guard), List.of()));
   }
 
-  /** Empty if a node would refuse the commit before it is logged. */
+  /** Empty if the nodes of every release would refuse the commit before it is logged. */
   static List<byte[]> encoded(Commit commit) {
     try {
-      return List.of(CommitCodec.encode(commit));
+      return List.of(CommitCodec.inLog().finish(commit));
     } catch (AbreastException _) {
       return List.of();
     }

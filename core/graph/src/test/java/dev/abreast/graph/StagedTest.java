@@ -122,6 +122,16 @@ class StagedTest {
   }
 
   @Test
+  void aStageExpiresOnAQuietClusterToo() throws IOException {
+    apply(part("s", 0, put(truck(1))).withRetryKey(new RetryKey("w", 1)));
+    now += 40_000;
+    apply(Commit.of());
+    graph = Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT);
+    now += 21_000;
+    assertThat(refusal(last("s", 1))).isEqualTo(ErrorCode.EXPIRED);
+  }
+
+  @Test
   void partsCountUnderTheLimitAndShareOneRoom() {
     limitBytes = 25 << 20;
     for (int i = 0; i < 3; i++) {

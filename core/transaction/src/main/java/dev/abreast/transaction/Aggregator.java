@@ -32,6 +32,7 @@ final class Aggregator {
     } else {
       rows.forEach(row -> groups.computeIfAbsent(row, _ -> new ArrayList<>()).add(row));
     }
+    budget.take(groups.size() * HeapBytes.ofList(clause.aggregations().size() + 4L));
     Comparator<Row> totally = Row.by(keys(clause.keys(), Order.TOTAL), rows, budget);
     List<Row> output = new ArrayList<>();
     for (List<Row> group : groups.values()) {
@@ -61,6 +62,7 @@ final class Aggregator {
       return (long) group.size();
     }
     budget.tick(2L * group.size());
+    budget.take((long) HeapBytes.REFERENCE * group.size());
     List<Row> rows = new ArrayList<>(group);
     rows.removeIf(row -> budget.weigh(row.get(argument)) == null);
     Comparator<Row> totally = Row.by(keys(List.of(argument), Order.TOTAL), rows, budget);

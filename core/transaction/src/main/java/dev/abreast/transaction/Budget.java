@@ -6,15 +6,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The steps that the queries of one commit may take. A step is about one read of the graph. */
+/**
+ * The steps that the queries of one commit may take, and the memory. A step is about one read of
+ * the graph. Memory is what they make, by {@link HeapBytes}, whether or not they keep it.
+ */
 public final class Budget {
   /** The unit of account. Evaluating one node of an expression costs one. */
   private static final int TICKS_PER_STEP = 8;
 
   private static final int CHARS_PER_TICK = 2;
 
+  /** A text takes at least a tick for this many bytes of UTF-8. */
+  static final int TEXT_BYTES_PER_TICK = 3 * CHARS_PER_TICK;
+
   private long limitTicks;
   private long ticks;
+  private long bytesLeft;
 
   /** The budget has run out. This is routine, so it carries no stack trace. */
   public static final class Exhausted extends RuntimeException {
@@ -25,7 +32,13 @@ public final class Budget {
     }
   }
 
+  /** A budget of steps alone. */
   public Budget(long steps) {
+    this(steps, Long.MAX_VALUE);
+  }
+
+  public Budget(long steps, long bytes) {
+    bytesLeft = bytes;
     limitTicks = steps * TICKS_PER_STEP;
   }
 
@@ -44,6 +57,32 @@ public final class Budget {
 
   long ticksLeft() {
     return limitTicks - ticks;
+  }
+
+  public long bytesLeft() {
+    return bytesLeft;
+  }
+
+  /** Pays for memory. */
+  public void take(long bytes) {
+    requireRoom(bytes);
+    bytesLeft -= bytes;
+  }
+
+  /**
+   * Running out of memory uses up the steps too. So it makes no difference which a voter meets
+   * first, as it goes through a listing in its own order.
+   */
+  void requireRoom(long bytes) {
+    if (bytes > bytesLeft) {
+      tick(ticksLeft() + 1);
+    }
+  }
+
+  /** Pays for a value that is new throughout: for going through it once, and for its memory. */
+  <T extends @Nullable Object> T weighNew(T value) {
+    take(HeapBytes.deep(weigh(value)));
+    return value;
   }
 
   public void charge(long steps) {

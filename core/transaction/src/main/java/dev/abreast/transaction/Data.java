@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest graph, with the changes of the commit so far. Lists may come in any order. One that
- * would be longer than {@code most} is null.
+ * would be longer than {@code most} is null, and so may one be whose {@linkplain HeapBytes#deep
+ * elements} take more memory than the budget has left.
  */
 public interface Data {
   /** The handle is this node's own, and only the graph looks at it. */
@@ -61,9 +62,10 @@ public interface Data {
 
   /**
    * Whether a property is a list of more elements than this, or if {@code name} is null, whether
-   * all lists together have more. It decodes nothing.
+   * all lists together have more. A text counts as one for each {@code textBytes} of its UTF-8,
+   * rounded down. It decodes nothing.
    */
-  boolean hasMoreElements(Entity entity, @Nullable String name, long most);
+  boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes);
 
   /**
    * Applies a plain change, and returns how many bytes it takes in the log.

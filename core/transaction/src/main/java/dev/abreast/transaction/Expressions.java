@@ -3,6 +3,7 @@ package dev.abreast.transaction;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.Equality;
@@ -14,6 +15,7 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -32,6 +34,9 @@ final class Expressions {
   private final List<@Nullable Object> arguments;
   private final long clockMillis;
   private final Set<String> regexesPaidFor = new HashSet<>();
+
+  /** From the second edition. The node's own cache may drop one that has been paid for. */
+  private final Map<String, Regex> regexes = new HashMap<>();
 
   Expressions(Run run, List<@Nullable Object> arguments, long clockMillis) {
     this.run = run;
@@ -65,11 +70,11 @@ final class Expressions {
         yield value;
       }
       case Expr.Case choice -> choose(choice, row);
-      case Expr.ListOf(var elements) -> Bounds.checked(weighed(elements, row));
+      case Expr.ListOf(var elements) -> made(weighed(elements, row));
       case Expr.MapOf(var keys, var values) -> {
         Map<String, @Nullable Object> map = new LinkedHashMap<>();
         keys.forEach(key -> map.put(key, weighed(values.get(map.size()), row)));
-        yield Bounds.checked(map);
+        yield made(map);
       }
       case Expr.Comprehension loop -> over(loop.list(), row, list -> comprehend(loop, list, row));
       case Expr.Quantified loop -> over(loop.list(), row, list -> quantify(loop, list, row));
@@ -80,9 +85,15 @@ final class Expressions {
         List<@Nullable Object> column = new ArrayList<>();
         run.rows(body, row)
             .forEach(found -> column.add(budget.weigh(found.get(body.columns().getFirst()))));
-        yield Bounds.checked(column);
+        yield made(column);
       }
     };
+  }
+
+  /** Pays for a list or a map, and checks it. */
+  private Object made(Object value) {
+    budget.take(HeapBytes.shallow(value));
+    return Bounds.checked(value);
   }
 
   @Nullable Object weighed(Expr expr, Row row) {
@@ -99,17 +110,34 @@ final class Expressions {
     if (operator == BinaryOperator.MATCHES
         && a instanceof String text
         && b instanceof String regex) {
-      budget.charge(Regex.work(text, regex, !regexesPaidFor.add(regex)));
+      if (run.program.edition.atLeast(Edition.SECOND)) {
+        return matches(text, budget.weigh(regex));
+      }
+      budget.charge(Regex.workInFirstEdition(text, regex, !regexesPaidFor.add(regex)));
     }
     if (operator == BinaryOperator.CONTAINS
         && a instanceof String text
         && b instanceof String part) {
       budget.tick((long) ticksToSearch(text, part));
     }
-    return operator.apply(
-        a,
-        operator == BinaryOperator.IN && b instanceof SearchableList ? b : budget.weigh(b),
-        run.program.edition);
+    if (operator != BinaryOperator.IN || !(b instanceof SearchableList)) {
+      budget.weigh(b);
+    }
+    Object result = operator.apply(a, b, run.program.edition);
+    budget.take(HeapBytes.shallow(result));
+    return result;
+  }
+
+  private boolean matches(String text, String source) {
+    Regex regex = regexes.get(source);
+    if (regex == null) {
+      budget.charge(Regex.workToCompile(source));
+      budget.take(Regex.bytesToCompile(source));
+      regex = Regex.of(source);
+      regexes.put(source, regex);
+    }
+    budget.charge(regex.workToMatch(text));
+    return regex.matches(text);
   }
 
   private @Nullable Object call(Expr.Call call, Row row) {
@@ -128,7 +156,24 @@ final class Expressions {
       run.reader.requireAlive(entity);
     }
     budget.tick((long) Math.min(ticksAhead(function, values), Integer.MAX_VALUE));
-    return budget.weigh(function.apply(values, run.reader, run.program.edition));
+    budget.requireRoom(bytesAhead(function, values));
+    return budget.weighNew(function.apply(values, run.reader, run.program.edition));
+  }
+
+  /** What a call needs, if that may be far more than its arguments take. */
+  private static long bytesAhead(ScalarFunction function, @Nullable Object[] values) {
+    if (function == ScalarFunction.SPLIT
+        && values[0] instanceof String text
+        && values[1] instanceof String part) {
+      long pieces = part.isEmpty() ? text.length() : 1;
+      for (int at = text.indexOf(part); at >= 0 && !part.isEmpty(); pieces++) {
+        at = text.indexOf(part, at + part.length());
+      }
+      return pieces * HeapBytes.OBJECT;
+    }
+    return function == ScalarFunction.RANGE
+        ? HeapBytes.ofList((long) Math.min(ticksAhead(function, values), Bounds.ELEMENTS))
+        : 0;
   }
 
   /**
@@ -196,13 +241,14 @@ final class Expressions {
   }
 
   private Object comprehend(Expr.Comprehension loop, List<?> list, Row row) {
+    budget.requireRoom(HeapBytes.ofList(list.size()));
     List<@Nullable Object> kept = new ArrayList<>();
     for (Object element : list) {
       if (Logic.accepts(eval(loop.filter(), row.set(loop.element(), element)))) {
         kept.add(weighed(loop.result(), row));
       }
     }
-    return Bounds.checked(kept);
+    return made(kept);
   }
 
   private @Nullable Object quantify(Expr.Quantified loop, List<?> list, Row row) {

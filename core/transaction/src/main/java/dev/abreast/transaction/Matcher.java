@@ -198,6 +198,7 @@ final class Matcher {
       value = used.getLast();
     } else {
       List<Edge> chain = used.subList(used.size() - edges, used.size());
+      run.budget.take(HeapBytes.OBJECT + (long) HeapBytes.REFERENCE * edges);
       value = List.copyOf(expand.startsLeft() ? chain : chain.reversed());
     }
     if (!hop.bound() || value.equals(row.get(hop.edge()))) {

@@ -179,6 +179,7 @@ final class Reader implements GraphReader {
         Vertex vertex = data.find(put.vertex());
         Object value = vertex == null ? null : data.property(vertex, property);
         if (value != null) {
+          budget.take(HeapBytes.TRACKED + HeapBytes.deep(value) + HeapBytes.deep(vertex));
           byValue.computeIfAbsent(value, _ -> new Candidates()).vertices.add(vertex);
         }
       }
@@ -200,6 +201,7 @@ final class Reader implements GraphReader {
       // Each match is read and compared, which takes long if the value is long.
       long most = most() / (1 + Budget.ticksFor(value) / TICKS_TO_COMPARE);
       known.vertices.addAll(listed(data.verticesWith(index, value, most)));
+      budget.take(HeapBytes.TRACKED + HeapBytes.deepEach(known.vertices));
       known.includeIndex = true;
     }
     budget.charge(price(known.vertices.size()));
@@ -233,12 +235,16 @@ final class Reader implements GraphReader {
 
   private @Nullable Object weighed(Entity entity, String name) {
     requireAffordable(entity, name);
-    return budget.weigh(data.property(entity, name));
+    return budget.weighNew(data.property(entity, name));
   }
 
-  /** Spares decoding a list that could not be paid for, which no budget would count. */
+  /** Spares decoding a list or a text that could not be paid for, which no budget would count. */
   private void requireAffordable(Entity entity, @Nullable String name) {
-    if (data.hasMoreElements(entity, name, budget.ticksLeft())) {
+    int textBytes =
+        edition.atLeast(Edition.SECOND) ? Budget.TEXT_BYTES_PER_TICK : Integer.MAX_VALUE;
+    if (data.hasMoreElements(entity, name, budget.ticksLeft(), textBytes)
+        || data.hasMoreElements(
+            entity, name, budget.bytesLeft() / HeapBytes.OBJECT, HeapBytes.OBJECT)) {
       budget.charge(budget.left() + 1);
     }
   }
@@ -249,7 +255,7 @@ final class Reader implements GraphReader {
     requireAffordable(entity, null);
     Map<String, Object> properties = data.properties(entity);
     budget.charge(1L + properties.size());
-    return budget.weigh(properties);
+    return budget.weighNew(properties);
   }
 
   boolean isDeleted(Entity entity) {
@@ -282,6 +288,7 @@ final class Reader implements GraphReader {
   private <T> List<T> sorted(@Nullable List<T> listing, Comparator<T> order) {
     List<T> list = listed(listing);
     budget.charge(1 + price(list.size()));
+    budget.take(HeapBytes.deepEach(list));
     list.sort(order);
     return list;
   }

@@ -43,6 +43,7 @@ final class Row {
 
   Row copy(Budget budget) {
     budget.tick(4L + slots.length / 2);
+    budget.take(HeapBytes.OBJECT + (long) HeapBytes.REFERENCE * slots.length);
     return new Row(slots.clone());
   }
 

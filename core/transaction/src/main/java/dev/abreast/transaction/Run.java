@@ -103,6 +103,7 @@ final class Run {
       case Clause.Filter filter ->
           rows.stream().filter(row -> accepts(filter, row)).forEach(output::add);
       case Clause.Let let -> {
+        budget.take((long) HeapBytes.NUMBER * rows.size() * let.bindings().size());
         for (Row row : rows) {
           for (Clause.Binding binding : let.bindings()) {
             attempt(let, () -> row.set(binding.variable(), expressions.eval(binding.value(), row)));

@@ -32,6 +32,12 @@ public final class Transaction {
   private static final int STEPS_PER_CHANGE = 12;
   private static final int BYTES_PER_STEP = 4;
 
+  /** On its way into a block, in buffers that double as they grow. */
+  private static final int COPIES_OF_CHANGE = 6;
+
+  /** What is returned is copied, and written as JSON that may be many times as long. */
+  private static final int COPIES_OF_RESULT = 8;
+
   final Data data;
   private final Edition edition;
   private final Budget budget;
@@ -109,7 +115,23 @@ public final class Transaction {
   }
 
   void write(Change change) {
-    budget.charge(STEPS_PER_CHANGE + applyAndMeasure(change) / BYTES_PER_STEP);
+    int bytes = applyAndMeasure(change);
+    budget.charge(STEPS_PER_CHANGE + bytes / BYTES_PER_STEP);
+    budget.take(HeapBytes.OBJECT + (long) COPIES_OF_CHANGE * bytes);
+    if (edition.atLeast(Edition.SECOND)) {
+      switch (change) {
+        case Change.Put put -> Portability.check(put.update(), bytes);
+        case Change.Link link -> Portability.check(link.update(), bytes);
+        default -> {}
+      }
+    }
+  }
+
+  /** Checks the first label of a new vertex, or the type of a new edge. */
+  void requireName(String name, String what) {
+    if (edition.atLeast(Edition.SECOND)) {
+      Portability.requireName(name, what);
+    }
   }
 
   /** For a vertex that is given no id, or an edge that needs a key. */
@@ -142,10 +164,15 @@ public final class Transaction {
       budget.charge(2L * query.columns().size());
       values.add(
           Lists.map(
-              budget.weigh(row.get(query.shape().columns())),
+              returned(budget.weigh(row.get(query.shape().columns()))),
               value -> Entities.export(value, remains)));
     }
     return new Rows(query.columns(), values);
+  }
+
+  private <T> T returned(T value) {
+    budget.take(COPIES_OF_RESULT * HeapBytes.deep(value));
+    return value;
   }
 
   /** A deleted vertex or edge can be returned, and has no properties. */
@@ -158,7 +185,7 @@ public final class Transaction {
     @Override
     public Map<String, Object> properties(Entity entity) {
       budget.charge(8);
-      return reader.isDeleted(entity) ? Map.of() : reader.properties(entity);
+      return reader.isDeleted(entity) ? Map.of() : returned(reader.properties(entity));
     }
 
     @Override

@@ -87,6 +87,7 @@ final class Writes {
 
   private Vertex createVertex(
       String label, List<String> otherLabels, Map<String, @Nullable Object> properties) {
+    transaction.requireName(label, "a label");
     Object given = properties.remove(Entities.ID);
     VertexId id = new VertexId(label, given == null ? transaction.newName() : asId(given));
     while (given == null && isTaken(id)) {
@@ -118,6 +119,7 @@ final class Writes {
   /** The first edge of a type between two vertices has no key, like one that a link makes. */
   private Edge createEdge(
       Vertex from, String type, Vertex to, Map<String, @Nullable Object> properties) {
+    transaction.requireName(type, "an edge type");
     EdgeId id = new EdgeId(from.id(), type, to.id());
     while (transaction.data.find(from, type, to, id.key()) != null
         || (!isAtLeast(Edition.SECOND) && reader.deleted.contains(id))) {

@@ -1,6 +1,7 @@
 package dev.abreast.protocol;
 
 import dev.abreast.model.Rows;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +38,21 @@ public final class StoredJson {
       map.forEach((name, element) -> sorted.put(name.toString(), sorted(element)));
       return sorted;
     }
-    return value instanceof List<?> list ? list.stream().map(StoredJson::sorted).toList() : value;
+    return value instanceof List<?> list ? lazilySorted(list) : value;
+  }
+
+  /** Copies an element only while it is written. */
+  private static List<@Nullable Object> lazilySorted(List<?> list) {
+    return new AbstractList<>() {
+      @Override
+      public @Nullable Object get(int index) {
+        return sorted(list.get(index));
+      }
+
+      @Override
+      public int size() {
+        return list.size();
+      }
+    };
   }
 }

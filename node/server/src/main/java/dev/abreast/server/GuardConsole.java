@@ -20,6 +20,8 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.voter.GuardViews;
+import dev.abreast.transaction.Program;
+import dev.abreast.view.plan.Plans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,6 +47,7 @@ final class GuardConsole implements GuardViews, Outlet {
   private long wantedRevision = -1;
   private Consumer<Verdicts> answer = _ -> {};
   private volatile boolean isReady;
+  private volatile boolean readClock;
   private volatile @Nullable Failure failure;
 
   GuardConsole(Lane lane, byte[] commit) {
@@ -76,6 +79,10 @@ final class GuardConsole implements GuardViews, Outlet {
       objections.put(name, null);
       members.put(name, guard.query());
     }
+    readClock =
+        all.stream()
+            .anyMatch(
+                guard -> Plans.readsClock(Program.parse(guard.query().query(), false).shape()));
     console = lane.open(this);
     console.setCaller(Caller.BOUND);
     console.handle(
@@ -86,6 +93,11 @@ final class GuardConsole implements GuardViews, Outlet {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public boolean readClock() {
+    return readClock;
   }
 
   @Override
@@ -158,7 +170,7 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private void answerIfThere() {
     if (revision == wantedRevision && failure == null) {
-      answer.accept(new Verdicts(revision, new ArrayList<>(objections.values())));
+      answer.accept(new Verdicts(revision, new ArrayList<>(objections.values()), readClock));
     }
   }
 }

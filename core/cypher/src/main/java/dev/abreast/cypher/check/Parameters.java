@@ -146,12 +146,23 @@ final class Parameters {
     return "the parameter " + Literals.quote("$" + parameter.name());
   }
 
+  private static boolean isWide(@Nullable Object value) {
+    return switch (value) {
+      case null -> true;
+      case Long _, Double _, String _, Boolean _ -> true;
+      case Map<?, ?> map -> map.values().stream().allMatch(Parameters::isWide);
+      default -> false;
+    };
+  }
+
   /** Java callers write {@code 7}, where the engine has only 64-bit numbers. */
   private static @Nullable Object widen(@Nullable Object value) {
     return switch (value) {
       case Integer number -> Long.valueOf(number.longValue());
       case Float number -> Double.valueOf(number.doubleValue());
       case List<?> list -> SearchableList.ifUseful(Lists.map(list, Parameters::widen));
+      // A long list of rows would otherwise be held twice.
+      case Map<?, ?> map when map.values().stream().allMatch(Parameters::isWide) -> map;
       case Map<?, ?> map -> {
         Map<Object, @Nullable Object> widened = new LinkedHashMap<>();
         map.forEach((key, element) -> widened.put(key, widen(element)));

@@ -16,35 +16,78 @@ public final class Regex {
   private static final int UNITS_PER_COMPILED_CHAR = 10;
   private static final int UNITS_PER_FOLDED_RANGE = 5000;
 
-  /** A character can compile to 2 KB. */
+  /**
+   * A character can compile to this much, and one of a counted repeat to a little more each time.
+   */
+  private static final int BYTES_PER_CHAR = 2048;
+
+  private static final int BYTES_PER_REPEATED_CHAR = 128;
   private static final int CACHED_CHARS = 1 << 14;
 
-  private static final Cache<String, Pattern> compiled = new Cache<>(CACHED_CHARS);
+  private static final Cache<String, Regex> compiled = new Cache<>(CACHED_CHARS);
 
-  private Regex() {}
+  private final Pattern pattern;
+  private final long width;
+
+  private Regex(String regex) {
+    pattern = compile(regex);
+    width = RegexHazards.width(regex);
+  }
+
+  /**
+   * A compiled expression, which any thread may use.
+   *
+   * @throws QueryError if it is malformed or too large
+   */
+  public static Regex of(String regex) {
+    Regex known = compiled.get(regex);
+    if (known == null) {
+      known = new Regex(regex);
+      compiled.put(regex, known, regex.length());
+    }
+    return known;
+  }
 
   /** About what a match would cost now, in units of one graph read. */
   public static long work(String text, String regex) {
-    return work(text, regex, compiled.get(regex) != null);
+    Regex known = compiled.get(regex);
+    return known != null
+        ? known.workToMatch(text)
+        : workToCompile(regex) + text.length() * RegexHazards.width(regex) / STEPS_PER_UNIT;
   }
 
-  /** The same, whatever this node happens to have compiled. */
-  public static long work(String text, String regex, boolean isCompiled) {
-    long matching = (long) text.length() * regex.length() / STEPS_PER_UNIT;
-    if (regex.length() > RegexHazards.MAX_SIZE || isCompiled) {
-      return matching;
-    }
-    return matching
-        + (long) UNITS_PER_COMPILED_CHAR * regex.length()
-        + UNITS_PER_FOLDED_RANGE * RegexHazards.foldedRanges(regex);
+  /** What the log charges in the first edition, which takes no account of counted repeats. */
+  public static long workInFirstEdition(String text, String regex, boolean isCompiled) {
+    return (long) text.length() * regex.length() / STEPS_PER_UNIT
+        + (isCompiled ? 0 : workToParse(regex));
+  }
+
+  public static long workToCompile(String regex) {
+    return workToParse(regex) + RegexHazards.size(regex);
+  }
+
+  private static long workToParse(String regex) {
+    return regex.length() > RegexHazards.MAX_SIZE
+        ? 0
+        : (long) UNITS_PER_COMPILED_CHAR * regex.length()
+            + UNITS_PER_FOLDED_RANGE * RegexHazards.foldedRanges(regex);
+  }
+
+  /** At most the memory that the compiled expression takes. */
+  public static long bytesToCompile(String regex) {
+    long size = RegexHazards.size(regex);
+    return BYTES_PER_CHAR * Math.min(regex.length(), size) + BYTES_PER_REPEATED_CHAR * size;
+  }
+
+  public long workToMatch(String text) {
+    return text.length() * width / STEPS_PER_UNIT;
   }
 
   static boolean matches(String text, String regex) {
-    Pattern pattern = compiled.get(regex);
-    if (pattern == null) {
-      pattern = compile(regex);
-      compiled.put(regex, pattern, regex.length());
-    }
+    return of(regex).matches(text);
+  }
+
+  public boolean matches(String text) {
     if ((long) text.length() * pattern.programSize() > MAX_STEPS) {
       throw new QueryError("a string is too long for this regular expression");
     }

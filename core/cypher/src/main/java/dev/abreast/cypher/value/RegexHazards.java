@@ -20,6 +20,14 @@ final class RegexHazards {
   private static final Pattern REPEAT =
       Pattern.compile("(\\)|\\\\E)?\\{" + COUNT + "(?:," + COUNT + "?)?\\}");
 
+  /**
+   * A counted repeat can be entered at many places of the text only after something of varying
+   * length, or inside a repeated group.
+   */
+  private static final Pattern VARYING = Pattern.compile("[*+|,]|([^(]|\\\\\\()\\?");
+
+  private static final Pattern REPEATED_GROUP = Pattern.compile("(\\)|\\\\E)[*+{]");
+
   private static final Pattern IGNORES_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
   private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:x\\{([0-9a-fA-F]+)\\}|(.))");
 
@@ -56,6 +64,22 @@ final class RegexHazards {
     return IntStream.range(1, text.length())
         .filter(i -> text.charAt(i - 1) == '-' && text.charAt(i) > 0xff)
         .count();
+  }
+
+  /** With counted repeats written out, or 0 if {@link #check} refuses that many. */
+  static long size(String regex) {
+    long size = regex.length() > MAX_SIZE ? 0 : expandedSize(regex);
+    return size > MAX_SIZE ? 0 : size;
+  }
+
+  /** About how many instructions may be running at one character of the text. */
+  static long width(String regex) {
+    int lastRepeat = regex.lastIndexOf('{');
+    boolean overlaps =
+        lastRepeat >= 0
+            && (VARYING.matcher(regex.substring(0, lastRepeat)).find()
+                || REPEATED_GROUP.matcher(regex).find());
+    return Math.max(regex.length(), overlaps ? size(regex) : 0);
   }
 
   /** An upper bound, which takes a repeated group to reach back to the start. */

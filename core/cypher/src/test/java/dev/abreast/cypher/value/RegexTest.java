@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,17 @@ final class RegexTest {
     assertThat(Regex.work("", regex)).isGreaterThan(10_000);
     assertThat(Regex.matches("", regex)).isFalse();
     assertThat(Regex.work("", regex)).isZero();
+  }
+
+  @Test
+  void aCountedRepeatCostsItsWholeLengthWhereItCanOverlapItself() {
+    String text = "x".repeat(1000);
+    for (String regex : List.of(".*.{999}", "(.{0,30}){30}", "(.{1,999})+", "(x|xx){140}")) {
+      assertThat(Regex.of(regex).workToMatch(text)).as(regex).isGreaterThan(300_000);
+    }
+    for (String regex : List.of("(?s).{0,1000}", "[a-z]{999}.*")) {
+      assertThat(Regex.of(regex).workToMatch(text)).as(regex).isLessThan(10_000);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.OutcomeCodec;
+import dev.abreast.graph.Stamp;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
@@ -21,6 +22,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
 import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Transaction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -46,6 +48,10 @@ final class Queries {
   private static final int STEPS_FOR_GUARDS = 25_000;
 
   private static final int PARAMETER_BYTES_PER_STEP = 8;
+
+  /** From feature level 3, a commit's queries may take this share of the smallest voter's heap. */
+  private static final int SHARE_OF_HEAP = 4;
+
   private static final long MOST_DEBT = 200_000;
   private static final Commit NO_MORE = Commit.of();
 
@@ -53,14 +59,16 @@ final class Queries {
 
   private final Store store;
   private final Editor editor;
+  private final GraphLimit limit;
   private final LogShare share;
   private final QueryIndexes indexes;
   private final QueryData data;
-  private final CommitCodec oneChange = new CommitCodec();
+  private final CommitCodec oneChange = CommitCodec.inLog();
   private final EncodedCommit encoded = new EncodedCommit();
 
   private long revision;
   private long mostSteps;
+  private long mostBytes;
   private boolean isHeldBack;
   private boolean isAtGuards;
 
@@ -71,9 +79,12 @@ final class Queries {
   private @Nullable Transaction transaction;
 
   /** The plain changes so far, and for each the index of the commit's change that made it. */
-  private List<Change> resolved = new ArrayList<>();
+  private CommitCodec resolved = CommitCodec.inLog();
 
   private IntList sources = new IntArrayList();
+
+  /** Why they can't be one commit. That counts only once the statements have all run. */
+  private @Nullable AbreastException misfit;
 
   /** The index of the commit's change that is running. */
   private int index;
@@ -81,9 +92,10 @@ final class Queries {
   Queries(Store store, Finder finder, Editor editor, GraphLimit limit) {
     this.store = store;
     this.editor = editor;
+    this.limit = limit;
     share = new LogShare(store.registers.get(Register.QUERY_DEBT), MOST_DEBT);
     indexes = new QueryIndexes(store, share, limit);
-    data = new QueryData(store, finder, indexes, this::rehearse);
+    data = new QueryData(store, finder, indexes, this::rehearse, () -> budget.bytesLeft());
   }
 
   void saveRegisters() {
@@ -99,16 +111,23 @@ final class Queries {
     long bytes = (long) commit.contentEnd - commit.sizeAt;
     mostSteps =
         Limits.QUERY_STEPS_IN_COMMIT + Math.min(bytes * STEPS_PER_BYTE, MOST_STEPS_FOR_BYTES);
-    budget = new Budget(isHeldBack ? LogShare.FREE_STEPS : STEPS_FOR_GUARDS);
+    boolean isLevelThree = store.level.atLeast(FeatureLevel.THREE);
+    mostBytes =
+        isLevelThree && limit.heapBytes() != Stamp.NO_LIMIT
+            ? limit.heapBytes() / SHARE_OF_HEAP
+            : Stamp.NO_LIMIT;
+    budget = new Budget(isHeldBack ? LogShare.FREE_STEPS : STEPS_FOR_GUARDS, mostBytes);
     isAtGuards = true;
     verdicts = null;
     if (commit.verdictsAt != 0) {
       Verdicts given = Verdicts.read(commit.in.seek(commit.verdictsAt));
-      if (given.revision() == newest || given.revision() == Verdicts.ANY_REVISION) {
+      boolean isLate =
+          isLevelThree && given.readClock() && clockMillis != store.history.head().timeMillis();
+      if ((given.revision() == newest && !isLate) || given.revision() == Verdicts.ANY_REVISION) {
         verdicts = given.objections().iterator();
       }
     }
-    Edition edition = store.level.atLeast(FeatureLevel.THREE) ? Edition.SECOND : Edition.FIRST;
+    Edition edition = isLevelThree ? Edition.SECOND : Edition.FIRST;
     transaction = new Transaction(data, budget, newest + 1, clockMillis, edition);
   }
 
@@ -159,8 +178,7 @@ final class Queries {
         statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true))));
       }
       List<Rows> results = refusing(() -> run(commit, statements));
-      encoded.open(
-          refusing(() -> CommitCodec.encode(new Commit(List.of(), resolved))), store.level);
+      encoded.open(refusing(this::finishResolved), store.level);
       return switch (apply.apply(encoded)) {
         case Committed done -> new Committed(done.revision(), done.timeMillis(), results);
         case Failure failure when failure.index() == Failure.NONE -> failure;
@@ -171,14 +189,17 @@ final class Queries {
     } catch (Refusal refusal) {
       return refusal.at(index, revision);
     } finally {
-      resolved = new ArrayList<>();
+      resolved = CommitCodec.inLog();
+      misfit = null;
       sources = new IntArrayList();
     }
   }
 
   private Member read(Bytes in, boolean mayWrite) {
     int start = in.at;
-    budget.charge(QueryGuards.skipMember(in) / PARAMETER_BYTES_PER_STEP);
+    int parameterBytes = QueryGuards.skipMember(in);
+    budget.charge(parameterBytes / PARAMETER_BYTES_PER_STEP);
+    budget.take(HeapBytes.ofJson(in.data, in.at - parameterBytes, in.at));
     Member member = QueryGuards.member(in.seek(start));
     requireNonNull(transaction)
         .prepare(
@@ -247,8 +268,21 @@ final class Queries {
   }
 
   private void note(Change change) {
-    resolved.add(change);
-    sources.add(index);
+    try {
+      if (misfit == null) {
+        resolved.add(change);
+        sources.add(index);
+      }
+    } catch (AbreastException refused) {
+      misfit = refused;
+    }
+  }
+
+  private byte[] finishResolved() {
+    if (misfit != null) {
+      throw misfit;
+    }
+    return resolved.finish(NO_MORE);
   }
 
   /** Turns whatever stops a query into a {@link Refusal}. */
@@ -269,7 +303,11 @@ final class Queries {
               ErrorCode.TOO_EXPENSIVE,
               "the Cypher of this commit takes more than "
                   + mostSteps
-                  + " steps; start each pattern from an id or a selective property, or use several commits");
+                  + " steps"
+                  + (mostBytes == Stamp.NO_LIMIT
+                      ? ""
+                      : " or " + (mostBytes >> 20) + " MiB of memory")
+                  + "; start each pattern from an id or a selective property, or use several commits");
     } catch (AbreastException refused) {
       throw new Refusal(refused.code(), refused.failure().message());
     } catch (RuntimeException bug) {

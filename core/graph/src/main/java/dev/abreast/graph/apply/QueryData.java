@@ -18,6 +18,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data;
+import dev.abreast.transaction.HeapBytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +43,17 @@ final class QueryData implements Data {
   private final StoreSnapshot data;
   private final QueryIndexes indexes;
   private final ToIntFunction<Change> changes;
+  private final LongSupplier bytesLeft;
   private final Cursor cursor = new Cursor();
   private final Map<String, Name> names = new HashMap<>();
 
-  QueryData(Store store, Finder finder, QueryIndexes indexes, ToIntFunction<Change> changes) {
+  QueryData(
+      Store store,
+      Finder finder,
+      QueryIndexes indexes,
+      ToIntFunction<Change> changes,
+      LongSupplier bytesLeft) {
+    this.bytesLeft = bytesLeft;
     this.store = store;
     this.finder = finder;
     this.data = finder.snapshot;
@@ -81,13 +91,13 @@ final class QueryData implements Data {
     if (count > most) {
       return null;
     }
-    List<Vertex> vertices = new ArrayList<>();
+    IntList handles = new IntArrayList();
     for (Name each : labels) {
       for (data.vertices(each, cursor).prefetchVertices(); cursor.next(); ) {
-        vertices.add(vertex(cursor.vertex()));
+        handles.add(cursor.vertex());
       }
     }
-    return vertices;
+    return listVertices(handles);
   }
 
   @Override
@@ -120,7 +130,26 @@ final class QueryData implements Data {
       }
       handles.add(cursor.vertex());
     }
-    return handles.intStream().mapToObj(this::vertex).toList();
+    return listVertices(handles);
+  }
+
+  private @Nullable List<Vertex> listVertices(IntList handles) {
+    handles.forEach(finder.meter::visit);
+    return list(handles.size(), i -> vertex(handles.getInt(i)));
+  }
+
+  /**
+   * Null if they don't fit the budget's memory. Visits are metered beforehand, or the refusal would
+   * depend on this node's order.
+   */
+  private <T> @Nullable List<T> list(int count, IntFunction<T> element) {
+    List<T> list = new ArrayList<>(count);
+    long room = bytesLeft.getAsLong();
+    for (int i = 0; i < count && room >= 0; i++) {
+      list.add(element.apply(i));
+      room -= HeapBytes.deep(list.getLast());
+    }
+    return room < 0 ? null : list;
   }
 
   @Override
@@ -148,15 +177,16 @@ final class QueryData implements Data {
       }
       handles.add(cursor.edge());
     }
-    List<Edge> edges = new ArrayList<>(handles.size());
-    for (int i = 0; i < handles.size(); i++) {
-      long edge = handles.getLong(i);
-      Vertex from = outgoing ? near : vertex(data.from(edge));
-      Vertex to = outgoing ? vertex(data.to(edge)) : near;
-      String typeName = type == null ? data.type(edge).text() : type;
-      edges.add(new Edge(edge, new EdgeId(from.id(), typeName, to.id(), data.key(edge)), from, to));
-    }
-    return edges;
+    handles.forEach(edge -> finder.meter.visit(outgoing ? data.to(edge) : data.from(edge)));
+    return list(
+        handles.size(),
+        i -> {
+          long edge = handles.getLong(i);
+          Vertex from = outgoing ? near : vertex(data.from(edge));
+          Vertex to = outgoing ? vertex(data.to(edge)) : near;
+          String typeName = type == null ? data.type(edge).text() : type;
+          return new Edge(edge, new EdgeId(from.id(), typeName, to.id(), data.key(edge)), from, to);
+        });
   }
 
   @Override
@@ -184,7 +214,7 @@ final class QueryData implements Data {
   }
 
   @Override
-  public boolean hasMoreElements(Entity entity, @Nullable String name, long most) {
+  public boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes) {
     Properties stored =
         entity instanceof Vertex vertex
             ? data.propertiesOfVertex(vertex.handle())
@@ -193,10 +223,11 @@ final class QueryData implements Data {
       return false;
     }
     if (name == null) {
-      return stored.countElements(0, Integer.MAX_VALUE, most) > most;
+      return stored.countElements(0, Integer.MAX_VALUE, most, textBytes) > most;
     }
     Names.Entry known = store.propertyNames.find(name(name));
-    return known != null && stored.countElements(known.number, known.number, most) > most;
+    return known != null
+        && stored.countElements(known.number, known.number, most, textBytes) > most;
   }
 
   @Override
@@ -205,7 +236,6 @@ final class QueryData implements Data {
   }
 
   private Vertex vertex(int handle) {
-    finder.meter.visit(handle);
     return new Vertex(handle, data.vertexId(handle));
   }
 

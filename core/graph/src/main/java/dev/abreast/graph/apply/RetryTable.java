@@ -141,16 +141,20 @@ public final class RetryTable {
     return size;
   }
 
-  /** Lets time pass, before a log entry with this many commits. */
-  void age(Stamp stamp, int commits) {
+  /**
+   * Lets time pass, before a log entry with this many commits.
+   *
+   * @return how much of the time since the last entry the age leaves out, as a pause
+   */
+  long age(Stamp stamp, int commits) {
     boolean isSteady = store.level.atLeast(FeatureLevel.TWO);
     long reading = isSteady ? stamp.steadyMillis() : stamp.timeMillis();
     long step = reading - leaderTimeMillis;
     leaderTimeMillis = reading;
-    if (!isSteady || step <= MAX_STEADY_STEP_MILLIS) {
-      // A pause of the whole cluster must not use up the minute of those who wait to try again.
-      ageMillis += Math.clamp(step, 0, isSteady && size == 0 ? Long.MAX_VALUE : MAX_AGEING_MILLIS);
-    }
+    long passed = !isSteady || step <= MAX_STEADY_STEP_MILLIS ? Math.max(0, step) : 0;
+    // A pause of the whole cluster must not use up the minute of those who wait to try again.
+    long aged = isSteady && size == 0 ? passed : Math.min(passed, MAX_AGEING_MILLIS);
+    ageMillis += aged;
     undo.beginStep();
     while (isDue(tail)) {
       long end = tail;
@@ -165,6 +169,7 @@ public final class RetryTable {
     outcomes.dropBefore(tail);
     names.age(ageMillis, commits);
     writers.endStep(true);
+    return passed - aged;
   }
 
   void warm(EncodedCommit commit, CacheWarmer pending) {
@@ -224,7 +229,8 @@ public final class RetryTable {
   }
 
   void remember(EncodedCommit commit, Outcome outcome) {
-    if (commit.follows != RetryKey.UNORDERED) {
+    if (commit.follows != RetryKey.UNORDERED
+        || (store.level.atLeast(FeatureLevel.THREE) && commit.seq > names.decidedSeq())) {
       names.setDecidedSeq(commit.seq);
     }
     long position = outcomes.head();

@@ -78,6 +78,13 @@ final class Stages {
     registers.set(Register.STAGES, out.toArray());
   }
 
+  /** Counts time that has passed, but is no part of the age. */
+  void notePause(long millis) {
+    if (millis > 0) {
+      stages.values().forEach(held -> held.lastPartMillis -= millis);
+    }
+  }
+
   /** Starts a log entry: forgets abandoned stages, and the last checkpoint's copy. */
   void age(long ageMillis) {
     while (!stages.isEmpty()

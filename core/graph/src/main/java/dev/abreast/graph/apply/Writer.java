@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
@@ -93,6 +94,10 @@ public final class Writer {
   public void raiseLevel(FeatureLevel level) {
     if (!store.level.atLeast(level)) {
       store.level = level;
+      if (level.atLeast(FeatureLevel.THREE)) {
+        // Refused commits of earlier levels may have left these wrong.
+        store.otherLabels.noteOnly(store.propertyNames.hidden());
+      }
     }
   }
 
@@ -112,7 +117,11 @@ public final class Writer {
     limit.setHeap(stamp.heapBytes());
     Head before = store.history.head();
     clockMillis = Math.max(clockMillis, stamp.timeMillis());
-    retries.age(stamp, commits.size());
+    long pauseMillis = retries.age(stamp, commits.size());
+    if (store.level.atLeast(FeatureLevel.THREE)) {
+      store.nameRoom.setHeap(stamp.heapBytes());
+      stages.notePause(pauseMillis);
+    }
     editor.rewrites.beginEntry();
     stages.age(retries.ageMillis());
     if (block.data.length > KEPT_BLOCK_BYTES) {
@@ -120,6 +129,22 @@ public final class Writer {
     }
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
+    if (commits.stream().anyMatch(CommitFormat::hasQueries)) {
+      DeepStack.run(() -> answerAll(commits, outcomes));
+    } else {
+      answerAll(commits, outcomes);
+    }
+    beforePublishing.run();
+    if (revision == before.revision()) {
+      publish(before);
+      return new Applied(outcomes, null);
+    }
+    Head after = new Head(revision, clockMillis, digest);
+    publish(after);
+    return new Applied(outcomes, Block.seal(block.toArray(), store.level, before, after));
+  }
+
+  private void answerAll(List<byte[]> commits, List<Outcome> outcomes) {
     prefetcher.fetch(commits);
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
       int count = 0;
@@ -132,14 +157,6 @@ public final class Writer {
         outcomes.add(answer(window[i]));
       }
     }
-    beforePublishing.run();
-    if (revision == before.revision()) {
-      publish(before);
-      return new Applied(outcomes, null);
-    }
-    Head after = new Head(revision, clockMillis, digest);
-    publish(after);
-    return new Applied(outcomes, Block.seal(block.toArray(), store.level, before, after));
   }
 
   public void replay(Block next) {
@@ -155,6 +172,7 @@ public final class Writer {
     raiseLevel(next.level());
     // A checkpoint may have brought a limit, which no block would ever correct.
     limit.set(Stamp.NO_LIMIT);
+    store.nameRoom.setHeap(Stamp.NO_LIMIT);
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {

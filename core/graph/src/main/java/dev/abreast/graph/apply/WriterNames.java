@@ -30,7 +30,7 @@ public final class WriterNames {
   /** What a name counts as in the graph's size, beside its own bytes. */
   private static final int OVERHEAD_BYTES = 64;
 
-  // A name's body. The last field is there only once a commit has used "follows".
+  // A name's body. The last field is there only once it has been set.
   private static final int ACTIVE_AT = 0;
   private static final int FORGOTTEN_AT = 8;
   private static final int DECIDED_AT = 16;
@@ -143,7 +143,10 @@ public final class WriterNames {
     return get(FORGOTTEN_AT);
   }
 
-  /** The highest seq that has had an outcome among the commits with "follows", or 0. */
+  /**
+   * The highest seq that has had an outcome, or 0. Before feature level 3, only commits with
+   * "follows" count.
+   */
   long decidedSeq() {
     return hasDecidedSeq() ? get(DECIDED_AT) : 0;
   }

@@ -3,7 +3,6 @@ package dev.abreast.graph.layout;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Name;
-import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.layout.Names.Entry;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.KeyedHash;
@@ -25,12 +24,6 @@ final class NameTable {
 
   /** For the writer: entries that it found lately, by their plain hash, which is cheaper. */
   private final @Nullable Entry[] recent = new Entry[Scale.of(256, 2)];
-
-  private final OtherLabels otherLabels;
-
-  NameTable(OtherLabels otherLabels) {
-    this.otherLabels = otherLabels;
-  }
 
   @Nullable Entry find(Name name) {
     @Nullable Entry[] table = slots;
@@ -78,7 +71,6 @@ final class NameTable {
     }
     place(entry, slots);
     entry.isCurrent = true;
-    otherLabels.note(entry.name.text(), true);
   }
 
   void remove(Entry entry) {
@@ -90,7 +82,6 @@ final class NameTable {
     }
     table[slot & (table.length - 1)] = Entry.REMOVED;
     removals++;
-    otherLabels.note(entry.name.text(), false);
   }
 
   private void rebuild() {

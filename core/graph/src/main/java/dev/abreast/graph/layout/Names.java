@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * numbers, so they and the limit are the same on every node.
  *
  * <p>From feature level 2, once many names are unused, a new name takes the number of the one that
- * has been unused longest. A node that still has the old name's last use in history forgets that
- * far, so a number has one meaning throughout history.
+ * has been unused longest. Older revisions find a property's old name among the {@link
+ * RetiredNames}. The numbers of labels and types are part of handles, so a node that still has such
+ * a name's last use in history forgets that far.
  *
  * <p>A reader may find a name that is being added, and is then taken back. That is harmless: its
  * number occurs in no revision that the reader can have pinned.
@@ -41,7 +43,7 @@ public final class Names {
   /** A name and its number. */
   public static final class Entry {
     /** Holds the place of an entry that has left its table, and is never current. */
-    static final Entry REMOVED = new Entry("", 0, 0);
+    static final Entry REMOVED = new Entry("", 0, 0, 0);
 
     public final Name name;
     public final byte[] utf8;
@@ -63,6 +65,11 @@ public final class Names {
      */
     public long count;
 
+    /**
+     * For a property, the first revision that may have it. Earlier ones see {@link RetiredNames}.
+     */
+    final long since;
+
     /** False once the name has been freed or taken back. */
     boolean isCurrent;
 
@@ -77,7 +84,8 @@ public final class Names {
       return count + countInStep;
     }
 
-    private Entry(String text, int number, int members) {
+    private Entry(String text, int number, int members, long since) {
+      this.since = since;
       this.name = Name.of(text);
       this.utf8 = text.getBytes(UTF_8);
       this.number = number;
@@ -89,6 +97,11 @@ public final class Names {
 
     public boolean canBeFreed() {
       return number >= PERMANENT;
+    }
+
+    /** What it takes of the {@link NameRoom}. */
+    private int bytes() {
+      return canBeFreed() ? LogicalSize.ofName(utf8.length) : 0;
     }
 
     public long unusedSince() {
@@ -103,6 +116,7 @@ public final class Names {
   private final String plural;
   private final int maxSize;
   private final NameTable table;
+  private final RetiredNames retired;
   private volatile Entry[] byNumber = new Entry[4];
   private volatile int acceptedSize;
   private int size;
@@ -123,7 +137,8 @@ public final class Names {
     this.kind = kind;
     this.plural = plural;
     this.maxSize = maxSize;
-    this.table = new NameTable(store.otherLabels);
+    this.table = new NameTable();
+    this.retired = new RetiredNames(store);
   }
 
   /** How many numbers accepted commits have given out. */
@@ -153,6 +168,26 @@ public final class Names {
     return table.find(name);
   }
 
+  /** What a number stood for at a revision in history. */
+  public Entry get(int number, long revision) {
+    Entry entry = byNumber[number];
+    return entry.since <= revision
+        ? entry
+        : Objects.requireNonNullElse(retired.get(number, revision), entry);
+  }
+
+  /** The entry that a name had at a revision in history. It may be null if nothing had the name. */
+  public @Nullable Entry find(Name name, long revision) {
+    Entry entry = table.find(name);
+    return entry != null && entry.since <= revision ? entry : retired.find(name.text(), revision);
+  }
+
+  /** The last entry that a name had in history, or null. */
+  public @Nullable Entry findLast(Name name) {
+    Entry entry = table.find(name);
+    return entry != null ? entry : retired.last(name.text());
+  }
+
   /** For the writer. It takes the {@linkplain Name#hash hash} of the bytes. */
   public @Nullable Entry find(long hash, byte[] utf8, int from, int to) {
     return table.find(hash, utf8, from, to);
@@ -172,36 +207,97 @@ public final class Names {
     if (size == maxSize) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a graph has at most " + maxSize + " " + plural);
     }
-    return install(append(text, newMembers.getAsInt()));
+    if (size >= PERMANENT) {
+      store.nameRoom.admit(text.getBytes(UTF_8).length, 0);
+    }
+    return install(append(text, newMembers.getAsInt(), sinceNow()));
   }
 
   /** Adds a name from a checkpoint. {@link #endLoading} follows the last. */
   public void load(String text, int members, long count, long unusedSince) {
-    Entry entry = install(append(text, members));
+    Entry entry = install(append(text, members, 0));
     entry.unusedSince = unusedSince;
     count(entry, count);
   }
 
-  private Entry append(String text, int members) {
+  private Entry append(String text, int members, long since) {
     if (size == byNumber.length) {
       byNumber = Arrays.copyOf(byNumber, size * 2);
     }
-    return new Entry(text, size++, members);
+    return new Entry(text, size++, members, since);
   }
 
   private Entry replaceUnused(String text) {
+    store.nameRoom.admit(text.getBytes(UTF_8).length, unused.getFirst().bytes());
     Entry old = unused.removeFirst();
-    store.history.forgetBefore(old.unusedSince != 0 ? old.unusedSince : levelOneUnusedSince);
-    table.remove(old);
+    long unusedSince = old.unusedSince != 0 ? old.unusedSince : levelOneUnusedSince;
+    if (isOfProperties()) {
+      retired.add(old, unusedSince);
+      trimRetired();
+    } else {
+      store.history.forgetBefore(unusedSince);
+    }
+    leave(old);
     freedInStep.add(old);
-    return install(new Entry(text, old.number, old.members));
+    return install(new Entry(text, old.number, old.members, sinceNow()));
+  }
+
+  private long sinceNow() {
+    return isOfProperties() ? store.history.nextRevision() : 0;
+  }
+
+  /** Lets go of the old names that history no longer needs. */
+  public void trimRetired() {
+    retired.trim(this::noteForReaders);
+  }
+
+  private boolean isOfProperties() {
+    return equals(store.propertyNames);
+  }
+
+  private void noteForReaders(Entry entry) {
+    if (entry.otherLabel != null && isOfProperties()) {
+      String text = entry.name.text();
+      store.otherLabelsInHistory.note(text, findLast(entry.name) != null);
+    }
   }
 
   private Entry install(Entry entry) {
-    byNumber[entry.number] = entry;
-    table.add(entry);
+    enter(entry);
     reserve(entry);
     return entry;
+  }
+
+  private void enter(Entry entry) {
+    byNumber[entry.number] = entry;
+    table.add(entry);
+    store.nameRoom.addHeld(entry.bytes());
+    noteCarrier(entry, true);
+    noteForReaders(entry);
+  }
+
+  private void leave(Entry entry) {
+    table.remove(entry);
+    store.nameRoom.addHeld(-entry.bytes());
+    noteCarrier(entry, false);
+    noteForReaders(entry);
+  }
+
+  /**
+   * Before feature level 3, a label or a type that is spelled like a hidden property counts too.
+   */
+  private void noteCarrier(Entry entry, boolean isKnown) {
+    if (isOfProperties() || !store.level.atLeast(FeatureLevel.THREE)) {
+      store.otherLabels.note(entry.name.text(), isKnown);
+    }
+  }
+
+  /** The names that stand for {@link OtherLabels}. No step may be open. */
+  public List<String> hidden() {
+    return Arrays.stream(byNumber, 0, size)
+        .filter(entry -> entry.otherLabel != null)
+        .map(entry -> entry.name.text())
+        .toList();
   }
 
   /** Keeps a name from being freed in this step. */
@@ -262,6 +358,8 @@ public final class Names {
 
   private void settle(Entry entry, boolean kept) {
     if (kept) {
+      int cameIntoUse = Long.signum(entry.countWithStep()) - Long.signum(entry.count);
+      store.nameRoom.addUsed((long) cameIntoUse * entry.bytes());
       entry.count += entry.countInStep;
       totalCount += entry.countInStep;
     }
@@ -274,13 +372,17 @@ public final class Names {
 
   private void takeBackNames() {
     while (size > acceptedSize) {
-      table.remove(byNumber[--size]);
+      leave(byNumber[--size]);
     }
     for (Entry old : freedInStep) {
-      table.remove(byNumber[old.number]);
-      byNumber[old.number] = old;
-      table.add(old);
+      leave(byNumber[old.number]);
+      enter(old);
       unused.add(old);
+    }
+    if (store.level.atLeast(FeatureLevel.THREE)) {
+      // The step may have freed a name and added it again, and that second entry may have left
+      // last.
+      freedInStep.forEach(old -> noteCarrier(old, true));
     }
   }
 }

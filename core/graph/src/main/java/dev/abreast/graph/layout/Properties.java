@@ -160,39 +160,52 @@ public final class Properties {
   }
 
   /** Those whose {@linkplain Names.Entry#bit bits} are in {@code mask}, in order of name. */
-  public Map<String, Object> toMap(Names names, long mask) {
+  public Map<String, Object> toMap(Names names, long revision, long mask) {
     if (length() == 0) {
       return Map.of();
     }
     Map<String, Object> map = new TreeMap<>();
-    addTo(map, names, mask);
+    addTo(map, names, revision, mask);
     return Collections.unmodifiableMap(map);
   }
 
   /**
-   * How many elements the lists numbered from {@code first} to {@code last} have together. It
-   * decodes none, and stops once it is past {@code most}.
+   * How many elements the lists numbered from {@code first} to {@code last} have together, and one
+   * for each {@code textBytes} of a text. It decodes none, and stops once it is past {@code most}.
    */
-  public long countElements(int first, int last, long most) {
+  public long countElements(int first, int last, long most, int textBytes) {
     long count = 0;
     if (root != 0) {
       for (PropertyTree some = inTree(first, last); count <= most && some.next(); ) {
-        count += some.read().countElements(first, last, most - count);
+        count += some.read().countElements(first, last, most - count, textBytes);
       }
     }
     for (Bytes in = first(); count <= most && in.at < end; ) {
       int header = in.readVarint();
       int number = header >>> Values.TAG_BITS;
-      if ((header & Values.TAG_MASK) != Values.LIST || number < first || number > last) {
-        Values.skip(header & Values.TAG_MASK, in);
-        continue;
-      }
-      int length = in.readVarint();
-      for (int listEnd = in.at + length; count <= most && in.at < listEnd; count++) {
-        Values.skip(in.readByte(), in);
+      int tag = header & Values.TAG_MASK;
+      if (number < first || number > last) {
+        Values.skip(tag, in);
+      } else if (tag != Values.LIST) {
+        count += skipText(tag, in) / textBytes;
+      } else {
+        int length = in.readVarint();
+        for (int listEnd = in.at + length; count <= most && in.at < listEnd; count++) {
+          count += skipText(in.readByte(), in) / textBytes;
+        }
       }
     }
     return count;
+  }
+
+  /** Passes over a payload, and returns its length if it is a text, or else 0. */
+  private static int skipText(int tag, Bytes in) {
+    if (tag != Values.STRING) {
+      Values.skip(tag, in);
+      return 0;
+    }
+    int from = in.skipSized();
+    return in.at - from;
   }
 
   /** How many there are, with those that stand for labels. */
@@ -222,7 +235,7 @@ public final class Properties {
   }
 
   /** The labels that some of them stand for, sorted. {@link #toMap} leaves those out. */
-  public List<String> otherLabels(Names names) {
+  public List<String> otherLabels(Names names, long revision) {
     IntArrayList numbers = new IntArrayList();
     if (root != 0) {
       for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
@@ -234,7 +247,7 @@ public final class Properties {
     }
     List<String> labels = new ArrayList<>();
     for (int i = 0; i < numbers.size(); i++) {
-      String label = names.get(numbers.getInt(i)).otherLabel;
+      String label = names.get(numbers.getInt(i), revision).otherLabel;
       if (label != null) {
         labels.add(label);
       }
@@ -243,17 +256,17 @@ public final class Properties {
     return labels;
   }
 
-  private void addTo(Map<String, Object> map, Names names, long mask) {
+  private void addTo(Map<String, Object> map, Names names, long revision, long mask) {
     if (root != 0) {
       for (PropertyTree all = inTree(0, Integer.MAX_VALUE); all.next(); ) {
-        if ((names.get(all.number()).bit & mask) != 0) {
-          all.read().addTo(map, names, mask);
+        if ((names.get(all.number(), revision).bit & mask) != 0) {
+          all.read().addTo(map, names, revision, mask);
         }
       }
     }
     for (Bytes in = first(); in.at < end; ) {
       int header = in.readVarint();
-      Names.Entry name = names.get(header >>> Values.TAG_BITS);
+      Names.Entry name = names.get(header >>> Values.TAG_BITS, revision);
       if ((name.bit & mask) != 0 && name.otherLabel == null) {
         map.put(name.name.text(), Values.read(header & Values.TAG_MASK, in));
       } else {

@@ -10,6 +10,7 @@ import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.ListOwners;
+import dev.abreast.graph.layout.NameRoom;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Allocator;
@@ -43,7 +44,13 @@ public final class Store {
   /** Nodes of edge lists and of labels' trees, and large {@link Properties}. */
   public final Cells parts = newCells(Cells.PARTS);
 
+  /** As the dictionary has them now, and so the same on every voter. Only the writer may ask. */
   public final OtherLabels otherLabels = new OtherLabels();
+
+  /** The same for readers, with those of every revision in history. */
+  public final OtherLabels otherLabelsInHistory = new OtherLabels();
+
+  public final NameRoom nameRoom = new NameRoom();
   public final Names labels = new Names(this, 1, "labels", MAX_LABELS_OR_TYPES);
   public final Names types = new Names(this, 2, "edge types", MAX_LABELS_OR_TYPES);
   public final Names propertyNames = new Names(this, 3, "property names", MAX_PROPERTY_NAMES);
@@ -116,6 +123,7 @@ public final class Store {
 
   /** Frees some of the entities whose deletion has left history, in a step of its own. */
   public void releaseDeleted() {
+    propertyNames.trimRetired();
     beginStep();
     entities.releaseDeleted(horizon.position());
     keepStep();
@@ -127,6 +135,7 @@ public final class Store {
     labels.endStep(kept);
     types.endStep(kept);
     propertyNames.endStep(kept);
+    nameRoom.endStep();
     size.endStep(kept);
     indexes.endStep(kept);
     edgesByKey.endStep(kept);

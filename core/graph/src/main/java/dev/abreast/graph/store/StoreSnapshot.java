@@ -117,7 +117,7 @@ public final class StoreSnapshot implements Snapshot {
   @Override
   public long mask(Name property) {
     int accepted = store.propertyNames.acceptedSize();
-    Names.Entry known = store.propertyNames.find(property);
+    Names.Entry known = store.propertyNames.findLast(property);
     return known != null && known.number < accepted ? known.bit : Keys.ALL_PROPERTIES;
   }
 
@@ -202,9 +202,9 @@ public final class StoreSnapshot implements Snapshot {
   @Override
   public List<String> otherLabels(int vertex) {
     List<String> labels =
-        store.otherLabels.isEmpty()
+        store.otherLabelsInHistory.isEmpty()
             ? List.of()
-            : propertiesOfVertex(vertex).otherLabels(store.propertyNames);
+            : propertiesOfVertex(vertex).otherLabels(store.propertyNames, revision);
     store.horizon.checkRevision(revision);
     return labels;
   }
@@ -216,7 +216,7 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public OtherLabels otherLabelsInUse() {
-    return store.otherLabels;
+    return store.otherLabelsInHistory;
   }
 
   @Override
@@ -363,10 +363,10 @@ public final class StoreSnapshot implements Snapshot {
     throw store.horizon.compacted("the revision that a handle came from");
   }
 
-  // A name is freed only after its last use has left history, so these three check the horizon.
+  // A name is forgotten only after its last use has left history, so these three check the horizon.
 
   Names.@Nullable Entry find(Names names, Name name) {
-    Names.Entry known = names.find(name);
+    Names.Entry known = names.find(name, revision);
     if (known == null) {
       store.horizon.checkRevision(revision);
     }
@@ -374,13 +374,13 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   private Name name(Names names, int number) {
-    Name name = names.get(number).name;
+    Name name = names.get(number, revision).name;
     store.horizon.checkRevision(revision);
     return name;
   }
 
   private Map<String, Object> toMap(Properties properties, long mask) {
-    Map<String, Object> map = properties.toMap(store.propertyNames, mask);
+    Map<String, Object> map = properties.toMap(store.propertyNames, revision, mask);
     store.horizon.checkRevision(revision);
     return map;
   }

@@ -2,6 +2,8 @@ package dev.abreast.replication.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.abreast.graph.Stamp;
+import dev.abreast.graph.Verdicts;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -200,16 +202,18 @@ final class Batcher {
     List<Submission> submissions = new ArrayList<>();
     List<byte[]> commits = new ArrayList<>();
     long bytes = 0;
+    boolean keepsTime = queue.element().commits().stream().anyMatch(Verdicts::readClockIn);
     do {
       Submission next = queue.remove();
       submissions.add(next);
       commits.addAll(next.commits());
       bytes += next.bytes();
-    } while (!queue.isEmpty() && bytes + queue.element().bytes() <= FULL_ENTRY_BYTES);
+    } while (!keepsTime && !queue.isEmpty() && bytes + queue.element().bytes() <= FULL_ENTRY_BYTES);
     queuedCommits -= commits.size();
     queuedBytes -= bytes;
     lastEntryNanos = System.nanoTime();
     lastEntryHadOne = submissions.size() == 1;
-    return new Batch(submissions, new Entry(rules.stamp(), commits), bytes);
+    Stamp stamp = keepsTime ? rules.stampAtNewestRevision() : rules.stamp();
+    return new Batch(submissions, new Entry(stamp, commits), bytes);
   }
 }

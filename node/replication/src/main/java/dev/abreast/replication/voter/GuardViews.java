@@ -10,6 +10,9 @@ public interface GuardViews {
   /** Whether {@link #verdictsAt} would now answer quickly. */
   boolean isReady();
 
+  /** Whether a guard reads the clock. It is known once they are ready. */
+  boolean readClock();
+
   /** Why the node gave up on them, or null if it hasn't. */
   @Nullable Failure failure();
 

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Verdicts;
+import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * this opens views of the commit's guards. When the commit comes again and they are ready, it holds
  * later commits back until all earlier ones have been applied, reads the views at that revision,
  * and sends the commit on with their verdicts. So a long guard costs the log about one round trip,
- * whatever its query, and no write can slip in between.
+ * whatever its query, and no write can slip in between. A guard that reads the clock costs two: an
+ * empty commit first brings the views to the present, and the commit then takes that one's time.
  *
  * <p>Nothing here bears on safety: the log ignores verdicts from any revision but its newest. Any
  * thread may call it.
@@ -46,12 +49,18 @@ final class LongGuards {
   /** A hold ends after this long, and sooner if the views are slow. */
   private static final long HOLD_NANOS = SECONDS.toNanos(1);
 
+  /** It doubles each time that a commit's views miss it. */
   private static final long VIEW_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
   private static final Failure TOO_EXPENSIVE =
       new Failure(
           ErrorCode.TOO_EXPENSIVE,
           "the guards of this commit take more than 3 s to evaluate; start each pattern from an id or a selective property");
+
+  private static final Failure TOO_SLOW =
+      new Failure(
+          ErrorCode.TOO_EXPENSIVE,
+          "the guards of this commit take more than 1 s to follow a change; start each pattern from an id or a selective property");
 
   /** What it needs of the voter. */
   interface Log {
@@ -68,8 +77,12 @@ final class LongGuards {
     @Nullable GuardViews openViews(byte[] commit);
   }
 
-  /** {@code askedNanos} is when its commit last came. */
-  private record Open(@Nullable GuardViews views, long sinceNanos, AtomicLong askedNanos) {}
+  /**
+   * @param askedNanos when its commit last came
+   * @param waitNanos how long the next hold waits for the views
+   */
+  private record Open(
+      @Nullable GuardViews views, long sinceNanos, AtomicLong askedNanos, AtomicLong waitNanos) {}
 
   private record Submission(List<byte[]> commits, Consumer<List<Outcome>> done) {}
 
@@ -77,12 +90,15 @@ final class LongGuards {
   private static final class Hold {
     final Submission alone;
     final GuardViews views;
+    final AtomicLong waitNanos;
     final long sinceNanos;
+    boolean hasBegun;
     boolean hasAsked;
 
-    Hold(Submission alone, GuardViews views, long sinceNanos) {
+    Hold(Submission alone, Open known, long sinceNanos) {
       this.alone = alone;
-      this.views = views;
+      this.views = requireNonNull(known.views());
+      this.waitNanos = known.waitNanos();
       this.sinceNanos = sinceNanos;
     }
   }
@@ -142,6 +158,9 @@ final class LongGuards {
     Failure failure = views == null ? TOO_EXPENSIVE : views.failure();
     boolean isSlow =
         views != null && !views.isReady() && log.nanoTime() - known.sinceNanos() > EVALUATION_NANOS;
+    if (failure == null && known.waitNanos().get() >= 2 * HOLD_NANOS) {
+      return TOO_SLOW;
+    }
     return failure == null && isSlow ? TOO_EXPENSIVE : failure;
   }
 
@@ -168,7 +187,7 @@ final class LongGuards {
       // The log has no need to run the guards again, only to be asked later.
       alone.done().accept(List.of(Verdicts.NEEDED));
     } else {
-      Hold started = new Hold(alone, requireNonNull(known.views()), log.nanoTime());
+      Hold started = new Hold(alone, known, log.nanoTime());
       hold = started;
       log.schedule(HOLD_NANOS, () -> release(started, null));
       askIfQuiet();
@@ -177,9 +196,28 @@ final class LongGuards {
 
   private synchronized void askIfQuiet() {
     Hold held = hold;
-    if (held != null && !held.hasAsked && unanswered.get() == 0) {
+    if (held == null || held.hasBegun || unanswered.get() > 0) {
+      return;
+    }
+    held.hasBegun = true;
+    if (held.views.readClock()) {
+      pass(
+          List.of(CommitCodec.ownEmptyCommit()),
+          tick ->
+              log.schedule(
+                  0,
+                  tick.getFirst() instanceof Committed
+                      ? () -> ask(held)
+                      : () -> release(held, null)));
+    } else {
+      ask(held);
+    }
+  }
+
+  private synchronized void ask(Hold held) {
+    if (held.equals(hold)) {
       held.hasAsked = true;
-      log.schedule(VIEW_WAIT_NANOS, () -> release(held, null));
+      log.schedule(held.waitNanos.get(), () -> release(held, null));
       held.views.verdictsAt(
           log.appliedRevision(), verdicts -> log.schedule(0, () -> release(held, verdicts)));
     }
@@ -194,6 +232,8 @@ final class LongGuards {
     if (verdicts != null) {
       ByteBuffer content = Verdicts.contentOf(held.alone.commits().getFirst());
       Optional.ofNullable(open.get(content)).ifPresent(known -> close(content, known));
+    } else if (held.hasAsked) {
+      held.waitNanos.updateAndGet(missed -> 2 * missed);
     }
     pass(held.alone, verdicts);
     drain();
@@ -230,7 +270,10 @@ final class LongGuards {
       closeOneIdle();
     }
     if (open.size() < MOST_OPEN && !open.containsKey(content)) {
-      Open opened = new Open(log.openViews(commit), log.nanoTime(), new AtomicLong(log.nanoTime()));
+      long now = log.nanoTime();
+      Open opened =
+          new Open(
+              log.openViews(commit), now, new AtomicLong(now), new AtomicLong(VIEW_WAIT_NANOS));
       open.put(content, opened);
       log.schedule(EVALUATION_NANOS, () -> stopIfSlow(opened));
       log.schedule(OPEN_NANOS, () -> close(content, opened));

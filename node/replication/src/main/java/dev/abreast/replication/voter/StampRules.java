@@ -87,6 +87,17 @@ final class StampRules {
             decided.heapBytes());
   }
 
+  /** For a commit whose guards were judged at the newest revision's time, a moment ago. */
+  Stamp stampAtNewestRevision() {
+    Stamp now = stamp();
+    return new Stamp(
+        now.level(),
+        graph.get().head().timeMillis(),
+        now.steadyMillis(),
+        now.limitBytes(),
+        now.heapBytes());
+  }
+
   /** Fails if a node says that it could not do a voter's work here. */
   CompletableFuture<Void> vet(Address node) {
     return raft.ask(node)

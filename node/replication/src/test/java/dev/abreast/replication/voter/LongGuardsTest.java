@@ -44,6 +44,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   private long nowNanos;
   private boolean isReady;
   private boolean viewsAnswer = true;
+  private boolean readClock;
+  private long viewsMillis;
   private int openViews;
 
   @Test
@@ -97,6 +99,50 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     assertThat(outcomes).singleElement().isInstanceOf(Committed.class);
   }
 
+  @Test
+  void aGuardThatReadsTheClockIsJudgedAtTheCommitsOwnTime() {
+    readClock = true;
+    viewsMillis = 10;
+    ask();
+    isReady = true;
+    pass(2000);
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(20);
+    Committed done = (Committed) outcomes.getFirst();
+    assertThat(done.timeMillis())
+        .isEqualTo(graph.pin(done.revision() - 1).timeMillis())
+        .isGreaterThan(2000);
+  }
+
+  @Test
+  void theLogIgnoresVerdictsOfAnotherTime() {
+    graph.apply(5, List.of(PLAIN));
+    byte[] judged = new Verdicts(1, Collections.singletonList(null), true).addTo(LONG);
+    assertThat(graph.apply(6, List.of(judged)).outcomes()).containsExactly(Verdicts.NEEDED);
+  }
+
+  @Test
+  void viewsThatAreSlowToFollowGetLongerEachTime() {
+    viewsMillis = 300;
+    assertThat(sendUntilDecided()).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void viewsThatNeverCatchUpRefuseTheCommit() {
+    viewsAnswer = false;
+    assertThat(((Failure) sendUntilDecided()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
+  private Outcome sendUntilDecided() {
+    ask();
+    isReady = true;
+    for (int i = 0; i < 20 && (i == 0 || outcomes.getLast().equals(Verdicts.NEEDED)); i++) {
+      guards.submit(List.of(LONG), outcomes::addAll);
+      pass(1100);
+    }
+    return outcomes.getLast();
+  }
+
   /** The first attempt, which opens the views. */
   private void ask() {
     guards.submit(List.of(LONG), outcomes::addAll);
@@ -116,7 +162,9 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
 
   @Override
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
-    entries.add(() -> done.accept(graph.apply(nowNanos / 1_000_000, commits).outcomes()));
+    long timeMillis =
+        Verdicts.readClockIn(commits.getFirst()) ? graph.head().timeMillis() : nowNanos / 1_000_000;
+    entries.add(() -> done.accept(graph.apply(timeMillis, commits).outcomes()));
   }
 
   @Override
@@ -146,6 +194,11 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   }
 
   @Override
+  public boolean readClock() {
+    return readClock;
+  }
+
+  @Override
   public @Nullable Failure failure() {
     return null;
   }
@@ -153,7 +206,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   @Override
   public void verdictsAt(long revision, Consumer<Verdicts> answer) {
     if (viewsAnswer) {
-      answer.accept(new Verdicts(revision, Collections.singletonList(null)));
+      Verdicts verdicts = new Verdicts(revision, Collections.singletonList(null), readClock);
+      schedule(MILLISECONDS.toNanos(viewsMillis), () -> answer.accept(verdicts));
     }
   }
 
