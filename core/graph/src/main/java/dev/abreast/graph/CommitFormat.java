@@ -1,6 +1,8 @@
 package dev.abreast.graph;
 
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.RetryKey;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,22 @@ public final class CommitFormat {
     out.setLong(commit.length, origin);
     out.setLong(commit.length + Long.BYTES, number);
     return out.data;
+  }
+
+  /**
+   * A copy of a commit from {@link CommitCodec#defining} that is safe to send again. Every level
+   * that has definitions reads the key as it does any commit's.
+   */
+  public static byte[] withRetryKey(byte[] defining, RetryKey key) {
+    int flagsAt = Envelope.commitStart(defining) + 1;
+    return new Bytes()
+        .write(defining, 0, flagsAt)
+        .writeByte(HAS_RETRY_KEY)
+        .writeSized(key.writer().getBytes(StandardCharsets.UTF_8))
+        .writeVarint(key.seq())
+        .writeLong(new Bytes(0).wrap(defining).hash())
+        .write(defining, flagsAt + 1, defining.length)
+        .toArray();
   }
 
   /** The writer that an encoded commit names, or null. */

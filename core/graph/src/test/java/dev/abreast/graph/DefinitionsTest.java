@@ -53,6 +53,19 @@ class DefinitionsTest {
   }
 
   @Test
+  void aLateCopyOfAKeyedChangeUndoesNothing() {
+    var key = new RetryKey("w", 1);
+    byte[] keyed = CommitFormat.withRetryKey(define("a", "1"), key);
+    Outcome first = apply(keyed);
+    assertThat(graph.definitions().find("a")).isEqualTo(query("1"));
+    apply(define("a", "2"));
+    assertThat(apply(keyed)).isEqualTo(first);
+    assertThat(((Failure) apply(CommitFormat.withRetryKey(define("a", "3"), key))).code())
+        .isEqualTo(ErrorCode.SEQ_REUSED);
+    assertThat(graph.definitions().find("a")).isEqualTo(query("2"));
+  }
+
+  @Test
   void theirSizeAndTheirHistoryAreBounded() {
     String half = " ".repeat(Limits.DEFINITION_BYTES / 2);
     apply(define("a", half));

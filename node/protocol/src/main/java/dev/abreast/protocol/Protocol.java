@@ -35,6 +35,9 @@ public final class Protocol {
 
   public static final char LAST_PART = '.';
 
+  /** The HTTP header that makes a write safe to send again. Its value is used as a writer. */
+  public static final String RETRY_KEY_HEADER = "Abreast-Retry-Key";
+
   private Protocol() {}
 
   /** The status of an HTTP answer that carries this error. */

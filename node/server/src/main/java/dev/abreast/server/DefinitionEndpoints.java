@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -11,10 +12,12 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
+import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.Reply;
+import dev.abreast.server.port.Route;
 import dev.abreast.transaction.Program;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -42,13 +45,16 @@ record DefinitionEndpoints(Backend backend, Function<byte[], CompletableFuture<R
             backend.background());
   }
 
-  CompletableFuture<Reply> define(byte[] file, boolean replacesAll) {
+  CompletableFuture<Reply> define(Route.Body body, boolean replacesAll) {
+    byte[] file = body.bytes();
+    RetryKey key = body.retryKey();
     if (file.length > Limits.DEFINITION_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
     }
     return CompletableFuture.supplyAsync(
             () -> CommitCodec.defining(checked(file), replacesAll), backend.background())
+        .thenApply(bytes -> key == null ? bytes : CommitFormat.withRetryKey(bytes, key))
         .thenCompose(commit);
   }
 

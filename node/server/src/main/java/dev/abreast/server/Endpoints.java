@@ -15,6 +15,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
@@ -71,15 +72,12 @@ final class Endpoints {
         new Route(POST, "/v1/query", Role.CONSOLE, this::query),
         new Route(GET, "/v1/definitions", Role.ADMIN, _ -> definitionEndpoints.list()),
         new Route(
-            POST,
-            "/v1/definitions",
-            Role.ADMIN,
-            body -> definitionEndpoints.define(body.bytes(), false)),
+            POST, "/v1/definitions", Role.ADMIN, body -> definitionEndpoints.define(body, false)),
         new Route(
             POST,
             "/v1/definitions/replace",
             Role.ADMIN,
-            body -> definitionEndpoints.define(body.bytes(), true)),
+            body -> definitionEndpoints.define(body, true)),
         new Route(GET, "/v1/status", Role.METRICS, _ -> aside(this::status)),
         new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
@@ -105,7 +103,8 @@ final class Endpoints {
     Commit rest =
         RequestJson.decodeCommit(
             body.bytes(), replication.clusterId(), body.charge(), encoder::add);
-    encoder.finish(rest);
+    RetryKey key = body.retryKey();
+    encoder.finish(key == null || rest.retryKey() != null ? rest : rest.withRetryKey(key));
     // A console's commit may wait for its turn, and then needs a thread to start on.
     Executor thread = body.grant().caller().isConfined() ? backend.background() : Runnable::run;
     return replyTo(answer -> backend.commit(encoder, thread, () -> true, answer));

@@ -6,6 +6,7 @@ import dev.abreast.client.ClientBuilder;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.protocol.HostNames;
+import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -18,6 +19,7 @@ import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -27,7 +29,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -122,11 +126,14 @@ final class ConnectionOptions implements Http {
         exchange(HttpRequest.newBuilder().timeout(timeout), urls, path), timeout);
   }
 
-  /** Like {@link #get}, with a body that is safe to send twice. */
+  /** Like {@link #get}. A node that was given up on may still act, so all get one retry key. */
   @Override
   public byte[] post(String path, byte[] body) throws IOException, InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds));
+        HttpRequest.newBuilder()
+            .timeout(Duration.ofSeconds(timeoutSeconds))
+            .header(
+                Protocol.RETRY_KEY_HEADER, "w-" + UUID.randomUUID().toString().replace("-", ""));
     return readAll(exchange(request.POST(BodyPublishers.ofByteArray(body)), urls, path));
   }
 
@@ -169,6 +176,7 @@ final class ConnectionOptions implements Http {
       builder.sslContext(trust(trusted));
     }
     List<String> problems = new ArrayList<>();
+    boolean mayHaveArrived = false;
     HttpClient http = builder.build();
     try {
       for (String url : nodes) {
@@ -180,16 +188,26 @@ final class ConnectionOptions implements Http {
               http.send(
                   request.uri(HostNames.resolved(node)).build(), BodyHandlers.ofInputStream()));
         } catch (IOException e) {
+          mayHaveArrived |=
+              !(e instanceof ConnectException
+                  || e instanceof HttpConnectTimeoutException
+                  || e instanceof SSLHandshakeException);
           problems.add(url + ": " + describe(e));
         } catch (AbreastException e) {
           if (nodes.size() == 1 || Exit.codeFor(e.code()) != Exit.UNAVAILABLE) {
             throw e;
           }
+          mayHaveArrived |= e.code() == ErrorCode.UNKNOWN_OUTCOME;
           problems.add(url + ": " + e.getMessage());
         }
       }
     } finally {
       http.shutdown(); // A body that is being read goes on.
+    }
+    if (mayHaveArrived && request.build().method().equals("POST")) {
+      throw new AbreastException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "the request may still take effect; " + String.join("; ", problems));
     }
     throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
   }

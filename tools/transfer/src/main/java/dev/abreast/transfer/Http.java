@@ -9,6 +9,6 @@ import java.io.IOException;
 public interface Http {
   byte[] get(String path) throws IOException, InterruptedException;
 
-  /** The body may be sent twice. */
+  /** The body may be sent to several nodes, and applies at most once. */
   byte[] post(String path, byte[] body) throws IOException, InterruptedException;
 }

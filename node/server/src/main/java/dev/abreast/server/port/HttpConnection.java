@@ -4,6 +4,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
+import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Browsers send every cookie of the host, which may serve much else. */
   static final int HEADER_BYTES = 32 << 10;
+
+  private static final Pattern RETRY_KEY = Pattern.compile("[A-Za-z0-9-]{1,64}");
 
   private final Backend backend;
   private final List<Route> routes;
@@ -157,15 +161,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       require(grant, role);
     }
     Grant sender = grant.orElse(Grant.STRANGER);
+    RetryKey key = retryKey(request);
     byte[] body = ByteBufUtil.getBytes(request.content());
     if (body.length < Backend.LARGE_REQUEST_BYTES) {
-      return route.endpoint().answer(new Route.Body(path, body, MemoryCharge.NONE, sender));
+      return route.endpoint().answer(new Route.Body(path, body, MemoryCharge.NONE, sender, key));
     }
     var started = new CompletableFuture<CompletableFuture<Reply>>();
     backend
         .background()
         .decode(
-            charge -> route.endpoint().answer(new Route.Body(path, body, charge, sender)),
+            charge -> route.endpoint().answer(new Route.Body(path, body, charge, sender, key)),
             Runnable::run,
             (reply, problem) -> {
               var _ =
@@ -241,6 +246,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static boolean isPreflight(FullHttpRequest request) {
     return request.method().equals(HttpMethod.OPTIONS)
         && request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD);
+  }
+
+  private static @Nullable RetryKey retryKey(FullHttpRequest request) {
+    String writer = request.headers().get(Protocol.RETRY_KEY_HEADER);
+    if (writer != null && !RETRY_KEY.matcher(writer).matches()) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST,
+          Protocol.RETRY_KEY_HEADER + " needs 1 to 64 letters, digits or hyphens");
+    }
+    return writer == null ? null : new RetryKey(writer, 1);
   }
 
   private static String path(FullHttpRequest request) {

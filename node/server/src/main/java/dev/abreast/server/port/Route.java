@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.MemoryCharge;
+import dev.abreast.model.RetryKey;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
@@ -34,7 +35,10 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
   /**
    * What a request carries, and who sent it. An endpoint that uses the charge must do nothing else
    * before it has decoded the bytes, since the charge may stop it and have it called again.
+   *
+   * @param retryKey what the request's header gives, if it has one
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Body(String path, byte[] bytes, MemoryCharge charge, Grant grant) {}
+  public record Body(
+      String path, byte[] bytes, MemoryCharge charge, Grant grant, @Nullable RetryKey retryKey) {}
 }

@@ -1,0 +1,67 @@
+package dev.abreast.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.abreast.protocol.Protocol;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A write that a command sends to several nodes applies once, however late one of them acts. */
+class ResentPostTest extends WithTenants {
+  private record Held(String body, String key) {}
+
+  @Test
+  void aDefineThatANodeHeldBackUndoesNoLaterOne() throws Exception {
+    start(0);
+    var held = new CompletableFuture<Held>();
+    HttpServer mute =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    mute.createContext(
+        "/v1/definitions",
+        exchange -> {
+          String key = exchange.getRequestHeaders().getFirst(Protocol.RETRY_KEY_HEADER);
+          String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          held.complete(new Held(body, Objects.requireNonNullElse(key, "none")));
+          exchange.close();
+        });
+    mute.start();
+    try {
+      String first = "127.0.0.1:" + mute.getAddress().getPort();
+      Files.writeString(shell.folder.resolve("open.json"), quoted("{'open':{'query':'RETURN 1'}}"));
+      shell.abreast("define", "--url", first, url, "--token", admin, "open.json").result();
+      shell
+          .abreast("define", "--url", first, "--token", admin, "open.json")
+          .awaitOutput("unknown_outcome");
+    } finally {
+      mute.stop(0);
+    }
+    long removed = define("{'open':null}");
+
+    JsonNode late = postKeyed("/v1/definitions", held.join().body(), held.join().key());
+
+    assertThat(late.get("revision").asLong()).isLessThan(removed);
+    assertThat(shell.abreast("define", url, "--token", admin).result()).doesNotContain("open");
+  }
+
+  @Test
+  void theHeaderServesACommitThatHasNoKeyOfItsOwn() throws Exception {
+    start(0);
+    String commit = quoted("{'do':[{'put':['Load',1],'add':{'kg':1}}]}");
+    JsonNode first = postKeyed("/v1/commit", commit, "one");
+    assertThat(code(first)).isEqualTo("ok");
+    assertThat(postKeyed("/v1/commit", commit, "one")).isEqualTo(first);
+    assertThat(code(postKeyed("/v1/commit", commit, "no spaces"))).isEqualTo("bad_request");
+  }
+
+  private JsonNode postKeyed(String path, String body, String key) throws Exception {
+    String[] headers = {"Authorization", "Bearer " + admin, Protocol.RETRY_KEY_HEADER, key};
+    return Wire.json(Wire.http(port, path, body, headers).body());
+  }
+}
