@@ -153,7 +153,7 @@ async function levelsOf(nodes) {
 }
 
 /**
- * Commits a value that only the new feature level has, and returns the refusal's code, if any.
+ * Commits a value that the first feature level lacks, and returns the refusal's code, if any.
  * @param {Node} node
  * @returns {Promise<string | undefined>}
  */
@@ -183,13 +183,15 @@ async function upgrade(nodes) {
   await first.restart({ launcher: newLauncher });
   await handLeadTo(voters, oldLauncher);
   await first.restart({ empty: true });
-  assert.equal(await commitDate(replica), "unsupported");
+  const [before] = await levelsOf([first]);
+  const refusal = before === 1 ? "unsupported" : undefined;
+  assert.equal(await commitDate(replica), refusal);
   await second.restart({ launcher: newLauncher });
   await handLeadTo(voters, newLauncher);
   await third.restart({ empty: true });
   await straggler.restart({ empty: true });
-  assert.equal(await commitDate(replica), "unsupported");
-  const [before] = await levelsOf([first]);
+  assert.equal(await commitDate(replica), refusal);
+  assert.deepEqual(await levelsOf([first]), [before]);
   await third.restart({ launcher: newLauncher });
   await until("the level to rise", async () =>
     (await levelsOf([...voters, replica])).every((level) => level > before),

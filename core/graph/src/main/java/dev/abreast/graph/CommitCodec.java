@@ -28,7 +28,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Hashes;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.CompoundType;
@@ -81,6 +83,8 @@ public final class CommitCodec {
   /** What a retry must repeat, if that is not the content. */
   private byte @Nullable [] identity;
 
+  private @Nullable NamedRequest request;
+
   /** The level that the commit needs. Whatever writes a newer feature raises it. */
   private FeatureLevel level = FeatureLevel.ONE;
 
@@ -122,6 +126,7 @@ public final class CommitCodec {
     queryBytes = 0;
     definitionsRevision = 0;
     identity = null;
+    request = null;
     level = FeatureLevel.ONE;
   }
 
@@ -158,12 +163,26 @@ public final class CommitCodec {
   /**
    * Notes that these definitions gave parts of the commit. The log applies it only while they hold.
    *
-   * @param request if given, a retry is the same commit when this is the same, whatever its content
+   * @param call if given, a retry is the same commit when this is the same, whatever its content
    */
-  public void expandedBy(Definitions definitions, byte @Nullable [] request) {
+  public void expandedBy(Definitions definitions, byte @Nullable [] call) {
     definitionsRevision = definitions.revision();
-    identity = request;
+    identity = call;
     level = FeatureLevel.TWO;
+  }
+
+  /** A hash of the changes that were added so far, and of the rest of their request. */
+  public long hashWith(byte[] rest) {
+    long hash = new Bytes(0).wrap(rest).hash();
+    for (Bytes part : List.of(names, vertices.bytes, steps, statements)) {
+      hash = Hashes.combine(hash, part.hash());
+    }
+    return hash;
+  }
+
+  /** For a commit with a retry key that was {@linkplain #expandedBy expanded}. It needs level 3. */
+  public void madeFrom(NamedRequest sent) {
+    request = sent;
   }
 
   /** Encodes a commit, whose changes follow those that were added. */
@@ -193,6 +212,9 @@ public final class CommitCodec {
     }
     byte[] encoded = Arrays.copyOf(header.data, header.length + content.length);
     System.arraycopy(content.data, 0, encoded, header.length, content.length);
+    if (request != null) {
+      return Envelope.needing(FeatureLevel.THREE, encoded);
+    }
     return level == FeatureLevel.ONE ? encoded : Envelope.needing(level, encoded);
   }
 
@@ -220,6 +242,10 @@ public final class CommitCodec {
     if (definitionsRevision != 0) {
       header.data[1] |= (byte) USES_NAMES;
       header.writeVarint(definitionsRevision);
+    }
+    if (request != null) {
+      BrokenInvariant.check(key != null && definitionsRevision != 0, "a request has no place here");
+      request.write(header);
     }
   }
 

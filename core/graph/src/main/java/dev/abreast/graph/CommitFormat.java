@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The layout of an encoded commit, and what its header says.
  *
  * <pre>
- * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] size body guards [statements] [stage] trailer
+ * commit  = [envelope] version flags [deadline] [writer seq hash] [definitions] [request] size body guards [statements] [stage] trailer
+ * request = hash claims-hash is-look-up, if it needs feature level 3 and has the two before
  * body    = count name...  count (name id)...  count change...
  * guards  = count guard...
  * statements = count (changes-before query)...

@@ -240,6 +240,14 @@ public final class Graph implements AutoCloseable {
   }
 
   /**
+   * For a voter that has just loaded the graph: builds the indexes that commits' queries use. The
+   * first such commit would otherwise hold up all others for that long.
+   */
+  public void buildQueryIndexes() {
+    lock.run(() -> openWriter().buildQueryIndexes());
+  }
+
+  /**
    * Drops the indexes that nothing has used for a long time. Call it about once a second.
    *
    * @return the indexes to {@linkplain #buildIndex build}: those that queries have {@linkplain

@@ -128,8 +128,9 @@ class CostTest {
     int allowed = Limits.EDGES_COMPARED_IN_COMMIT / SPOKES + 1;
     assertThat(graph.apply(0, new Commit(Collections.nCopies(allowed, search), List.of())))
         .isInstanceOf(Committed.class);
-    Failure failure =
-        (Failure) graph.apply(0, new Commit(Collections.nCopies(50_000, search), List.of()));
+    Commit tooMany = new Commit(Collections.nCopies(50_000, search), List.of());
+    long waitMillis = ((Failure) graph.apply(0, tooMany)).retryAfterMillis();
+    Failure failure = (Failure) graph.apply(waitMillis, tooMany);
     assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(failure.index()).isEqualTo(allowed);
   }

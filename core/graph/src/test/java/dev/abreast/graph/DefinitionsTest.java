@@ -74,6 +74,10 @@ class DefinitionsTest {
     for (int i = 0; i < 20; i++) {
       apply(define("a", "" + i));
     }
+    assertThat(graph.definitionsAt(1).find("a")).as("while in history").isEqualTo(query(half));
+    for (int i = 0; i < 20; i++) {
+      graph.apply(100_000, List.of(define("a", "" + i)));
+    }
     assertThatThrownBy(() -> graph.definitionsAt(1)).hasMessageContaining("no longer kept");
   }
 

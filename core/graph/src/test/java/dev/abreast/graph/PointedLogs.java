@@ -204,6 +204,10 @@ final class PointedLogs {
         for (int seq = 1; seq <= 2; seq++) {
           CommitCodec codec = new CommitCodec();
           codec.expandedBy(used, seq == 1 ? "the request".getBytes(UTF_8) : null);
+          if (seq == 2 && used.revision() != 0) {
+            codec.madeFrom(
+                used.equals(old) ? NamedRequest.lookUp(1) : new NamedRequest(1, 2, false));
+          }
           Commit commit =
               new Commit(List.of(new Guard.None(query)), List.of(Graphs.add(truck(1), "n", 1L)));
           log.entry(List.of(codec.finish(commit.withRetryKey(new RetryKey("w", seq)))));

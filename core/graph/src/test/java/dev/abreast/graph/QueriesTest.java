@@ -413,6 +413,19 @@ final class QueriesTest {
     return applied.outcomes();
   }
 
+  @Test
+  void aVoterThatHasLoadedTheGraphBuildsTheIndexesOfItsQueries() throws IOException {
+    apply(Commit.of(cypher("UNWIND range(1, 70) AS i CREATE (:Item {id: i, code: i})")));
+    Commit lookUp = Commit.of(cypher("MATCH (i:Item {code: 5}) SET i.seen = true"));
+    while (apply(lookUp) instanceof Failure) {
+      now += 1000;
+    }
+    restart();
+    voter.buildQueryIndexes();
+    IndexDefinition byCode = IndexDefinition.ofValues(Name.of("Item"), Name.of("code"));
+    assertThat(voter.pinNewest().indexes().has(byCode)).isTrue();
+  }
+
   private void restart() throws IOException {
     voter = Graphs.load(Graphs.bytes(voter.checkpoint(true)), GraphOptions.DEFAULT);
   }

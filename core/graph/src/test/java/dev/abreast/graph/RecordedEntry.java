@@ -33,7 +33,8 @@ record RecordedEntry(String log, Stamp stamp, List<byte[]> commits, String resul
 
   /** Tells all that an entry decided, and all that it leaves for later entries to depend on. */
   static String result(Graph graph, List<Outcome> outcomes) {
-    return "%s; head %d %x; size %d; steps %d; debts %d %d"
+    long searchDebt = field(graph, "writer.refusedWork.searchShare.debt", Long.class);
+    return "%s; head %d %x; size %d; steps %d; debts %d %d%s"
         .formatted(
             outcomes.stream().map(RecordedEntry::text).toList(),
             graph.revision(),
@@ -41,7 +42,8 @@ record RecordedEntry(String log, Stamp stamp, List<byte[]> commits, String resul
             graph.stats().sizeBytes(),
             field(graph, "writer.queries.budget", Budget.class).spent(),
             field(graph, "writer.queries.share.debt", Long.class),
-            field(graph, "writer.refusedWork.share.debt", Long.class));
+            field(graph, "writer.refusedWork.share.debt", Long.class),
+            searchDebt == 0 ? "" : " " + searchDebt);
   }
 
   private static <T> T field(Graph graph, String path, Class<T> type) {

@@ -84,6 +84,21 @@ class RefusedWorkTest {
     assertThat(graph.stats().edges()).isZero();
   }
 
+  @Test
+  void searchesThatHoldGetOnlyAShortBurstAlsoAfterARestart() throws IOException {
+    Commit search =
+        new Commit(List.of(new Guard.Exists(SPOKES, singletonMap("n", null))), List.of());
+    List<Outcome> outcomes =
+        graph.apply(now, Collections.nCopies(FLOOD, CommitCodec.encode(search))).outcomes();
+    assertThat(outcomes).filteredOn(Committed.class::isInstance).hasSizeBetween(50, 100);
+
+    graph = Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT);
+    Outcome wait = graph.apply(now, search);
+    assertThat(mustWait(wait)).isTrue();
+    now += ((Failure) wait).retryAfterMillis();
+    assertThat(graph.apply(now, search)).isInstanceOf(Committed.class);
+  }
+
   /** Each would walk the hub many times, and index it, if refusals lost its index by key. */
   @Test
   @Timeout(60)

@@ -5,11 +5,13 @@ import dev.abreast.graph.Definitions;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
+import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.DefinitionJson;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -20,25 +22,34 @@ import org.jspecify.annotations.Nullable;
  * JSON, and each name's revision. Only the writer changes them, and any thread may read them.
  */
 public final class DefinitionHistory {
-  /** Of the sets that readers can see. */
-  private static final int MOST_KEPT = 16;
+  /** Past this, the sets that history could still use are dropped, oldest first. */
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** However large they are, and however short history is. */
+  private static final int LEAST_KEPT = 16;
+
+  private static final int BYTES_PER_NAME = 64;
+  private static final int BYTES_PER_JSON_BYTE = 8;
+
+  /** A set, and about the heap that it does not share with the one before. */
+  private record Version(Definitions definitions, long bytes) {}
 
   private final Store store;
 
   /** Newest first. Those of the running block are here before their revisions can be read. */
-  private volatile List<Definitions> versions;
+  private volatile List<Version> versions;
 
   DefinitionHistory(Store store) {
     this.store = store;
-    versions = List.of(load(store.registers.get(Register.DEFINITIONS)));
+    versions = List.of(new Version(load(store.registers.get(Register.DEFINITIONS)), 0));
   }
 
   /** Those in force at a revision that has been published, or null if they are forgotten. */
   public @Nullable Definitions at(long revision) {
-    List<Definitions> all = versions;
+    List<Version> all = versions;
     for (int i = 0; i < all.size(); i++) {
-      if (all.get(i).revision() <= revision) {
-        return all.get(i);
+      if (all.get(i).definitions.revision() <= revision) {
+        return all.get(i).definitions;
       }
     }
     return null;
@@ -46,15 +57,19 @@ public final class DefinitionHistory {
 
   /** Refuses, for now, a commit whose names were replaced by what they no longer stand for. */
   @Nullable Failure checkExpansion(EncodedCommit commit) {
+    if (commit.request != null && commit.request.isLookUp()) {
+      return Definitions.OUTDATED;
+    }
     return commit.definitionsRevision == EncodedCommit.USES_NO_NAME
-            || commit.definitionsRevision == versions.getFirst().revision()
+            || commit.definitionsRevision == versions.getFirst().definitions.revision()
         ? null
         : Definitions.OUTDATED;
   }
 
   /** Applies a commit that {@link EncodedCommit#isDefinition}, unless it returns a failure. */
   @Nullable Failure apply(EncodedCommit commit, long revision) {
-    Definitions old = versions.getFirst();
+    Definitions old = versions.getFirst().definitions;
+    var changed = new HashMap<String, Definition>();
     var byName = new TreeMap<String, Definitions.Entry>();
     if (commit.in.seek(commit.changesAt).readByte() != CommitFormat.REPLACES_ALL_DEFINITIONS) {
       byName.putAll(old.byName());
@@ -63,9 +78,11 @@ public final class DefinitionHistory {
         .forEach((name, definition) -> {
           if (definition == null) {
             byName.remove(name);
+          } else if (definition.equals(old.find(name))) {
+            byName.put(name, Objects.requireNonNull(old.byName().get(name)));
           } else {
-            long since = definition.equals(old.find(name)) ? old.revisionOf(name) : revision;
-            byName.put(name, new Definitions.Entry(definition, since));
+            byName.put(name, new Definitions.Entry(definition, revision));
+            changed.put(name, definition);
           }
         });
     var next = new Definitions(revision, byName);
@@ -79,18 +96,29 @@ public final class DefinitionHistory {
     Bytes saved = new Bytes().writeLong(revision).writeSized(json);
     byName.values().forEach(entry -> saved.writeLong(entry.revision()));
     store.registers.set(Register.DEFINITIONS, saved.toArray());
-    add(next);
+    add(
+        new Version(
+            next,
+            BYTES_PER_NAME * (byName.size() + 4L)
+                + (long) BYTES_PER_JSON_BYTE * DefinitionJson.encode(changed).length));
     return null;
   }
 
-  private void add(Definitions next) {
+  private void add(Version next) {
     long published = store.history.head().revision();
     var kept = new ArrayList<>(List.of(next));
-    versions.stream().filter(version -> version.revision() > published).forEach(kept::add);
-    versions.stream()
-        .filter(version -> version.revision() <= published)
-        .limit(MOST_KEPT)
-        .forEach(kept::add);
+    long bytes = 0;
+    int readable = 0;
+    for (Version version : versions) {
+      bytes += version.bytes;
+      boolean isInHistory = kept.getLast().definitions.revision() > store.horizon.revision();
+      if (version.definitions.revision() <= published
+          && ++readable > LEAST_KEPT
+          && (!isInHistory || bytes > MOST_BYTES)) {
+        break;
+      }
+      kept.add(version);
+    }
     versions = kept;
   }
 

@@ -6,6 +6,7 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.NamedRequest;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Names;
@@ -63,6 +64,8 @@ final class EncodedCommit {
 
   /** The revision of the definitions that it was made from, or {@link #USES_NO_NAME}. */
   long definitionsRevision;
+
+  @Nullable NamedRequest request;
 
   /** The cell that its writer had when it was rehearsed, or 0. That is only a guess. */
   int writerGuess;
@@ -123,6 +126,11 @@ final class EncodedCommit {
       contentHash = in.readLong();
     }
     definitionsRevision = (flags & CommitFormat.USES_NAMES) != 0 ? in.readVarlong() : USES_NO_NAME;
+    boolean hasRequest =
+        hasRetryKey
+            && definitionsRevision != USES_NO_NAME
+            && Envelope.levelNeeded(commit) >= FeatureLevel.THREE.number();
+    request = hasRequest ? NamedRequest.read(in) : null;
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
     stage = version == CommitFormat.STAGED_VERSION ? readStage() : null;
     readBody();

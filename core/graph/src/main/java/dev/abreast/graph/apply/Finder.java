@@ -118,10 +118,10 @@ final class Finder {
     }
   }
 
-  /** Takes all the matches that are left, and returns how many they were. */
-  long countMatches() {
+  /** Takes the matches that are left, and counts them. It may stop anywhere past {@code most}. */
+  long countMatches(long most) {
     long count = 0;
-    while (nextMatch() != NO_EDGE) {
+    while (count <= most && nextMatch() != NO_EDGE) {
       count += wantedKey == null ? 1 + cursor.skipSome() : 1;
     }
     return count;

@@ -126,7 +126,12 @@ final class Guards {
   private void chargeForSearch(EncodedCommit commit, int weight) {
     boolean wasSpent = comparisonsLeft < 0;
     finder.openMatches(commit, pattern);
-    long comparisons = weight * finder.countMatches();
+    long most = work.comparisonsAllowed() / weight;
+    long matches = finder.countMatches(most);
+    if (matches > most) {
+      throw RefusedWork.mustWait();
+    }
+    long comparisons = weight * matches;
     comparisonsLeft -= comparisons;
     if (wasSpent || (weight > 1 && comparisonsLeft < 0)) {
       throw new Refusal(

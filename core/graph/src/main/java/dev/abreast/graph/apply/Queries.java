@@ -98,6 +98,10 @@ final class Queries {
     data = new QueryData(store, finder, indexes, this::rehearse, () -> budget.bytesLeft());
   }
 
+  void buildIndexes(long newest) {
+    indexes.buildAll(newest);
+  }
+
   void saveRegisters() {
     store.registers.set(Register.QUERY_DEBT, share.encode());
   }

@@ -20,7 +20,7 @@ import java.util.Map;
  * The property indexes that the queries of commits may use. An index belongs to one node, but this
  * list is replicated, and it alone decides what a query costs. Each entry is paid for in slices,
  * from the {@link LogShare}, while every voter builds as much. A voter that has restarted since
- * builds the index again when it is next needed.
+ * builds them again as it loads its checkpoint.
  */
 final class QueryIndexes {
   /** A label with no more vertices than this is scanned. */
@@ -79,6 +79,17 @@ final class QueryIndexes {
             "an index on " + label + "." + property + " is being built for this query");
       }
     }
+    build(label, property, revision);
+  }
+
+  /** Builds those that are ready, so that no commit must wait for that. No step may be open. */
+  void buildAll(long revision) {
+    paid.keySet().stream()
+        .filter(this::isReady)
+        .forEach(index -> build(Name.of(index.label()), Name.of(index.property()), revision));
+  }
+
+  private void build(Name label, Name property, long revision) {
     PropertyIndex own = store.indexes.keep(label, property);
     for (boolean isBuilt = own.answersAt(revision); !isBuilt; ) {
       isBuilt = own.buildSlice(revision);

@@ -3,6 +3,7 @@ package dev.abreast.graph.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.NamedRequest;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
 import dev.abreast.graph.layout.Entities;
@@ -60,6 +61,8 @@ public final class RetryTable {
   // low bits of the age; the revision, over the message's length; and either the time, or index and
   // code. A failure's message follows. A success that returned rows is
   // stored like a failure, with their JSON and its time for a message.
+  // One of a NamedRequest is followed by a second record, under the complement of its seq, with the
+  // request's hash, the revision of its definitions, and the hash of its claims for a time.
   private static final int KEY_AT = 0;
   private static final int SEQ_AT = 8;
   private static final int HASH_AND_AGE_AT = 16;
@@ -187,12 +190,7 @@ public final class RetryTable {
       return limit.refuseName();
     }
     currentHash = KeyedHash.of(currentWriter, commit.seq);
-    int found =
-        index.find(
-            currentHash,
-            place ->
-                outcomes.get(position(place) + SEQ_AT) == commit.seq
-                    && writerOf(position(place)) == currentWriter);
+    int found = find(currentHash, commit.seq);
     if (found != 0) {
       return recall(position(found), commit);
     }
@@ -209,6 +207,15 @@ public final class RetryTable {
           .retryAfter(MAX_AGEING_MILLIS);
     }
     return commit.follows == RetryKey.UNORDERED ? null : checkOrder(commit);
+  }
+
+  /** The place of the current writer's record with this seq, or 0. */
+  private int find(int hash, long seq) {
+    return index.find(
+        hash,
+        place ->
+            outcomes.get(position(place) + SEQ_AT) == seq
+                && writerOf(position(place)) == currentWriter);
   }
 
   private @Nullable Failure checkOrder(EncodedCommit commit) {
@@ -262,6 +269,38 @@ public final class RetryTable {
       }
     }
     addToIndex(position, currentHash);
+    if (commit.request != null) {
+      rememberRequest(commit, commit.request);
+    }
+  }
+
+  private void rememberRequest(EncodedCommit commit, NamedRequest request) {
+    long position = outcomes.head();
+    outcomes.append(TreeNode.key(0, currentWriter));
+    outcomes.append(~commit.seq);
+    outcomes.append((request.hash() & ~AGE_MASK) | (ageMillis & AGE_MASK));
+    outcomes.append(commit.definitionsRevision << LENGTH_BITS);
+    outcomes.append(request.claimsHash());
+    addToIndex(position, hashAt(position));
+  }
+
+  /** Claims can be compared only under the same definitions, since others may use other claims. */
+  private boolean repeatsRequest(EncodedCommit commit) {
+    NamedRequest request = commit.request;
+    int found = request == null ? 0 : find(KeyedHash.of(currentWriter, ~commit.seq), ~commit.seq);
+    if (request == null || found == 0 || !hasHash(position(found), request.hash())) {
+      return false;
+    }
+    return revisionAt(position(found)) != commit.definitionsRevision
+        || outcomes.get(position(found) + DETAIL_AT) == request.claimsHash();
+  }
+
+  private boolean hasHash(long position, long hash) {
+    return ((outcomes.get(position + HASH_AND_AGE_AT) ^ hash) & ~AGE_MASK) == 0;
+  }
+
+  private long revisionAt(long position) {
+    return outcomes.get(position + REVISION_AND_LENGTH_AT) >> LENGTH_BITS;
   }
 
   /** After loading: indexes the outcomes that were appended to the log, and counts the names. */
@@ -279,11 +318,12 @@ public final class RetryTable {
   }
 
   private Outcome recall(long position, EncodedCommit commit) {
-    if (((outcomes.get(position + HASH_AND_AGE_AT) ^ commit.contentHash) & ~AGE_MASK) != 0) {
+    boolean isLookUp = commit.request != null && commit.request.isLookUp();
+    if ((isLookUp || !hasHash(position, commit.contentHash)) && !repeatsRequest(commit)) {
       return new Failure(
           ErrorCode.SEQ_REUSED, "this writer has used seq " + commit.seq + " for another commit");
     }
-    long revision = outcomes.get(position + REVISION_AND_LENGTH_AT) >> LENGTH_BITS;
+    long revision = revisionAt(position);
     long detail = outcomes.get(position + DETAIL_AT);
     if (messageLength(position) == 0) {
       return new Committed(revision, detail);

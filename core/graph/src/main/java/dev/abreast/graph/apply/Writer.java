@@ -78,7 +78,7 @@ public final class Writer {
     Finder finder = new Finder(store);
 
     prefetcher = new Prefetcher(store);
-    refusedWork = new RefusedWork(store.registers);
+    refusedWork = new RefusedWork(store);
     editor = new Editor(store, finder, prefetcher, refusedWork);
     queries = new Queries(store, finder, editor, limit);
     guards = new Guards(store, finder, queries, refusedWork);
@@ -99,6 +99,11 @@ public final class Writer {
         store.otherLabels.noteOnly(store.propertyNames.hidden());
       }
     }
+  }
+
+  /** Builds the indexes that the log's queries count on. */
+  public void buildQueryIndexes() {
+    queries.buildIndexes(revision);
   }
 
   /** Brings the registers up to date, for a checkpoint. */

@@ -28,6 +28,9 @@ public final class Properties {
   /** The field of something that has no properties. */
   public static final int NO_PROPERTIES = 0;
 
+  /** What an element of a list takes at most, unless it is a text. */
+  private static final int MOST_ELEMENT_BYTES = 128;
+
   private static final int IN_TREE = 0;
   private static final int ROOT_AT = 1;
   private static final int LENGTH_AT = ROOT_AT + Integer.BYTES;
@@ -170,14 +173,20 @@ public final class Properties {
   }
 
   /**
-   * How many elements the lists numbered from {@code first} to {@code last} have together, and one
-   * for each {@code textBytes} of a text. It decodes none, and stops once it is past {@code most}.
+   * For the writer: how many elements the lists numbered from {@code first} to {@code last} have
+   * together, and one for each {@code textBytes} of a text. It decodes none, and stops once it is
+   * past {@code most}.
    */
   public long countElements(int first, int last, long most, int textBytes) {
     long count = 0;
     if (root != 0) {
       for (PropertyTree some = inTree(first, last); count <= most && some.next(); ) {
-        count += some.read().countElements(first, last, most - count, textBytes);
+        // A long value may be past the most by its length alone, and then it is not even copied.
+        long least = some.length() / Math.max(textBytes, MOST_ELEMENT_BYTES);
+        count +=
+            least > most - count
+                ? least
+                : some.read().countElements(first, last, most - count, textBytes);
       }
     }
     for (Bytes in = first(); count <= most && in.at < end; ) {

@@ -40,7 +40,10 @@ public final class Registers {
     REFUSAL_DEBT,
 
     /** The smallest voter's heap, in bytes. */
-    HEAP
+    HEAP,
+
+    /** The steps that guards' searches have taken, from feature level 3. It is as REFUSAL_DEBT. */
+    SEARCH_DEBT
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -77,6 +77,7 @@ final class GraphMachine implements StateMachine {
     if (!old.equals(published)) {
       old.close();
     }
+    graph().buildQueryIndexes();
   }
 
   @Override

@@ -66,7 +66,8 @@ public record Backend(
 
   /** Starts on a client's commit. */
   public CommitEncoder encoder(CommitCodec codec, Grant grant) {
-    return new CommitEncoder(codec, grant, engine.context.graph.definitions());
+    return new CommitEncoder(
+        codec, grant, engine.context.graph.definitions(), engine.context.graph.level());
   }
 
   /**
@@ -99,18 +100,25 @@ public record Backend(
    */
   public void commit(
       CommitEncoder finished, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
-    Consumer<Outcome> disclose = outcome -> answer.accept(finished.disclose(outcome));
     byte[] bytes = finished.bytes();
     String subject = finished.consoleSubject();
     Failure refusal = finished.refusal();
     Failure overQuota = finished.admitWriter(traffic.writers);
+    Consumer<Outcome> disclose =
+        outcome -> {
+          if (refusal == null || isEarlierOutcome(outcome)) {
+            answer.accept(finished.disclose(outcome));
+          } else {
+            refuseIfCurrent(
+                refusal,
+                finished.definitionsRevision(),
+                failure -> thread.execute(() -> answer.accept(failure)));
+          }
+        };
     if (overQuota != null) {
       thread.execute(() -> answer.accept(overQuota));
-    } else if (refusal != null) {
-      refuseIfCurrent(
-          refusal,
-          finished.definitionsRevision(),
-          failure -> thread.execute(() -> answer.accept(failure)));
+    } else if (bytes.length == 0) {
+      disclose.accept(Definitions.OUTDATED);
     } else if (subject == null) {
       send(bytes, thread, isLatest, disclose);
     } else {
@@ -126,6 +134,13 @@ public record Backend(
     } else {
       commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
     }
+  }
+
+  /** For a commit that this node refuses: whether an earlier attempt may have fared otherwise. */
+  private static boolean isEarlierOutcome(Outcome lookedUp) {
+    return !(lookedUp instanceof Failure failure)
+        || (failure.code() != ErrorCode.SEQ_REUSED
+            && !failure.message().equals(Definitions.OUTDATED.message()));
   }
 
   /** A name is refused only by a node that has seen every definition acknowledged so far. */

@@ -1,10 +1,13 @@
 package dev.abreast.server.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.NamedRequest;
 import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -27,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,7 @@ public final class CommitEncoder {
   private final Grant grant;
   private final Caller caller;
   private final Definitions definitions;
+  private final FeatureLevel level;
   private final Map<String, @Nullable Object> claimsUsed = new HashMap<>(0);
 
   /** The call of a named write, which is then the only change. */
@@ -53,13 +58,16 @@ public final class CommitEncoder {
   /** Which of the caller's own guards are {@code unchanged}. */
   private final BitSet screenGuards = new BitSet(0);
 
+  /** With a {@link #refusal}, these are empty, or ask the log for an earlier attempt's outcome. */
   private byte[] bytes = {};
 
   /** Why a commit that uses names was refused. Newer definitions might allow it. */
   private @Nullable Failure refusal;
 
   /** No other may use the codec until {@link #finish} has returned. */
-  public CommitEncoder(CommitCodec codec, Grant grant, Definitions definitions) {
+  public CommitEncoder(
+      CommitCodec codec, Grant grant, Definitions definitions, FeatureLevel level) {
+    this.level = level;
     this.codec = codec;
     this.grant = grant;
     this.caller = grant.caller();
@@ -89,20 +97,67 @@ public final class CommitEncoder {
       throw new AbreastException(ErrorCode.BAD_REQUEST, "a named write can't be staged");
     }
     usesNames = call != null;
+    OptionalLong request = hashOfRequest(rest);
     try {
-      bytes = encode(rest);
+      bytes = encode(rest, request);
     } catch (AbreastException refused) {
       if (!usesNames) {
         throw refused;
       }
       refusal = refused.failure();
+      request.ifPresent(hash -> bytes = lookUp(requireNonNull(rest.retryKey()), hash));
     }
     // A waiting commit is counted by its bytes, so it must keep nothing else of the request.
     call = null;
     return this;
   }
 
-  private byte[] encode(Commit rest) {
+  /** Empty unless the commit uses names, may be a retry, and the log can know it by this. */
+  private OptionalLong hashOfRequest(Commit rest) {
+    if (rest.retryKey() == null
+        || definitions.revision() == 0
+        || !level.atLeast(FeatureLevel.THREE)
+        || (call == null && rest.guards().stream().noneMatch(CommitEncoder::isNamed))) {
+      return OptionalLong.empty();
+    }
+    Map<String, @Nullable Object> sent =
+        Map.of(
+            "call", call == null ? List.of() : List.of(String.valueOf(call.name()), call.params()),
+            "if", rest.guards().stream().map(CommitEncoder::inAnyOrder).toList(),
+            "stage", String.valueOf(rest.stage()));
+    return OptionalLong.of(codec.hashWith(StoredJson.encodeParameters(sent)));
+  }
+
+  private static boolean isNamed(Guard guard) {
+    return guard instanceof Guard.ByQuery byQuery && byQuery.query().name() != null;
+  }
+
+  /** A guard as a value, with its map apart, so that the order of the keys does not count. */
+  private static List<Object> inAnyOrder(Guard guard) {
+    return switch (guard) {
+      case Guard.Exists(var target, var with) ->
+          List.of(json(List.of(new Guard.Exists(target, Map.of()))), with);
+      case Guard.Absent _ -> List.of(json(List.of(guard)));
+      case Guard.ByQuery byQuery ->
+          List.of(
+              json(List.of(byQuery.on(byQuery.query().withParams(Map.of())))),
+              byQuery.query().params());
+    };
+  }
+
+  private static String json(List<Guard> guards) {
+    return new String(RequestJson.encodeCommit(new Commit(guards, List.of())), UTF_8);
+  }
+
+  private byte[] lookUp(RetryKey key, long request) {
+    codec.reset();
+    codec.expandedBy(definitions, null);
+    codec.madeFrom(NamedRequest.lookUp(request));
+    RetryKey unordered = requireNonNull(scoped(new RetryKey(key.writer(), key.seq())));
+    return codec.finish(Commit.of().withRetryKey(unordered));
+  }
+
+  private byte[] encode(Commit rest, OptionalLong request) {
     List<Guard> guards = new ArrayList<>(rest.guards().size());
     int named = 0;
     for (Guard guard : rest.guards()) {
@@ -126,6 +181,8 @@ public final class CommitEncoder {
     if (usesNames) {
       codec.expandedBy(definitions, call == null ? null : identity(call, rest.guards()));
     }
+    request.ifPresent(
+        hash -> codec.madeFrom(NamedRequest.of(hash, StoredJson.encodeParameters(claimsUsed))));
     return codec.finish(
         new Commit(
             guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis(), rest.stage()));
@@ -171,7 +228,6 @@ public final class CommitEncoder {
    * definition too. The claims are in, so that no other tenant can get that outcome.
    */
   private byte[] identity(Member named, List<Guard> ownGuards) {
-    String guards = new String(RequestJson.encodeCommit(new Commit(ownGuards, List.of())), UTF_8);
     return StoredJson.encodeParameters(
         Map.of(
             "name",
@@ -179,7 +235,7 @@ public final class CommitEncoder {
             "params",
             named.params(),
             "if",
-            guards,
+            json(ownGuards),
             "claims",
             claimsUsed));
   }
@@ -207,7 +263,7 @@ public final class CommitEncoder {
 
   /** Counts a console's writer against its subject, or says why the commit must wait. */
   @Nullable Failure admitWriter(WriterQuota quota) {
-    String writer = caller.isConfined() && refusal == null ? CommitFormat.writerOf(bytes) : null;
+    String writer = caller.isConfined() && bytes.length > 0 ? CommitFormat.writerOf(bytes) : null;
     return writer == null ? null : quota.admit(grant.subject(), writer, System.nanoTime());
   }
 

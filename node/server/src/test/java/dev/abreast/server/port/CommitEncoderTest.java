@@ -4,17 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.server.access.Grant;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CommitEncoderTest {
@@ -30,13 +42,59 @@ class CommitEncoderTest {
 
   @Test
   void aFinishedCommitKeepsOnlyTheBytesThatItIsCountedBy() {
-    var encoder = new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES);
+    var encoder =
+        new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES, FeatureLevel.NEWEST);
     Reference<Object> unused = finishWithUnusedParameter(encoder);
 
     System.gc();
 
     assertThat(unused.refersTo(null)).isTrue();
     assertThat(encoder.bytes()).isNotEmpty();
+  }
+
+  @Test
+  void aRetryGetsItsFirstOutcomeWhateverItsNamesStandForNow() {
+    try (Graph graph = new Graph()) {
+      define(graph, "CREATE (:Payment {a: $a})", "UNWIND [] AS x RETURN x");
+      Outcome first = send(graph, 1, "a", "b");
+      assertThat(first).isInstanceOf(Committed.class);
+      assertThat(send(graph, 1, "b", "a")).as("with keys in another order").isEqualTo(first);
+      Outcome plain = send(graph, 2, "a", "b");
+
+      define(graph, "CREATE (:Payment {a: $a})", "UNWIND [] AS reworded RETURN reworded");
+      assertThat(send(graph, 2, "a", "b")).isEqualTo(plain);
+      define(graph, "CREATE (:Payment {a: $missing})", "RETURN $missing");
+      assertThat(send(graph, 1, "a", "b")).isEqualTo(first);
+      assertThat(send(graph, 2, "a", "b")).isEqualTo(plain);
+
+      assertThat(((Failure) send(graph, 1, "a", "c")).code()).isEqualTo(ErrorCode.SEQ_REUSED);
+      assertThat(send(graph, 3, "a", "b")).isEqualTo(Definitions.OUTDATED);
+      assertThat(graph.stats().vertices()).isEqualTo(2);
+    }
+  }
+
+  private static void define(Graph graph, String write, String query) {
+    Map<String, @Nullable Definition> definitions =
+        Map.of(
+            "write", new Definition.Write(Commit.of(new Change.Cypher(new Member(write))), true),
+            "query", new Definition.Query(new Member(query), true));
+    graph.apply(0, List.of(CommitCodec.defining(definitions, true)));
+  }
+
+  /** An odd seq calls the named write, and an even one is plain. Both have a named guard. */
+  private static Outcome send(Graph graph, long seq, String... keys) {
+    Map<String, @Nullable Object> params = new LinkedHashMap<>();
+    Stream.of(keys).forEach(key -> params.put(key, 1L));
+    var encoder =
+        new CommitEncoder(
+            new CommitCodec(), Grant.UNRESTRICTED, graph.definitions(), graph.level());
+    encoder.add(
+        seq % 2 == 1
+            ? new Change.Cypher(Member.named("write", params))
+            : new Change.Put(new VertexId("Account", 1L), Update.NONE));
+    Guard guard = new Guard.None(Member.named("query", params));
+    encoder.finish(new Commit(List.of(guard), List.of()).withRetryKey(new RetryKey("w", seq)));
+    return graph.apply(0, List.of(encoder.bytes())).outcomes().getFirst();
   }
 
   private static Reference<Object> finishWithUnusedParameter(CommitEncoder encoder) {
