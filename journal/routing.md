@@ -97,6 +97,17 @@ Memory is now bounded by listing changes in pieces and routing them in slices. T
 
 A scan of history for new watches can't merge, so at the second limit its views start over.
 
+The table gives the median and the longest wait for a push, in seconds, of a console that none of the writes concern. Each cell is one run of one node with a heap of 1 GiB and
+four threads, on a machine that others kept fully busy. In all three the node is overloaded, and refuses most new groups.
+
+| Load | 0.3.0 | With the bounds |
+| --- | ---: | ---: |
+| 1,000 commits a second to a vertex that 40,000 views watch | 2.0 and 5.5 | 0.5 and 1.9 |
+| 1,000 commits a second to different vertices, each of which concerns 8,000 views | 0.5 and 1.8 | 1.2 and 2.4 |
+| one commit to 10,000 vertices, each of which concerns 16,000 views | its connection was lost | 0.01 and 1.8 |
+
+The second load got worse. Merging gains nothing there, so the first pass is wasted, and views start over that could have kept up. We did not tune it.
+
 | Option | Verdict |
 | --- | --- |
 | Start every view over past some count of changes | not built. A stage would then cost all consoles a fresh evaluation, though routing it is linear |

@@ -11,6 +11,7 @@ The last column names what was wrong. The files are in [bugs/](bugs/).
 | `CostTerms`: a cost is negative only if a term is | sums, products, quotients and remainders of numbers from zero up stay so or are not finite, and each term's slots are filled | unfilled slots, and minus infinity as a bound |
 | `Clock` and `Ticks`: a value of the clock never comes back | it is monotone or constant until the end of its span | months from a moving start, truncations with fields, and an overflow behind a null |
 | `Advance`: the data first, and then the clock | the view's clock never goes back | an advance that lacked a part |
+| `Sifter`, `Grid`, `Hubs`, `Census`, `Corridor` and `Distances` | a change outside a region, a copy or a ball is noted or can't alter the rows | nothing |
 | `Fences`, `Gate`, `Derivations`, `CheaperSteps`, `Split` and `KeyedSplit` | what they move or leave out can't fail, or its error is kept | nothing |
 
 Two of the mistakes had one form: a part of an expression was compiled a second time, apart from the whole, and nothing checked the slots that it read.

@@ -16,4 +16,5 @@ The pairs come in slices. Past about four million of them in a batch, the views 
 `FloodTest.viewsThatABulkCommitFloodsStartOverAndOthersAreLeftAlone`, and `everyPushEqualsTheOracleWhateverIsMergedOrFlooded`.
 
 ## Cost
-A view on that key starts over even if its own conditions would have held every change back. Not measured.
+A view on that key starts over even if its own conditions would have held every change back.
+Under a steady overload of this kind, an unrelated console waited longer than before: see [routing.md](../routing.md#bounds).

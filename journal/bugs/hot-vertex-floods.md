@@ -16,4 +16,4 @@ The writes of one revision are one change, and those of many revisions are merge
 `FloodTest.manyWritesOfOneCommitToAVertexAreOneChange` and `manyCommitsToAPopularVertexAreMerged`. No unit test shows the limit on small inboxes.
 
 ## Cost
-Batches are merged sooner. Not measured.
+Batches are merged sooner. [routing.md](../routing.md#bounds) has one run under steady writes.
