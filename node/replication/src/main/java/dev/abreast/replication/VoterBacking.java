@@ -11,6 +11,7 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Fatal;
 import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.raft.DivergedException;
+import dev.abreast.replication.raft.Progress;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.GuardViews;
@@ -81,6 +82,16 @@ final class VoterBacking implements Backing, Consensus {
   }
 
   @Override
+  public Progress progress() {
+    return voter.progress();
+  }
+
+  @Override
+  public void renewCheckpoint() {
+    voter.renewCheckpoint();
+  }
+
+  @Override
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
     voter.submit(commits, outcomes -> network.execute(() -> answer.accept(outcomes)));
   }
@@ -133,8 +144,8 @@ final class VoterBacking implements Backing, Consensus {
     @Override
     public void onFatal(Throwable cause) {
       if (cause instanceof DivergedException diverged) {
-        network.execute(() ->
-            feed.onDiverged(String.valueOf(diverged.getMessage()), List.of(diverged.leader())));
+        network.execute(
+            () -> feed.onDiverged(String.valueOf(diverged.getMessage()), diverged.voters()));
       } else {
         Fatal.escalate(cause);
       }

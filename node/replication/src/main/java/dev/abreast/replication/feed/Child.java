@@ -75,7 +75,7 @@ final class Child implements Connection.Handler {
   /** What a follower last said of its history, or null if it has said nothing or is a replica. */
   @Nullable Testimony testimony() {
     return kind == Kind.FOLLOWER && lastAsked != null
-        ? new Testimony(address, lastAsked.head())
+        ? new Testimony(address, lastAsked.head(), lastAsked.index())
         : null;
   }
 

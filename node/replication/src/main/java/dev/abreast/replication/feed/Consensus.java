@@ -2,6 +2,7 @@ package dev.abreast.replication.feed;
 
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Progress;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -20,6 +21,14 @@ public interface Consensus {
 
   /** Whether this voter leads a majority, and has committed entries left to apply. */
   boolean isApplyingAsLeader();
+
+  /** How far this voter has applied the log. The blocks may not have reached the feed yet. */
+  Progress progress();
+
+  /**
+   * Makes sure that a voter which starts afresh copies the graph as it is now, if it copies one.
+   */
+  void renewCheckpoint();
 
   /** Commits on the leader, in order, and always answers. */
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer);

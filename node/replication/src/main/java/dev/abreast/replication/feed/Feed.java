@@ -215,6 +215,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
 
   abstract int fanOut();
 
+  /** An index up to which the ring holds what the log has led to. */
+  long logIndex() {
+    return Message.Confirm.NO_INDEX;
+  }
+
   /** The least time between the batches in which blocks come to this node. */
   abstract long inflowGapNanos();
 

@@ -1,7 +1,9 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Head;
+import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Progress;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -16,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * included, agrees with it past that point. A leader that has not been compared with another since
  * it loaded its graph begins in doubt. In doubt it takes no commits, so all followers come to rest
  * at the end of one log, where their heads can be compared with each other too.
+ *
+ * <p>That point is a place in the log, and not only a revision. Otherwise a follower that has yet
+ * to apply an entry would seem to agree with a leader that has wrongly refused it.
  */
 final class HistoryVote {
-  private static final long AT_FIRST_HEARING = -1;
-
   enum Verdict {
     /** A majority shares the leader's history, so whoever contradicts it is wrong. */
     UPHELD,
@@ -36,15 +39,19 @@ final class HistoryVote {
    *
    * @param head null from a follower of 0.2.0, which can't say, and is taken to agree unless
    *     another dissents
+   * @param index the head holds the log at least up to here, or {@link Confirm#NO_INDEX}
    */
-  record Testimony(@Nullable Address voter, @Nullable Head head) {}
+  record Testimony(@Nullable Address voter, @Nullable Head head, long index) {}
 
   private final Address self;
   private final BlockRing ring;
   private boolean inDoubt;
 
-  /** While in doubt, the revision that a follower must have reached for its agreement to count. */
-  private long disputedRevision = AT_FIRST_HEARING;
+  /** How far a follower must have come for its agreement to count. No dissent lies past it. */
+  private @Nullable Progress disputed;
+
+  /** Whether a dissenter had made more revisions than the leader by then. */
+  private boolean disputesARefusal;
 
   HistoryVote(Address self, BlockRing ring, boolean inDoubt) {
     this.self = self;
@@ -56,46 +63,69 @@ final class HistoryVote {
     return inDoubt;
   }
 
-  /** Weighs what was said before the request that a majority has just confirmed. */
-  Verdict judge(List<Testimony> heard, List<Address> voters) {
-    long own = ring.head().revision();
+  /**
+   * Weighs what was said before the request that a majority has just confirmed.
+   *
+   * @param own how far the leader has come by now
+   */
+  Verdict judge(List<Testimony> heard, List<Address> voters, Progress own) {
     List<Testimony> jurors =
         heard.stream().filter(t -> t.voter() == null || voters.contains(t.voter())).toList();
-    List<Head> dissent =
-        jurors.stream().filter(this::contradicts).map(HistoryVote::headOf).toList();
+    List<Testimony> dissent = jurors.stream().filter(t -> contradicts(t, own)).toList();
     if (!inDoubt && dissent.isEmpty()) {
       return Verdict.UPHELD;
     }
-    if (!inDoubt) {
-      disputedRevision = dissent.stream().mapToLong(Head::revision).max().orElseThrow();
-    }
-    disputedRevision = disputedRevision == AT_FIRST_HEARING ? own : Math.min(own, disputedRevision);
+    Progress point = disputedPoint(dissent, own);
 
     int majority = voters.size() / 2 + 1;
     long agreeing =
         jurors.stream()
-            .filter(t -> t.head() == null ? dissent.isEmpty() : agrees(headOf(t)))
+            .filter(t ->
+                t.head() == null ? dissent.isEmpty() : !dissent.contains(t) && agrees(t, point))
             .count();
     inDoubt = agreeing + (voters.contains(self) ? 1 : 0) < majority;
     if (!inDoubt) {
       return Verdict.UPHELD;
     }
-    if (dissent.stream().anyMatch(head -> Collections.frequency(dissent, head) >= majority)) {
+    List<Head> heads = dissent.stream().map(HistoryVote::headOf).toList();
+    if (heads.stream().anyMatch(head -> Collections.frequency(heads, head) >= majority)) {
       return Verdict.OUTVOTED;
     }
     return dissent.isEmpty() ? Verdict.UNPROVEN : Verdict.HUNG;
   }
 
-  /** Whether the follower is known to hold what the leader's history does not. */
-  boolean contradicts(Testimony testimony) {
+  /**
+   * Whether the follower is known to hold what the leader's history does not, or to have made fewer
+   * revisions of the same log.
+   */
+  boolean contradicts(Testimony testimony, Progress own) {
     Head head = testimony.head();
-    return head != null && ring.reaches(head.revision()) && !ring.passesThrough(head);
+    return head != null
+        && ((ring.reaches(head.revision()) && !ring.passesThrough(head))
+            || (testimony.index() >= own.index() && head.revision() < own.revision()));
   }
 
-  private boolean agrees(Head head) {
-    return head.revision() >= disputedRevision
-        && ring.reaches(head.revision())
-        && ring.passesThrough(head);
+  private Progress disputedPoint(List<Testimony> dissent, Progress own) {
+    Progress before = disputed;
+    if (before != null && dissent.stream().noneMatch(t -> isPast(t, before))) {
+      return before;
+    }
+    disputed = own;
+    disputesARefusal = dissent.stream().anyMatch(t -> headOf(t).revision() > own.revision());
+    return own;
+  }
+
+  private static boolean isPast(Testimony testimony, Progress point) {
+    return testimony.index() > point.index() || headOf(testimony).revision() > point.revision();
+  }
+
+  private boolean agrees(Testimony testimony, Progress point) {
+    Head head = headOf(testimony);
+    boolean hasComeAsFar =
+        testimony.index() == Confirm.NO_INDEX
+            ? !disputesARefusal
+            : testimony.index() >= point.index();
+    return hasComeAsFar && head.revision() >= point.revision() && ring.reaches(head.revision());
   }
 
   private static Head headOf(Testimony testimony) {

@@ -4,6 +4,7 @@ import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Progress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -76,8 +77,9 @@ final class Leadership implements Upstream {
   private void conclude(Hearing hearing) {
     List<Address> voters = consensus.voters();
     boolean wasInDoubt = historyVote.isInDoubt();
-    switch (historyVote.judge(List.copyOf(hearing.heard().values()), voters)) {
-      case UPHELD -> uphold(hearing, voters);
+    Progress own = consensus.progress();
+    switch (historyVote.judge(List.copyOf(hearing.heard().values()), voters, own)) {
+      case UPHELD -> uphold(hearing, voters, own);
       case UNPROVEN -> doubt = "Waiting for a majority of the voters to reach this leader's graph";
       case HUNG -> dispute(hearing);
       case OUTVOTED -> feed.onDiverged("a majority of the voters agrees on another graph", voters);
@@ -102,12 +104,14 @@ final class Leadership implements Upstream {
     }
   }
 
-  private void uphold(Hearing hearing, List<Address> voters) {
+  private void uphold(Hearing hearing, List<Address> voters, Progress own) {
     doubt = null;
     hearing
         .heard()
         .forEach((follower, testimony) -> {
-          if (historyVote.contradicts(testimony)) {
+          if (historyVote.contradicts(testimony, own)) {
+            // From the old checkpoint it might well decide the same log in the same way.
+            consensus.renewCheckpoint();
             follower.connection().send(new Outvoted(voters));
           }
         });

@@ -52,8 +52,13 @@ sealed interface Message {
    * @param urgent whether a client waits, and not only a measurement of lag
    * @param head where the asker's history ends, or null from 0.2.0
    * @param epoch the asker's {@link FeedHost#epoch}
+   * @param index the head holds the log at least up to here
    */
-  record Confirm(long id, boolean urgent, @Nullable Head head, long epoch) implements Message {}
+  record Confirm(long id, boolean urgent, @Nullable Head head, long epoch, long index)
+      implements Message {
+    /** The index of a replica, and of a follower of 0.3.0 or earlier. */
+    static final long NO_INDEX = -1;
+  }
 
   /** The child has room for this many more bytes of blocks or of a checkpoint. */
   record Credit(int bytes) implements Message {}

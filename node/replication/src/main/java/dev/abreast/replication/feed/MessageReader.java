@@ -67,7 +67,13 @@ final class MessageReader {
       case 'C' -> new Copy();
       case 'A' -> new Attach(in.hasRemaining() ? address() : null);
       case 'W' -> new Forward(number(), list(this::bytes));
-      case 'Q' -> new Confirm(number(), flag(), in.hasRemaining() ? head() : null, laterNumber());
+      case 'Q' ->
+          new Confirm(
+              number(),
+              flag(),
+              in.hasRemaining() ? head() : null,
+              laterNumber(),
+              in.hasRemaining() ? number() : Confirm.NO_INDEX);
       case 'K' -> new Credit(integer());
       case 'S' -> new Report(summary(), integer());
       case 'a' -> new Accept(flag());

@@ -63,7 +63,8 @@ final class MessageWriter {
               .number(m.id())
               .flag(m.urgent())
               .head(Objects.requireNonNull(m.head()))
-              .number(m.epoch());
+              .number(m.epoch())
+              .number(m.index());
       case Credit m -> tag('K').number(m.bytes());
       case Report m -> tag('S').summary(m.summary()).number(m.opening());
       case Accept m -> tag('a').flag(m.asGuest());

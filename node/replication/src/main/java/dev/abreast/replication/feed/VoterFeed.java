@@ -3,6 +3,7 @@ package dev.abreast.replication.feed;
 import dev.abreast.graph.Block;
 import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Progress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class VoterFeed extends Feed {
 
   private final RateLimitedAction lookout;
   private long nextDialNanos;
+  private long logIndex;
 
   public VoterFeed(
       Environment environment, FeedHost host, FeedOptions options, Consensus consensus) {
@@ -96,6 +98,15 @@ public final class VoterFeed extends Feed {
   @Override
   int fanOut() {
     return options.voterFanOut();
+  }
+
+  @Override
+  long logIndex() {
+    Progress applied = consensus.progress();
+    if (applied.revision() <= ring.head().revision()) {
+      logIndex = applied.index();
+    }
+    return logIndex;
   }
 
   @Override

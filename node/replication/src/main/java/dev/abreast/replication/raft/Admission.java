@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A leader commits a barrier that it logged after being asked, and so without this voter. The
- *       barrier is the floor.
+ *       barrier is the floor. A leader that is the only voter may be an old copy that the cluster
+ *       has outgrown, so it is asked only once it is adding this voter.
  *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says.
  *   <li>Every holder of the {@link StopToken} on its disk honours it. Its own log is the floor.
  * </ul>
@@ -39,6 +41,7 @@ final class Admission {
   private final RaftConfig config;
   private final Transport transport;
   private final Supplier<VoterStatus> own;
+  private final Consumer<VoterStatus> onStatus;
   private final @Nullable StopToken token;
   private final Set<Address> honoured = new HashSet<>();
   private final Set<Address> unaskedHolders;
@@ -46,15 +49,19 @@ final class Admission {
   private final Set<Address> acquaintances = new LinkedHashSet<>();
   private final Set<Address> askedForBarrier = new HashSet<>();
   private final Map<Address, String> silences = new HashMap<>();
+  private final Map<Address, VoterStatus> loneLeaders = new HashMap<>();
   private Map<Address, VoterStatus> previous = Map.of();
   private volatile @Nullable LogPosition floor;
   private volatile String reason = "asking the other voters what this one may have missed";
 
+  /** {@code onStatus} hears what each other voter says, before anything is made of it. */
   Admission(
       RaftConfig config,
       Transport transport,
       Supplier<VoterStatus> own,
+      Consumer<VoterStatus> onStatus,
       @Nullable StopToken token) {
+    this.onStatus = onStatus;
     this.token = token;
     unaskedHolders = new HashSet<>(token == null ? List.of() : token.holders());
     this.config = config;
@@ -77,6 +84,14 @@ final class Admission {
   /** Why the voter has not been admitted. */
   String reason() {
     return reason;
+  }
+
+  /** A leader has tried to send this voter its log. For the transport's thread. */
+  void onAppend(Address leader) {
+    VoterStatus status = loneLeaders.get(leader);
+    if (status != null) {
+      askForBarrier(leader, status);
+    }
   }
 
   private void askForBarrier(Address leader, VoterStatus status) {
@@ -126,6 +141,9 @@ final class Admission {
   }
 
   private String describe(List<Address> silent, List<Address> logged) {
+    if (!loneLeaders.isEmpty() && !logged.contains(config.self())) {
+      return RemovalCheck.notAmong(logged);
+    }
     String waiting =
         silent.stream()
             .map(voter ->
@@ -177,12 +195,16 @@ final class Admission {
 
     private void hear(Address voter, Object answer) {
       unanswered--;
+      loneLeaders.remove(voter);
       if (answer instanceof VoterStatus status) {
+        onStatus.accept(status);
         silences.remove(voter);
         answers.put(voter, status);
         acquaintances.addAll(status.voters());
-        if (status.leads()) {
+        if (status.leads() && status.voters().size() > 1) {
           askForBarrier(voter, status);
+        } else if (status.leads() && !status.isOutgrownBy(own.get())) {
+          loneLeaders.put(voter, status);
         }
       } else if (answer instanceof ErrorResponse refusal) {
         silences.put(voter, refusal.getErrorMsg());

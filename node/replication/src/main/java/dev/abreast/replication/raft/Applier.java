@@ -33,6 +33,7 @@ final class Applier extends StateMachineAdapter {
   private boolean preloaded;
   private boolean published;
   private volatile LogPosition applied = LogPosition.NONE;
+  private volatile Progress progress = Progress.NONE;
   private volatile boolean stopping;
   private volatile @Nullable Thread checkpointWriter;
 
@@ -99,6 +100,11 @@ final class Applier extends StateMachineAdapter {
     return applied;
   }
 
+  /** The index of that entry, and what it led to. */
+  Progress progress() {
+    return progress;
+  }
+
   /** Cuts a long replay or a checkpoint short. Any thread may call it. */
   void stop() {
     stopping = true;
@@ -146,7 +152,7 @@ final class Applier extends StateMachineAdapter {
       published = true;
       machine.publish();
       schedule.onCut(reader.checkpoint().fileBytes());
-      applied = LogPosition.of(reader.load());
+      reach(LogPosition.of(reader.load()));
       return true;
     } catch (IOException | RuntimeException | Error e) {
       events.onFatal(e);
@@ -200,10 +206,15 @@ final class Applier extends StateMachineAdapter {
       applyToMachine(position, entry, ticket == null ? null : ticket.proposal);
       disk.witness().check(position, machine.head());
     }
-    applied = position;
+    reach(position);
     // Otherwise reads and the log's memory would wait for the end of a long run of entries.
     entries.commit();
     schedule.onApplied(LogRecord.HEADER_BYTES + entry.limit(), System.nanoTime() - startNanos);
+  }
+
+  private void reach(LogPosition position) {
+    progress = new Progress(position.index(), machine.head().revision());
+    applied = position;
   }
 
   private void applyToMachine(LogPosition position, ByteBuffer entry, @Nullable Proposal proposal)

@@ -2,19 +2,21 @@ package dev.abreast.replication.raft;
 
 import dev.abreast.replication.peer.Address;
 import java.io.IOException;
+import java.util.List;
 
-/** A voter's files are intact, but it has applied entries that the leader's log does not hold. */
+/** A voter's files are intact, but it may have applied entries that the cluster's log lacks. */
 public final class DivergedException extends IOException {
   private static final long serialVersionUID = 1;
 
-  private final transient Address leader;
+  private final transient List<Address> voters;
 
-  DivergedException(String how, Address leader) {
+  DivergedException(String how, List<Address> voters) {
     super(how);
-    this.leader = leader;
+    this.voters = voters;
   }
 
-  public Address leader() {
-    return leader;
+  /** Some of the cluster's voters, of whom this voter's own log may never have heard. */
+  public List<Address> voters() {
+    return voters;
   }
 }

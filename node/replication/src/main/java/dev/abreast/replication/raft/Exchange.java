@@ -17,13 +17,15 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a JRaft node's messages in and out, and holds it to what this voter knows and JRaft
  * doesn't. No request for a vote passes, either way, from a candidate below the floor, the
- * checkpoint or the applied state, and no append passes that contradicts the applied state.
+ * checkpoint or the applied state, and no append or checkpoint passes that contradicts the applied
+ * state.
  */
 final class Exchange implements RpcPlugin.Outbox {
   static final String GROUP = "abreast";
@@ -41,6 +43,7 @@ final class Exchange implements RpcPlugin.Outbox {
   private final Executor workers;
   private final Consumer<Throwable> onFatal;
   private final Supplier<LogPosition> applied;
+  private final Predicate<LogPosition> isOutdated;
   private final JraftOverrides overrides;
   private final ChangeGate gate;
   private final ElectionTimeout timeout = new ElectionTimeout();
@@ -49,6 +52,7 @@ final class Exchange implements RpcPlugin.Outbox {
   /** Whether a leader's offer of its checkpoint is still being fetched or loaded. */
   private final AtomicBoolean installing = new AtomicBoolean();
 
+  private volatile boolean alone;
   private volatile long silentTerm = -1;
   private volatile long abstainUntilNanos = System.nanoTime();
 
@@ -56,7 +60,9 @@ final class Exchange implements RpcPlugin.Outbox {
       RunningRaft.Parts parts,
       NodeImpl node,
       JraftOverrides overrides,
-      Supplier<LogPosition> applied) {
+      Supplier<LogPosition> applied,
+      Predicate<LogPosition> isOutdated) {
+    this.isOutdated = isOutdated;
     self = parts.config().self();
     disk = parts.disk();
     admission = parts.admission();
@@ -67,6 +73,11 @@ final class Exchange implements RpcPlugin.Outbox {
     this.overrides = overrides;
     this.applied = applied;
     gate = new ChangeGate(self, disk, transport, overrides::membership);
+  }
+
+  /** To be called before JRaft starts. */
+  void start() {
+    alone = disk.isWhole() && logNamesOnlyThisVoter();
   }
 
   ElectionTimeout timeout() {
@@ -123,6 +134,10 @@ final class Exchange implements RpcPlugin.Outbox {
         timeoutMillis = timeout.quorumTimeoutMillis();
         onAnswer = answer -> workers.execute(() -> completeInTurn(callback, answer));
       }
+      case InstallSnapshotRequest offer when isOutdated.test(LogPosition.of(offer.getMeta())) -> {
+        onAnswer.accept(RaftMessages.refusal("a newer checkpoint is being written"));
+        return;
+      }
       case InstallSnapshotRequest _ -> channel = Transport.Channel.BULK;
       // The vote timer says when a vote is too late.
       case RequestVoteRequest vote when !vote.getPreVote() -> timeoutMillis = VOTE_TIMEOUT_MILLIS;
@@ -139,6 +154,8 @@ final class Exchange implements RpcPlugin.Outbox {
 
     switch (request) {
       case AppendEntriesRequest append -> append(append, done);
+      case RequestVoteRequest _ when answersToNobody() ->
+          reply.accept(RaftMessages.refusal("this voter is the only one"));
       case RequestVoteRequest vote when !mayBack(LogPosition.of(vote)) ->
           reply.accept(RaftMessages.refusal("the candidate is below this voter's floor"));
       // JRaft's leader would back a rival whenever its slowest follower was late.
@@ -181,15 +198,11 @@ final class Exchange implements RpcPlugin.Outbox {
   }
 
   private void append(AppendEntriesRequest append, RpcRequestClosure done) {
-    LogPosition own = applied.get();
-    LogPosition contradiction = contradiction(append, own);
-    // A deposed leader may well hold entries that never committed.
-    if (contradiction != null && append.getTerm() >= disk.vote().term()) {
-      onFatal.accept(
-          new DivergedException(
-              "this voter has applied %s, but the log of the leader %s holds %s"
-                  .formatted(own, append.getServerId(), contradiction),
-              Address.parse(append.getServerId())));
+    LogPosition own = everApplied();
+    // The last entry that it names up to the applied one, which JRaft would acknowledge unread.
+    long overlap = Math.min(own.index() - append.getPrevLogIndex(), append.getEntriesCount());
+    LogPosition theirs = overlap < 0 ? own : LogPosition.in(append, (int) overlap);
+    if (diverges(append.getServerId(), append.getTerm(), own, theirs, answersToNobody())) {
       return;
     }
     timeout.note(append);
@@ -200,24 +213,59 @@ final class Exchange implements RpcPlugin.Outbox {
   }
 
   /**
-   * The last entry that an append names up to the applied one, if no log could hold both. JRaft
-   * would acknowledge it unread.
+   * Ends this voter if it must not take a leader's log in place of its own, and says so.
+   *
+   * @param isApart whether it may hold commits that no other voter has
    */
-  private static @Nullable LogPosition contradiction(
-      AppendEntriesRequest append, LogPosition applied) {
-    long overlap = Math.min(applied.index() - append.getPrevLogIndex(), append.getEntriesCount());
-    if (overlap < 0) {
-      return null;
+  private boolean diverges(
+      String leader, long term, LogPosition own, LogPosition theirs, boolean isApart) {
+    // A deposed leader may well hold entries that never committed.
+    if ((!isApart && own.fitsWith(theirs)) || term < disk.vote().term()) {
+      return false;
     }
-    LogPosition theirs = LogPosition.in(append, (int) overlap);
-    boolean fits =
-        theirs.index() == applied.index()
-            ? theirs.term() == applied.term()
-            : theirs.term() <= applied.term();
-    return fits ? null : theirs;
+    String how =
+        isApart
+            ? "it is from when this was the only voter, but %s leads".formatted(leader)
+            : "this voter has applied %s, but the log of the leader %s holds %s"
+                .formatted(own, leader, theirs);
+    onFatal.accept(new DivergedException(how, List.of(Address.parse(leader))));
+    return true;
+  }
+
+  /** The last entry that this voter has applied, in this run or an earlier one. */
+  private LogPosition everApplied() {
+    LogPosition now = applied.get();
+    LogPosition witnessed = disk.witness().entry();
+    return now.isBelow(witnessed) ? witnessed : now;
+  }
+
+  /** Whether the log has named only this voter ever since it started. */
+  private boolean isAlone() {
+    if (alone && !logNamesOnlyThisVoter()) {
+      alone = false;
+    }
+    return alone;
+  }
+
+  private boolean logNamesOnlyThisVoter() {
+    Membership members = disk.membership();
+    return members != null && members.everyone().equals(List.of(self));
+  }
+
+  /**
+   * Whether this voter took its own log for the floor, as the only voter. If others turn out to
+   * count on it, it has no idea what it promised them, so it may neither vote nor acknowledge.
+   */
+  private boolean answersToNobody() {
+    return alone && admission.allows(disk.position()) && isAlone();
   }
 
   private void install(InstallSnapshotRequest offer, Consumer<Object> reply) {
+    // A checkpoint shows nothing of the log before it, so a lone voter's can't be compared with it.
+    LogPosition theirs = LogPosition.of(offer.getMeta());
+    if (diverges(offer.getServerId(), offer.getTerm(), everApplied(), theirs, isAlone())) {
+      return;
+    }
     Consumer<Object> ending =
         answer -> {
           installing.set(false);

@@ -39,6 +39,14 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
     return in(append, append.getEntriesCount());
   }
 
+  /** Whether one log could hold both. */
+  boolean fitsWith(LogPosition other) {
+    if (index == other.index) {
+      return term == other.term;
+    }
+    return index < other.index ? term <= other.term : term >= other.term;
+  }
+
   boolean isBelow(LogPosition other) {
     return compareTo(other) < 0;
   }

@@ -264,6 +264,7 @@ final class RaftMessages {
     out.writeLong(status.capabilities().capacityBytes());
     out.writeLong(status.capabilities().heapBytes());
     out.writeInt(status.quorum());
+    out.writeLong(status.epoch());
   }
 
   private static VoterStatus readStatus(DataInputStream in) throws IOException {
@@ -283,6 +284,7 @@ final class RaftMessages {
         in.available() == 0
             ? Capabilities.UNREPORTED
             : new Capabilities(in.readInt(), in.readLong(), in.readLong()),
-        in.available() > 0 ? in.readInt() : Peers.majorityOf(voters));
+        in.available() > 0 ? in.readInt() : Peers.majorityOf(voters),
+        in.available() > 0 ? in.readLong() : 0);
   }
 }

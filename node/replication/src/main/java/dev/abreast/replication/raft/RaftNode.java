@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -43,6 +44,7 @@ public final class RaftNode implements AutoCloseable {
   private final ClusterClock clock;
   private final Transport transport;
   private final RemovalCheck removalCheck;
+  private final GrowthCheck growthCheck;
   private final SetAsideCheck setAside;
   private final ExecutorService workers = DaemonThreads.onDemand("worker");
   private final Thread keeper = DaemonThreads.named("keeper").newThread(this::run);
@@ -64,6 +66,9 @@ public final class RaftNode implements AutoCloseable {
     clock = new ClusterClock(config.clockMillis());
     transport = new Transport(config, clock);
     removalCheck = new RemovalCheck(config, transport);
+    growthCheck =
+        new GrowthCheck(
+            config.self(), transport, () -> status(Objects.requireNonNull(disk)), this::fail);
     setAside = new SetAsideCheck(config, transport);
   }
 
@@ -137,6 +142,19 @@ public final class RaftNode implements AutoCloseable {
     return running != null && running.isApplyingAsLeader();
   }
 
+  public Progress progress() {
+    RunningRaft running = consensus;
+    return running == null ? Progress.NONE : running.progress();
+  }
+
+  /** Writes a checkpoint soon, and offers no older one to another voter meanwhile. */
+  public void renewCheckpoint() {
+    RunningRaft running = consensus;
+    if (running != null) {
+      running.renewCheckpoint();
+    }
+  }
+
   public List<Address> voters() {
     RunningRaft running = consensus;
     return running == null ? config.voters() : running.voters();
@@ -155,8 +173,7 @@ public final class RaftNode implements AutoCloseable {
     }
     List<Address> voters = removalCheck.orElse(running.voters());
     if (!voters.contains(config.self())) {
-      return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
-          .formatted(Peers.list(voters));
+      return RemovalCheck.notAmong(voters);
     }
     return running.isWhole() ? null : "catching up with the other voters";
   }
@@ -218,8 +235,12 @@ public final class RaftNode implements AutoCloseable {
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
       }
+      if (growthCheck.applies() && stopped.await(GrowthCheck.LISTEN_MILLIS, MILLISECONDS)) {
+        return;
+      }
       Admission asking =
-          new Admission(config, transport, () -> status(opened), StopToken.read(opened));
+          new Admission(
+              config, transport, () -> status(opened), growthCheck::hear, StopToken.read(opened));
       admission = asking;
       CompletableFuture<RestartRules.Admit> admitted = asking.start();
       while (!admitted.isDone()) {
@@ -228,7 +249,9 @@ public final class RaftNode implements AutoCloseable {
         }
         report();
       }
-      takePart(opened, asking, admitted.join());
+      if (!ended.get()) {
+        takePart(opened, asking, admitted.join());
+      }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       fail(e);
     }
@@ -258,7 +281,7 @@ public final class RaftNode implements AutoCloseable {
     try {
       do {
         running.tick();
-        removalCheck.tick(running.leader(), running.voters(), disk.position());
+        removalCheck.tick(running.leader(), running.voters(), () -> status(disk));
         report();
       } while (!stopped.await(TICK_MILLIS, MILLISECONDS));
     } finally {
@@ -282,7 +305,8 @@ public final class RaftNode implements AutoCloseable {
         disk.isWhole(),
         leads(),
         machine.capabilities(),
-        Peers.majorityOf(members.staying()));
+        Peers.majorityOf(members.staying()),
+        config.folder().epoch());
   }
 
   /** Tells the operator and the machine what has changed. */
@@ -337,6 +361,9 @@ public final class RaftNode implements AutoCloseable {
       if (running != null) {
         running.tokens().onRequest(from, request);
       }
+      if (opened != null) {
+        growthCheck.onRequest(from);
+      }
       if (opened != null && request == RaftMessages.Ask.STATUS) {
         workers.execute(() -> reply.accept(flushedStatus(opened, running)));
       } else if (request instanceof RaftMessages.SettingAside) {
@@ -344,6 +371,10 @@ public final class RaftNode implements AutoCloseable {
       } else if (running != null) {
         running.onRequest(from, request, reply);
       } else {
+        Admission asking = admission;
+        if (asking != null && request instanceof AppendEntriesRequest) {
+          asking.onAppend(from);
+        }
         reply.accept(RaftMessages.refusal("it is starting"));
       }
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,14 @@ final class RemovalCheck {
     this.transport = transport;
   }
 
+  /** What a node says that these voters don't include. */
+  static String notAmong(List<Address> voters) {
+    return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
+        .formatted(Peers.list(voters));
+  }
+
   /** To be called a few times a second, by one thread. */
-  void tick(@Nullable Address leader, List<Address> voters, LogPosition own) {
+  void tick(@Nullable Address leader, List<Address> voters, Supplier<VoterStatus> own) {
     long now = System.nanoTime();
     if (leader != null) {
       laterVoters = null;
@@ -36,7 +43,7 @@ final class RemovalCheck {
       others.addAll(config.voters());
       others.addAll(orElse(List.of()));
       others.remove(config.self());
-      others.forEach(voter -> ask(voter, own));
+      others.forEach(voter -> ask(voter, own.get()));
     }
   }
 
@@ -46,14 +53,16 @@ final class RemovalCheck {
     return heard == null ? own : heard;
   }
 
-  private void ask(Address voter, LogPosition own) {
+  private void ask(Address voter, VoterStatus own) {
     transport.call(
         voter,
         Transport.Channel.CONTROL,
         RaftMessages.Ask.STATUS,
         ASK_GAP_MILLIS,
         answer -> {
-          if (answer instanceof VoterStatus status && own.isBelow(status.position())) {
+          if (answer instanceof VoterStatus status
+              && own.position().isBelow(status.position())
+              && !status.isOutgrownBy(own)) {
             laterVoters = status.voters();
           }
         });

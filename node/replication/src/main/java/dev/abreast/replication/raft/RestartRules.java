@@ -59,6 +59,12 @@ final class RestartRules {
       }
     }
     List<Address> voters = highest.voters();
+    if (second.values().stream().anyMatch(highest::isOutgrownBy)) {
+      return new Stuck(
+          ("the log of %s is from when it was the only voter, and the cluster has had several"
+                  + " since: if that folder is an old copy, stop that voter and empty it")
+              .formatted(voters.getFirst()));
+    }
     Set<Address> needed = new LinkedHashSet<>(voters);
     if (mayBeOutgrown(highest, configured, second)) {
       needed.addAll(configured);
@@ -92,6 +98,15 @@ final class RestartRules {
         second.values().stream().anyMatch(VoterStatus::showsHistory)
             ? lostMajority(voters, second)
             : disagreement(voters, second);
+    if (stuck == null && !clusters.isEmpty() && highest.position().equals(LogPosition.NONE)) {
+      // Voters count as whole from the founding, before they have copied the first checkpoint.
+      stuck =
+          new Stuck(
+              ("no voter holds the data of cluster %s: the one that it was restored or recovered on"
+                      + " came back empty or damaged before another had copied it. Give it its"
+                      + " data back, or restore or recover again")
+                  .formatted(clusters.getFirst()));
+    }
     return stuck != null
         ? stuck
         : new Admit(

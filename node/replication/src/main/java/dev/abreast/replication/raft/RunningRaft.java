@@ -61,6 +61,13 @@ final class RunningRaft {
   private volatile boolean stopped;
   private volatile boolean applyingAsLeader;
   private volatile long leadingTerm;
+
+  /** As of the last tick. It counts the entries that name voters, which the applier never sees. */
+  private volatile long appliedIndex;
+
+  /** The checkpoint is to be replaced if it is below this. */
+  private volatile LogPosition renewal = LogPosition.NONE;
+
   private volatile CompletableFuture<Void> handedOver = CompletableFuture.completedFuture(null);
 
   /** What an admitted voter brings along. */
@@ -93,7 +100,7 @@ final class RunningRaft {
             parts.machine()::logicalBytes);
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
     overrides = new JraftOverrides(self, node);
-    exchange = new Exchange(parts, node, overrides, applier::applied);
+    exchange = new Exchange(parts, node, overrides, applier::applied, this::isOutdated);
     changes = new VoterChanges(parts, node, this::handOver);
     slowLink = new SlowLinkHandover(self, transport, overrides, this);
     failover = new FastFailover(self, disk, transport, this::voters, exchange::stand);
@@ -101,6 +108,7 @@ final class RunningRaft {
   }
 
   void start() throws IOException {
+    exchange.start();
     NodeOptions options =
         new RpcPlugin.Options(exchange, exchange.timeout(), changes::catchUpMargin);
     JraftSettings.apply(options, workers);
@@ -148,6 +156,23 @@ final class RunningRaft {
     return applyingAsLeader;
   }
 
+  Progress progress() {
+    // In this order, the applier has seen every entry up to that index that can change the state.
+    long index = appliedIndex;
+    Progress applied = applier.progress();
+    return new Progress(Math.max(index, applied.index()), applied.revision());
+  }
+
+  void renewCheckpoint() {
+    if (!isOutdated(disk.checkpointPosition())) {
+      renewal = applier.applied();
+    }
+  }
+
+  private boolean isOutdated(LogPosition checkpoint) {
+    return checkpoint.isBelow(renewal);
+  }
+
   RaftStats stats() {
     return new RaftStats(
         disk.vote().term(),
@@ -169,7 +194,7 @@ final class RunningRaft {
       takeover.tick();
       failover.tick(followed);
     }
-    applyingAsLeader = hasCommitsToApplyAsLeader();
+    noteApplied();
     snapshots.tick();
     changes.tick();
     if (changes.isAdding()) {
@@ -192,8 +217,16 @@ final class RunningRaft {
     if (snapshots.isDamaged() && applier.applied().index() == disk.checkpointPosition().index()) {
       // JRaft writes no second checkpoint of the same entry.
       var _ = barrier();
-    } else if (schedule.begin(snapshots.isDamaged(), snapshots.isBeingFetched())) {
-      node.snapshot(status -> schedule.end(status.isOk()));
+      return;
+    }
+    boolean urgent = snapshots.isDamaged() || isOutdated(disk.checkpointPosition());
+    if (schedule.begin(urgent, snapshots.isBeingFetched())) {
+      node.snapshot(status -> {
+        if (!status.isOk()) {
+          renewal = LogPosition.NONE;
+        }
+        schedule.end(status.isOk());
+      });
     }
   }
 
@@ -294,11 +327,13 @@ final class RunningRaft {
     NodeManager.getInstance().removeAddress(Peers.id(self).getEndpoint());
   }
 
-  private boolean hasCommitsToApplyAsLeader() {
+  private void noteApplied() {
     try {
-      return node.isLeader(false) && node.getLastCommittedIndex() > node.getLastAppliedLogIndex();
+      long committed = node.getLastCommittedIndex();
+      appliedIndex = node.getLastAppliedLogIndex();
+      applyingAsLeader = node.isLeader(false) && committed > appliedIndex;
     } catch (IllegalStateException stopping) {
-      return false;
+      applyingAsLeader = false;
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds and removes voters, on the leader. It changes one at a time, which JRaft's read index needs:
@@ -33,6 +34,9 @@ final class VoterChanges {
   private static final long REMOVAL_MILLIS = 5_000;
   private static final long EXPLANATION_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 50;
+
+  /** The first newcomer may start Raft only once it is sent the log, and JRaft soon gives up. */
+  private static final int FIRST_NEWCOMER_ATTEMPTS = 8;
 
   private final Address self;
   private final NodeImpl node;
@@ -72,6 +76,10 @@ final class VoterChanges {
   }
 
   CompletableFuture<Void> change(Address voter, boolean votes) {
+    return change(voter, votes, 1);
+  }
+
+  private CompletableFuture<Void> change(Address voter, boolean votes, int attempt) {
     Set<Address> next;
     List<Address> alive;
     try {
@@ -88,10 +96,12 @@ final class VoterChanges {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Void> changed = new CompletableFuture<>();
+    boolean mayRetry = next.size() == 1 && attempt < FIRST_NEWCOMER_ATTEMPTS;
     Closure done =
         status -> {
           if (status.getRaftError() == RaftError.ECATCHUP) {
-            explainAbsence(voter, status, changed);
+            explainAbsence(
+                voter, status, changed, mayRetry ? () -> change(voter, true, attempt + 1) : null);
           } else {
             RunningRaft.settle(changed, status, "the voters may not have changed");
           }
@@ -118,8 +128,15 @@ final class VoterChanges {
     return changed;
   }
 
-  /** Fails a change whose newcomer did not catch up, with the reason if asking it gives one. */
-  private void explainAbsence(Address voter, Status status, CompletableFuture<Void> changed) {
+  /**
+   * Fails a change whose newcomer did not catch up, with the reason if asking it gives one. One
+   * that is there gets the retry, if there is any.
+   */
+  private void explainAbsence(
+      Address voter,
+      Status status,
+      CompletableFuture<Void> changed,
+      @Nullable Supplier<CompletableFuture<Void>> retry) {
     String advice =
         " must be running on an empty folder, with itself and the present voters as its --voters";
     transport.call(
@@ -127,13 +144,22 @@ final class VoterChanges {
         Transport.Channel.CONTROL,
         RaftMessages.Ask.STATUS,
         EXPLANATION_MILLIS,
-        answer ->
-            RunningRaft.settle(
-                changed,
-                answer instanceof ErrorResponse refusal
-                    ? new Status(RaftError.ECATCHUP, "%s", refusal.getErrorMsg())
-                    : status,
-                voter + advice));
+        answer -> {
+          if (answer instanceof ErrorResponse refusal) {
+            Status absent = new Status(RaftError.ECATCHUP, "%s", refusal.getErrorMsg());
+            RunningRaft.settle(changed, absent, voter + advice);
+          } else if (retry == null) {
+            RunningRaft.settle(changed, status, voter + advice);
+          } else {
+            workers.execute(() -> {
+              var _ =
+                  retry
+                      .get()
+                      .handle((_, e) ->
+                          e == null ? changed.complete(null) : changed.completeExceptionally(e));
+            });
+          }
+        });
   }
 
   /** Has the leader that this voter has handed over to remove it. */

@@ -13,6 +13,8 @@ import java.util.List;
  * @param whole false if it started empty or damaged, and has not caught up since
  * @param leads whether it is the leader
  * @param quorum the fewest of those voters that can have committed a change that it has missed
+ * @param epoch the highest that it has stored, or 0. It is odd while the cluster has one voter, and
+ *     even while it has several
  */
 record VoterStatus(
     long nonce,
@@ -23,7 +25,19 @@ record VoterStatus(
     boolean whole,
     boolean leads,
     Capabilities capabilities,
-    int quorum) {
+    int quorum,
+    long epoch) {
+
+  /**
+   * Whether its log names a single voter, though the other has known several since. That voter
+   * needs no vote to raise its term, so the end of such a log can't be compared with any other.
+   */
+  boolean isOutgrownBy(VoterStatus other) {
+    return voters.size() == 1
+        && other.voters.size() > 1
+        && other.epoch % 2 == 0
+        && other.epoch > epoch;
+  }
 
   /** Whether it holds commits, or held some and has lost them. */
   boolean showsHistory() {

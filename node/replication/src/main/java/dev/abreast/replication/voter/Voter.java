@@ -5,6 +5,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Progress;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.raft.RaftStats;
@@ -108,6 +109,15 @@ public final class Voter implements AutoCloseable {
   /** Whether this voter leads a majority, and has committed entries left to apply. */
   public boolean isApplyingAsLeader() {
     return raft.isApplyingAsLeader();
+  }
+
+  public Progress progress() {
+    return raft.progress();
+  }
+
+  /** Writes a checkpoint soon, and offers no older one to another voter meanwhile. */
+  public void renewCheckpoint() {
+    raft.renewCheckpoint();
   }
 
   /** The voters as this one knows them, which may differ from those that it was started with. */

@@ -49,15 +49,47 @@ class DivergenceTest {
 
   @Test
   void aVoterThatDiffersAtTheSameRevisionIsFoundOutWithNoCommit() {
-    settle(3);
-    cluster.commitGapMillis = 0;
-    cluster.network.run(1_000);
+    settleAndRest();
     SimNode wrong = followers().getFirst();
     wrong.feed.ring.reset(new Head(wrong.head.revision(), 0, 1));
     cluster.network.run(1_000);
 
     assertThat(wrong.diverged).isNotNull();
     assertServesNobody(wrong);
+  }
+
+  @Test
+  void aFollowerThatIsOnlyBehindDoesNotAgreeWithALeaderThatRefusedTheLastCommit() {
+    settleAndRest();
+    SimNode right = cluster.leader();
+    SimNode slow = followers().getFirst();
+    SimNode wrong = followers().getLast();
+    cluster.raft.starve(slow.address());
+    wrong.refuses = true;
+    long before = right.head.revision();
+    cluster.clients.commit(right);
+    cluster.await("the commit", () -> right.head.revision() > before);
+
+    cluster.raft.elect(wrong.address());
+    cluster.network.run(3_000);
+    assertThat(cluster.nodes).allMatch(node -> node.diverged == null);
+
+    cluster.raft.starve(null);
+    cluster.await("the verdict", () -> wrong.diverged != null);
+    assertThat(List.of(right, slow)).allMatch(node -> node.diverged == null);
+  }
+
+  @Test
+  void aFollowerThatRefusedTheLastCommitIsOutvotedAndGetsANewCheckpoint() {
+    settleAndRest();
+    SimNode wrong = followers().getFirst();
+    wrong.refuses = true;
+
+    cluster.clients.commit(cluster.leader());
+    cluster.network.run(2_000);
+
+    assertThat(cluster.nodes).filteredOn(node -> node.diverged != null).containsExactly(wrong);
+    assertThat(cluster.raft.renewals()).isPositive();
   }
 
   @Test
@@ -133,6 +165,12 @@ class DivergenceTest {
 
   private void settle(int nodes) {
     cluster.add(nodes).network.run(8_000);
+  }
+
+  private void settleAndRest() {
+    settle(3);
+    cluster.commitGapMillis = 0;
+    cluster.network.run(1_000);
   }
 
   private List<SimNode> followers() {

@@ -18,11 +18,13 @@ class MessageTest {
   private static final Address NODE = new Address("a", 7400);
   private static final Head HEAD = new Head(7, 8, 9);
 
-  /** The lengths are those of 0.2.0's messages, which ends each at its last field. */
+  /** The lengths are those of earlier releases' messages, each up to its last field. */
   @Test
   void aMessageOfAnOlderNodeIsTheStartOfOurs() {
     assertExtends(new Attach(NODE), 1, new Attach(null));
-    assertExtends(new Confirm(5, true, HEAD, 2), 10, new Confirm(5, true, null, 0));
+    Confirm confirm = new Confirm(5, true, HEAD, 2, 6);
+    assertExtends(confirm, 10, new Confirm(5, true, null, 0, Confirm.NO_INDEX));
+    assertExtends(confirm, 42, new Confirm(5, true, HEAD, 2, Confirm.NO_INDEX));
     assertExtends(
         new Confirmed(5, Confirmation.of(HEAD, 2)),
         17,

@@ -28,6 +28,9 @@ final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
    */
   long flaw;
 
+  /** Whether a voter refuses every commit from now on. */
+  boolean refuses;
+
   /** Why the feed had it set its data aside, or null. */
   String diverged;
 
@@ -36,6 +39,7 @@ final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
 
   private final ArrayDeque<List<Block>> unapplied = new ArrayDeque<>();
   private long unappliedBytes;
+  private long refusedRevisions;
   private Head copy;
 
   /** Starts a voter if the options make it one, and else a replica with this on its disk. */
@@ -66,6 +70,10 @@ final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
   public void applyEntries(List<SimRaft.Entry> entries) {
     for (SimRaft.Entry entry : entries) {
       Block block = entry.applied().block();
+      if (refuses) {
+        refusedRevisions = block.lastRevision() - head.revision();
+        continue;
+      }
       if (flaw != 0) {
         Head after = block.head();
         block =
@@ -78,6 +86,11 @@ final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
       advance(block);
       ((VoterFeed) feed).onBlock(block);
     }
+  }
+
+  @Override
+  public long refusedRevisions() {
+    return refusedRevisions;
   }
 
   @Override

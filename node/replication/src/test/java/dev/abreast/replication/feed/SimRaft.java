@@ -9,6 +9,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Progress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -35,6 +36,11 @@ public final class SimRaft implements AutoCloseable {
     void applyEntries(List<Entry> entries);
 
     void onConsensusChange();
+
+    /** How many revisions it lacks because it has wrongly refused their commits. */
+    default long refusedRevisions() {
+      return 0;
+    }
   }
 
   private final SimNetwork network;
@@ -43,7 +49,10 @@ public final class SimRaft implements AutoCloseable {
   private final List<Entry> log = new ArrayList<>();
   private final Map<Address, Member> members = new LinkedHashMap<>();
   private final Consumer<Entry> committed;
+  private final List<Long> revisions = new ArrayList<>(List.of(0L));
   private Address excluded;
+  private Address starved;
+  private int renewals;
   private Member leader;
   private long quorumNanos;
   private long busyUntilNanos;
@@ -58,6 +67,20 @@ public final class SimRaft implements AutoCloseable {
   /** Cuts a voter off from the others, but not from replicas. */
   public void exclude(Address voter) {
     excluded = voter;
+  }
+
+  /** A voter hears the leader but gets no entries, as over a slow link. Null ends that. */
+  void starve(Address voter) {
+    starved = voter;
+  }
+
+  void elect(Address voter) {
+    leader = members.get(voter);
+  }
+
+  /** How often a leader has asked for a new checkpoint. */
+  int renewals() {
+    return renewals;
   }
 
   /** The leader answers nothing for a while, as when it applies a slow commit. */
@@ -136,6 +159,16 @@ public final class SimRaft implements AutoCloseable {
     }
 
     @Override
+    public Progress progress() {
+      return new Progress(nextEntry, revisions.get(nextEntry) - machine.refusedRevisions());
+    }
+
+    @Override
+    public void renewCheckpoint() {
+      renewals++;
+    }
+
+    @Override
     public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
       Address mine = believedLeader;
       entries.add(() -> answer.accept(commit(commits, process.address.equals(mine))));
@@ -157,7 +190,7 @@ public final class SimRaft implements AutoCloseable {
           () -> {
             if (leads()) {
               follow();
-              answer.accept(graph.revision());
+              answer.accept(progress().revision());
             }
           });
     }
@@ -172,6 +205,7 @@ public final class SimRaft implements AutoCloseable {
       long timeMillis = network.now() / MILLISECOND;
       Applied applied = graph.apply(timeMillis, commits);
       log.add(new Entry(timeMillis, List.copyOf(commits), applied));
+      revisions.add(graph.revision());
       committed.accept(log.getLast());
       members.values().forEach(Member::follow);
       return applied.outcomes();
@@ -202,8 +236,9 @@ public final class SimRaft implements AutoCloseable {
       if (leader != null && reaches(leader) && leader.hasQuorum()) {
         heardNanos = network.now();
         believedLeader = leader.process.address;
-        List<Entry> missed = List.copyOf(log.subList(nextEntry, log.size()));
-        nextEntry = log.size();
+        int end = process.address.equals(starved) ? nextEntry : log.size();
+        List<Entry> missed = List.copyOf(log.subList(nextEntry, end));
+        nextEntry = end;
         machine.applyEntries(missed);
       } else if (network.now() - heardNanos >= 2 * ELECTION / 3) {
         believedLeader = null;

@@ -40,6 +40,21 @@ class AppliedStateTest extends PlayedVotersTestBase {
   }
 
   @Test
+  void whatItAppliedBeforeARestartCountsToo() throws Exception {
+    node.close();
+    others.forEach(played -> played.position = new LogPosition(3, 9));
+    startAndAwaitAdmission();
+
+    var _ =
+        other.send(
+            other.transport,
+            other.appending(3, LogPosition.NONE, 0, Collections.nCopies(9, Entry.of(3, 1))));
+
+    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
+        .isInstanceOf(DivergedException.class);
+  }
+
+  @Test
   void aDeposedLeaderIsOnlyRefused() {
     assertThat(other.appends(1, LogPosition.NONE, 0, Collections.nCopies(5, Entry.of(1, 1))))
         .isFalse();

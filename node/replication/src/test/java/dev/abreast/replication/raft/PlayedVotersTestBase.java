@@ -95,6 +95,11 @@ abstract class PlayedVotersTestBase {
     volatile long term = 1;
     volatile LogPosition position = new LogPosition(1, 5);
     volatile LogPosition barrier;
+    volatile long epoch;
+    volatile String clusterId = "id";
+
+    /** Whether its log names no other voter. */
+    volatile boolean isAlone;
 
     /** The requests that it agrees to at once. */
     volatile Predicate<Object> obeys = _ -> false;
@@ -123,17 +128,19 @@ abstract class PlayedVotersTestBase {
       } else if (request == RaftMessages.Ask.BARRIER) {
         reply.accept(barrier);
       } else {
+        List<Address> voters = isAlone ? List.of(address) : everyone();
         VoterStatus status =
             new VoterStatus(
                 nonce.getAsLong(),
                 term,
                 position,
-                everyone(),
-                "id",
+                voters,
+                clusterId,
                 true,
                 barrier != null,
                 Capabilities.UNREPORTED,
-                Peers.majorityOf(everyone()));
+                Peers.majorityOf(voters),
+                epoch);
         reply.accept(up ? status : RaftMessages.refusal("down"));
         asked.release();
       }
@@ -256,12 +263,16 @@ abstract class PlayedVotersTestBase {
   }
 
   void start() throws IOException {
+    start(everyone());
+  }
+
+  void start(List<Address> voters) throws IOException {
     node =
         new RaftNode(
             new RaftConfig(
                 self,
                 self,
-                everyone(),
+                voters,
                 folder,
                 PeerSecurity.none(),
                 System::currentTimeMillis,
@@ -284,7 +295,10 @@ abstract class PlayedVotersTestBase {
 
   /** Starts the voter among others whose logs are empty too, and waits until it may vote. */
   void startInANewCluster() throws IOException {
-    others.forEach(played -> played.position = LogPosition.NONE);
+    for (Played played : others) {
+      played.position = LogPosition.NONE;
+      played.clusterId = "";
+    }
     start();
     await(() -> node.waitingFor() == null);
   }
@@ -292,7 +306,6 @@ abstract class PlayedVotersTestBase {
   /** Starts the voter in a new cluster, all of whose other voters do as it says. */
   void startAsLeader() throws IOException {
     others.forEach(played -> played.obeys = _ -> true);
-    folder.adopt("id");
     startInANewCluster();
     await(() -> self.equals(node.leader()));
   }

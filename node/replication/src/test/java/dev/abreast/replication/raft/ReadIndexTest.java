@@ -32,7 +32,7 @@ class ReadIndexTest extends PlayedVotersTestBase {
       RaftConfig config = configOf(first.address);
       var parts =
           new RunningRaft.Parts(config, null, null, machine, first.transport, workers, null);
-      Exchange exchange = new Exchange(parts, null, new JraftOverrides(self, null), null);
+      Exchange exchange = new Exchange(parts, null, new JraftOverrides(self, null), null, null);
       for (Played follower : others) {
         follower.obeys = _ -> true;
         exchange.send(follower.address, heartbeat, 0, closure);

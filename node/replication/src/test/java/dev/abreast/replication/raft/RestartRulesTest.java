@@ -45,7 +45,8 @@ class RestartRulesTest {
               !voters(emptied).contains(voter),
               false,
               Capabilities.UNREPORTED,
-              Peers.majorityOf(members.staying())));
+              Peers.majorityOf(members.staying()),
+              2));
     }
 
     var verdict = RestartRules.judge(voters("a").getFirst(), voters(configured), answers, answers);

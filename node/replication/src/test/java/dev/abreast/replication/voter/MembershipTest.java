@@ -27,6 +27,20 @@ class MembershipTest extends VotersTestBase {
   }
 
   @Test
+  void theOnlyVoterAddsANewcomerWhoseListNamesOneThatIsYetToStart() throws IOException {
+    voters.start(1);
+    Node first = voters.leader();
+    long revision = voters.commit(10, 10);
+    Node added = voters.add();
+    voters.add();
+
+    added.start().awaitWaitingFor("abreast voters add");
+    first.voter.addVoter(added.address).join();
+
+    added.awaitRevision(revision);
+  }
+
+  @Test
   void aDeadVoterIsReplacedAtANewAddressAndNobodyWaitsForItAgain() throws IOException {
     voters.start(3);
     long revision = voters.commit(10, 10);

@@ -1,0 +1,162 @@
+package dev.abreast.replication.raft;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A voter that was put back to when it was the only one, as others see it and as it sees them. */
+class LoneVoterTest extends PlayedVotersTestBase {
+  private static final LogPosition FAR = new LogPosition(50, 90);
+
+  /** A voter of an earlier release reports no epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itsLogIsNotTakenForTheLongest(int epoch) throws Exception {
+    Played lone = playLoneLeader(2);
+    lone.epoch = epoch;
+    others.getLast().epoch = 2;
+    start();
+
+    lone.awaitRounds(5);
+
+    assertThat(node.waitingFor()).contains(lone.address + " is from when it was the only voter");
+  }
+
+  @Test
+  void aClusterThatHasShrunkToOneVoterIsBelieved() throws Exception {
+    Played lone = playLoneLeader(2);
+    lone.epoch = 3;
+    others.getLast().epoch = 2;
+    start();
+
+    await(() -> node.waitingFor().startsWith("not one of the voters"));
+
+    await(() -> lone.isFollowed(lone.term));
+  }
+
+  @Test
+  void itsBarrierAdmitsNobodyWhomItIsNotAdding() throws Exception {
+    Played lone = playLoneLeader(4);
+    lone.position = new LogPosition(1, 2);
+    lone.barrier = new LogPosition(1, 3);
+    others.getLast().up = false;
+    start();
+
+    lone.awaitRounds(10);
+
+    Played behind = others.get(1);
+    assertThat(behind.winsVote(9, behind.position)).isFalse();
+  }
+
+  @Test
+  void itBacksNoCandidate() throws Exception {
+    Played candidate = play(2);
+    leadAloneAgain();
+
+    assertThat(candidate.winsVote(FAR.term(), FAR)).isFalse();
+  }
+
+  @Test
+  void itAcknowledgesNoLeader() throws Exception {
+    Played leader = play(2);
+    leadAloneAgain();
+
+    var _ = leader.send(leader.transport, leader.appending(50, LogPosition.NONE, 0, List.of()));
+
+    assertSetAside();
+  }
+
+  @Test
+  void noCheckpointReplacesItsLog() throws Exception {
+    Played leader = play(2);
+    leadAloneAgain();
+    SnapshotMeta label =
+        SnapshotMeta.newBuilder()
+            .setLastIncludedTerm(FAR.term())
+            .setLastIncludedIndex(FAR.index())
+            .build();
+
+    var _ =
+        leader.send(
+            leader.transport,
+            InstallSnapshotRequest.newBuilder()
+                .setGroupId(Exchange.GROUP)
+                .setServerId(leader.address.toString())
+                .setPeerId(self.toString())
+                .setTerm(FAR.term())
+                .setMeta(label)
+                .setUri(new CheckpointDownload.Offer(leader.address, 1, 1, "id", label, 1).format())
+                .build());
+
+    assertSetAside();
+  }
+
+  @Test
+  void itGivesWayToAVoterThatOnlyAsksForItsStatus() throws Exception {
+    Played starting = play(2);
+    starting.epoch = 2;
+    folder.raiseEpoch(1);
+    leadAloneAgain();
+
+    var _ = starting.send(starting.transport, RaftMessages.Ask.STATUS);
+
+    assertSetAside();
+  }
+
+  @Test
+  void itGivesWayToTheVotersOnItsList() throws Exception {
+    play(2).epoch = 2;
+    folder.raiseEpoch(1);
+    leadAloneAgain();
+    node.close();
+
+    start();
+
+    assertSetAside();
+  }
+
+  @Test
+  void itListensBeforeItLeads() throws Exception {
+    play(2);
+    folder.raiseEpoch(1);
+    leadAloneAgain();
+    node.close();
+    long startNanos = System.nanoTime();
+
+    start(List.of(self));
+    await(node::leads);
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(SECONDS.toNanos(1));
+  }
+
+  private Played playLoneLeader(int voters) throws IOException {
+    Played lone = play(voters);
+    lone.isAlone = true;
+    lone.term = 3;
+    lone.position = new LogPosition(3, 4);
+    lone.barrier = new LogPosition(3, 5);
+    return lone;
+  }
+
+  private void leadAloneAgain() throws IOException {
+    others.forEach(played -> played.clusterId = "");
+    start(List.of(self));
+    await(node::leads);
+    node.close();
+    start(List.of(self));
+    await(node::leads);
+  }
+
+  private void assertSetAside() throws InterruptedException {
+    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
+        .isInstanceOf(DivergedException.class)
+        .hasMessageContaining("the only voter");
+  }
+}
