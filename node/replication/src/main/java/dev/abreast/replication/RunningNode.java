@@ -84,6 +84,7 @@ final class RunningNode implements Replication {
     PeerNetwork network =
         new PeerNetwork("feed", config.security(), () -> assembled.join().clusterId());
     try {
+      folder.mendEpoch();
       if (votes) {
         new Strikes(folder).requireFewerThanTwo();
       }

@@ -92,6 +92,11 @@ final class VoterBacking implements Backing, Consensus {
   }
 
   @Override
+  public void resign() {
+    voter.resign();
+  }
+
+  @Override
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
     voter.submit(commits, outcomes -> network.execute(() -> answer.accept(outcomes)));
   }

@@ -62,6 +62,7 @@ public final class Node implements AutoCloseable {
       LOG.warn("With --allow-plaintext, data and tokens cross the network in the clear");
     }
     ClientPort.requireEpoll();
+    ClientPort.initializeHttp();
     Certificates certificates = security.tls() == null ? null : new Certificates(security.tls());
     PeerSecurity peers = peerSecurity(security);
     AccessCheck gate = gate(security);

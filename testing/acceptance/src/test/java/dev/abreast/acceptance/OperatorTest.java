@@ -60,6 +60,27 @@ class OperatorTest extends InShell {
     assertThat(removal.awaitOutput("is not a voter").exitCode()).isEqualTo(2);
   }
 
+  /** Two threads that initialize Netty's headers at once can deadlock. */
+  @Test
+  void theHttpHeadersAreInitializedBeforeAClientOrTheWarmUpCanRace() throws Exception {
+    Program node =
+        shell.start(
+            "env",
+            "ABREAST_JAVA_OPTS=-Xmx1g -Xlog:class+init",
+            Shell.LAUNCHER,
+            "node",
+            "--data=0",
+            "--listen=" + at(0),
+            "--voters=" + at(0) + "," + at(1));
+
+    node.awaitOutput("Initializing 'io/netty/handler/codec/http/EmptyHttpHeaders'");
+
+    assertThat(node.out().lines())
+        .filteredOn(line -> line.matches(".*Initializing 'io/netty/.*/(Empty)?HttpHeaders'.*"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("by thread \"main\""));
+  }
+
   private Program node(int number, int... voters) throws Exception {
     return shell
         .node(number, port(number), Arrays.stream(voters).mapToObj(this::port).toList())

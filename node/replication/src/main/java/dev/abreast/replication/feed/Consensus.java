@@ -30,6 +30,9 @@ public interface Consensus {
    */
   void renewCheckpoint();
 
+  /** Gives up the lead, even if no other voter can be told so. */
+  void resign();
+
   /** Commits on the leader, in order, and always answers. */
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer);
 

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** A node's children: whom it takes, where it sends the others, and what it passes down. */
 final class Downstream {
@@ -183,12 +185,22 @@ final class Downstream {
     if (!feed.takesChildren()) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
     } else if (spared || copies.size() >= feed.options.copies()) {
-      connection.send(new Refuse(Reason.FULL, leads()));
+      connection.send(new Refuse(Reason.FULL, sources()));
     } else {
       connection.send(new Accept(true));
       copies.add(new CopyOut(feed, connection));
       copiesServed++;
     }
+  }
+
+  /** Who else could give a copy. The replica's own list may name no other voter. */
+  private List<Lead> sources() {
+    Stream<Lead> followers =
+        testimonies().values().stream()
+            .map(Testimony::voter)
+            .filter(Objects::nonNull)
+            .map(voter -> new Lead(voter, 0, 0));
+    return Stream.concat(followers, leads().stream()).toList();
   }
 
   private List<Lead> leads(Follow follow) {

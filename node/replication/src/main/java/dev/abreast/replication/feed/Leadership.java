@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One spell as the leader, whose way upstream is its own Raft. It confirms a revision only while
@@ -18,23 +20,31 @@ final class Leadership implements Upstream {
   static final String DISPUTED =
       "The voters' graphs differ, and no majority of them agrees: start any voter that is down";
 
+  /** An entry that takes longer than this has hung, and is no excuse for a leader's silence. */
+  private static final long LONGEST_ENTRY = 60_000 * Timing.MILLISECOND;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
   /** A request that a majority has confirmed, and what the followers had said before it. */
   private record Hearing(long id, long revision, Map<Child, Testimony> heard) {}
 
   private final Feed feed;
   private final Consensus consensus;
   private final HistoryVote historyVote;
+  private final ServiceCheck service;
 
   /** Those whose revision has not reached the ring yet. */
   private final ArrayDeque<Hearing> hearings = new ArrayDeque<>();
 
   private boolean over;
+  private boolean hangs;
   private volatile @Nullable String doubt;
 
   Leadership(Feed feed, Consensus consensus) {
     this.feed = feed;
     this.consensus = consensus;
     historyVote = new HistoryVote(feed.options.self(), feed.ring, !feed.freshness.isCorroborated());
+    service = new ServiceCheck(feed.options.self(), feed.environment.nanoTime());
   }
 
   /** Why it takes no commits, if that may last. Any thread may ask. */
@@ -63,6 +73,34 @@ final class Leadership implements Upstream {
       hearings.add(new Hearing(id, revision, heard));
       onBlocks();
     });
+  }
+
+  /** Whether it is slow to answer only because it applies slow commits. */
+  boolean isBusy() {
+    return !hangs
+        && feed.freshness.unansweredNanos() >= Timing.SILENT
+        && consensus.isApplyingAsLeader();
+  }
+
+  void onTick() {
+    onBlocks();
+    Progress own = consensus.progress();
+    if (service.hasFailed(
+        feed.environment.nanoTime(),
+        own,
+        feed.downstream.testimonies().values(),
+        consensus.voters())) {
+      LOG.warn(
+          "For {} ms, a majority of the voters has been unable to reach this leader, or has been ahead of it, so another will lead. Check its firewall and its disk.",
+          ServiceCheck.PATIENCE / Timing.MILLISECOND);
+      consensus.resign();
+    }
+    boolean isStuck =
+        Math.min(service.stillNanos(), feed.freshness.unansweredNanos()) >= LONGEST_ENTRY;
+    if (isStuck && isBusy()) {
+      LOG.warn("This leader has been applying log entry {} for a minute.", own.index() + 1);
+    }
+    hangs = isStuck;
   }
 
   /** The ring may have grown. */

@@ -20,6 +20,7 @@ public final class VoterFeed extends Feed {
 
   private final RateLimitedAction lookout;
   private long nextDialNanos;
+  private long servedNanos;
   private long logIndex;
 
   public VoterFeed(
@@ -71,9 +72,8 @@ public final class VoterFeed extends Feed {
 
   @Override
   boolean isLeaderBusy() {
-    return leadership == null
-        ? super.isLeaderBusy()
-        : freshness.unansweredNanos() >= Timing.SILENT && consensus.isApplyingAsLeader();
+    Leadership spell = leadership;
+    return spell == null ? super.isLeaderBusy() : spell.isBusy();
   }
 
   @Override
@@ -81,7 +81,14 @@ public final class VoterFeed extends Feed {
     super.onTick();
     Leadership spell = leadership;
     if (spell != null) {
-      spell.onBlocks();
+      spell.onTick();
+    }
+    Parent parent = parent();
+    if (parent == null || parent.place().usable()) {
+      servedNanos = environment.nanoTime();
+    } else if (environment.nanoTime() - servedNanos >= Timing.LOST) {
+      // The leader's name may have led to another voter, and a new link looks it up again.
+      parent.connection().close("it does not lead");
     }
     if (verified()
         && freshness.silenceNanos() >= Timing.BEHIND
@@ -147,6 +154,7 @@ public final class VoterFeed extends Feed {
     if (parent == null && leader != null && environment.nanoTime() - nextDialNanos >= 0) {
       nextDialNanos = environment.nanoTime() + Timing.TICK / 2;
       Connection connection = Connection.dial(environment, leader);
+      servedNanos = environment.nanoTime();
       setParent(new Parent(this, leader, connection));
       connection.send(new Attach(options.self()));
     }

@@ -114,6 +114,15 @@ public final class RaftNode implements AutoCloseable {
     return running == null ? CompletableFuture.completedFuture(null) : running.handOver();
   }
 
+  /** Hands over if that is soon done, and otherwise falls silent, so that the others elect one. */
+  public void resign() {
+    RunningRaft running = consensus;
+    long term = running == null ? 0 : running.leadingTerm();
+    if (running != null && term != 0) {
+      running.resign(term);
+    }
+  }
+
   public @Nullable Address leader() {
     RunningRaft running = consensus;
     return running == null ? null : running.leader();

@@ -285,9 +285,8 @@ final class RunningRaft {
   }
 
   /**
-   * Gives up the lead over a bad link, on any thread. Handing over takes three round trips on that
-   * link, so if it is not soon done the leader falls silent, and the others elect one of
-   * themselves.
+   * Gives up the lead, on any thread. Handing over takes the apply thread and three round trips, so
+   * if it is not soon done the leader falls silent, and the others elect one of themselves.
    */
   void resign(long term) {
     workers.execute(() -> {

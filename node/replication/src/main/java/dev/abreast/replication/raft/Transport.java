@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
 import dev.abreast.replication.peer.PeerNetwork;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -26,6 +28,9 @@ final class Transport implements AutoCloseable {
 
   /** TCP's own retries back off for minutes, so a link this silent is dialled afresh. */
   private static final long SILENCE_NANOS = SECONDS.toNanos(2);
+
+  /** How every release begins its refusal of a link that was meant for another voter. */
+  private static final String OTHER_NAME = "it calls itself ";
 
   private final RaftConfig config;
   private final ClusterClock clock;
@@ -140,6 +145,7 @@ final class Transport implements AutoCloseable {
     private final Route route;
     private final Map<Long, Call> pending = new LinkedHashMap<>();
     private @Nullable Link link;
+    private @Nullable String misdirection;
     private long heardNanos;
 
     Dialler(Route route) {
@@ -179,6 +185,15 @@ final class Transport implements AutoCloseable {
     @Override
     public void onMessage(Link from, byte[] bytes) {
       RaftMessages.Frame frame = RaftMessages.decode(bytes);
+      if (frame.message() instanceof ErrorResponse refusal
+          && refusal.getErrorMsg().startsWith(OTHER_NAME)) {
+        // The address may have changed hands, and only a new link looks the name up again.
+        synchronized (this) {
+          misdirection = refusal.getErrorMsg();
+        }
+        from.close();
+        return;
+      }
       Call call;
       synchronized (this) {
         heardNanos = System.nanoTime();
@@ -193,7 +208,10 @@ final class Transport implements AutoCloseable {
     @Override
     public void onClose(Link closed, String reason) {
       List<Call> failed;
+      String why;
       synchronized (this) {
+        why = Objects.requireNonNullElse(misdirection, reason);
+        misdirection = null;
         link = null;
         failed = List.copyOf(pending.values());
         pending.clear();
@@ -203,7 +221,7 @@ final class Transport implements AutoCloseable {
         // itself.
         dialler(route.to(), Channel.BULK).hangUp();
       }
-      failed.forEach(call -> call.onAnswer().accept(RaftMessages.refusal(reason)));
+      failed.forEach(call -> call.onAnswer().accept(RaftMessages.refusal(why)));
     }
 
     void expire() {
@@ -241,10 +259,12 @@ final class Transport implements AutoCloseable {
           };
       if (hello == null) {
         hello = (RaftMessages.Hello) frame.message();
-        newestAcceptors.put(hello.from(), this);
+        if (hello.to().equals(config.self())) {
+          newestAcceptors.put(hello.from(), this);
+        }
       } else if (!hello.to().equals(config.self())) {
         // One node under two names would have two votes.
-        reply.accept(RaftMessages.refusal("it calls itself " + config.self()));
+        reply.accept(RaftMessages.refusal(OTHER_NAME + config.self()));
       } else if (frame.message() != RaftMessages.Ask.STATUS && isUninvited(link, hello.from())) {
         reply.accept(
             RaftMessages.refusal("it was started with the voters " + Peers.list(config.voters())));

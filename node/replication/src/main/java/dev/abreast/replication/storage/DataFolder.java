@@ -24,6 +24,10 @@ public final class DataFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final FileFormat IDENTITY = new FileFormat(0x41424944, 1);
   private static final FileFormat EPOCH = new FileFormat(0x41424550, 1);
+
+  /** An only voter has nobody to get its epoch back from, and with a lower one passes for old. */
+  private static final List<String> EPOCH_FILES = List.of("epoch", "epoch-copy");
+
   private static final String RESTORING = "restoring";
   private static final String SET_ASIDE = "set-aside-";
   private static final String BEFORE_RECOVERY = "before-recovery-";
@@ -47,8 +51,11 @@ public final class DataFolder implements Closeable {
     this.lock = lock;
     ByteBuffer identity = readFields(path.resolve("identity"), IDENTITY);
     clusterId = identity == null ? null : UTF_8.decode(identity).toString();
-    ByteBuffer stored = readFields(path.resolve("epoch"), EPOCH);
-    epoch = stored == null ? 0 : stored.getLong();
+    long highest = 0;
+    for (String name : EPOCH_FILES) {
+      highest = Math.max(highest, readEpoch(name));
+    }
+    epoch = highest;
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
       try (Checkpoint checkpoint = checkpoints.latest()) {
@@ -163,10 +170,28 @@ public final class DataFolder implements Closeable {
 
   public synchronized void raiseEpoch(long heard) throws IOException {
     if (heard > epoch) {
-      byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(heard).array();
-      Disk.replace(path.resolve("epoch"), EPOCH.header(fields));
+      writeEpoch(heard);
       epoch = heard;
     }
+  }
+
+  /** Writes again any file of the epoch that is damaged or missing. */
+  public synchronized void mendEpoch() throws IOException {
+    writeEpoch(epoch);
+  }
+
+  private void writeEpoch(long value) throws IOException {
+    byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+    for (String name : EPOCH_FILES) {
+      if (readEpoch(name) < value) {
+        Disk.replace(path.resolve(name), EPOCH.header(fields));
+      }
+    }
+  }
+
+  private long readEpoch(String name) throws IOException {
+    ByteBuffer stored = readFields(path.resolve(name), EPOCH);
+    return stored == null ? 0 : stored.getLong();
   }
 
   /**

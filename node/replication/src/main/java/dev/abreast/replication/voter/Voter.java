@@ -148,6 +148,11 @@ public final class Voter implements AutoCloseable {
     return raft.handOver();
   }
 
+  /** Hands over if that is soon done, and otherwise falls silent, so that the others elect one. */
+  public void resign() {
+    raft.resign();
+  }
+
   public Stats stats() {
     return new Stats(raft.stats(), batcher.queuedCommits(), batcher.overloadedCommits());
   }

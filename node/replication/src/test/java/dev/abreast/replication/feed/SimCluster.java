@@ -24,6 +24,10 @@ final class SimCluster implements AutoCloseable {
   int voterFanOut = FeedOptions.VOTER_FAN_OUT;
   long blockBytes = Long.MAX_VALUE;
   int replicaFanOut = FeedOptions.REPLICA_FAN_OUT;
+
+  /** The voters that replicas are started with, or null for all of them. */
+  List<Address> replicasList;
+
   private final List<Address> voters;
 
   SimCluster(long seed, int voterCount) {
@@ -148,7 +152,7 @@ final class SimCluster implements AutoCloseable {
         self.host(),
         "http://" + self,
         self,
-        voters,
+        voters.contains(self) || replicasList == null ? voters : replicasList,
         voterFanOut,
         replicaFanOut,
         ringBytes,

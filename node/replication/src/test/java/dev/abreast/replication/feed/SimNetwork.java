@@ -29,6 +29,10 @@ public final class SimNetwork {
   private final Set<End> stalled = new LinkedHashSet<>();
   private Set<Address> island = Set.of();
   private boolean islandHears;
+
+  /** Names that lead to another node's address, for the links that are dialled from now on. */
+  final Map<Address, Address> misdirected = new HashMap<>();
+
   private long now;
   private long order;
 
@@ -137,7 +141,7 @@ public final class SimNetwork {
 
     @Override
     public Link dial(Address node, Link.Listener listener) {
-      Program target = processes.get(node);
+      Program target = processes.get(misdirected.getOrDefault(node, node));
       End near = new End(this);
       near.listener = listener;
       if (target == null || target.dead) {

@@ -53,6 +53,7 @@ public final class SimRaft implements AutoCloseable {
   private Address excluded;
   private Address starved;
   private int renewals;
+  private int resignations;
   private Member leader;
   private long quorumNanos;
   private long busyUntilNanos;
@@ -69,7 +70,10 @@ public final class SimRaft implements AutoCloseable {
     excluded = voter;
   }
 
-  /** A voter hears the leader but gets no entries, as over a slow link. Null ends that. */
+  /**
+   * A voter hears the leader but applies no entries, as with a slow link or a hung disk. Null ends
+   * that.
+   */
   void starve(Address voter) {
     starved = voter;
   }
@@ -81,6 +85,10 @@ public final class SimRaft implements AutoCloseable {
   /** How often a leader has asked for a new checkpoint. */
   int renewals() {
     return renewals;
+  }
+
+  int resignations() {
+    return resignations;
   }
 
   /** The leader answers nothing for a while, as when it applies a slow commit. */
@@ -166,6 +174,17 @@ public final class SimRaft implements AutoCloseable {
     @Override
     public void renewCheckpoint() {
       renewals++;
+    }
+
+    @Override
+    public void resign() {
+      resignations++;
+      if (equals(leader)) {
+        members.values().stream()
+            .filter(other -> !other.equals(this) && other.hasQuorum())
+            .findFirst()
+            .ifPresent(other -> leader = other);
+      }
     }
 
     @Override

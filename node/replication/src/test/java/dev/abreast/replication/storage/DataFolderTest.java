@@ -118,4 +118,19 @@ class DataFolderTest {
       assertThat(folder.clusterId()).isEqualTo("one");
     }
   }
+
+  @Test
+  void theEpochOutlivesDamageToEitherOfItsFilesInTurn(@TempDir Path data) throws IOException {
+    try (DataFolder first = DataFolder.open(data)) {
+      first.raiseEpoch(3);
+    }
+
+    for (String name : List.of("epoch", "epoch-copy", "epoch")) {
+      Files.write(data.resolve(name), new byte[5]);
+      try (DataFolder again = DataFolder.open(data)) {
+        assertThat(again.epoch()).isEqualTo(3);
+        again.mendEpoch();
+      }
+    }
+  }
 }

@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -57,6 +58,14 @@ public final class ClientPort implements AutoCloseable {
                   + "If %s is mounted noexec, add -Djava.io.tmpdir=FOLDER to ABREAST_JAVA_OPTS (%s)")
               .formatted(System.getProperty("java.io.tmpdir"), Epoll.unavailabilityCause()));
     }
+  }
+
+  /**
+   * To be called before any other thread uses Netty's HTTP. This class and its superclass
+   * initialize each other, so two threads that began at either end would wait for good.
+   */
+  public static void initializeHttp() {
+    var _ = EmptyHttpHeaders.INSTANCE;
   }
 
   /** Starts the threads. */

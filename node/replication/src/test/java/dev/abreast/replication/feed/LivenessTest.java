@@ -1,0 +1,96 @@
+package dev.abreast.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Faults that Raft's heartbeats don't show, in the simulation. */
+class LivenessTest {
+  private static final Address NOWHERE = new Address("nowhere", 7400);
+
+  private final SimCluster cluster = new SimCluster(11, 3);
+  private SimNode leader;
+  private List<SimNode> followers;
+
+  @BeforeEach
+  void settle() {
+    // Too small to reach back to the start, and large enough for the time that a copy takes.
+    cluster.ringBytes = 32 << 10;
+    cluster.add(3).network.run(8_000);
+    leader = cluster.leader();
+    followers = cluster.nodes.stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aLeaderThatNobodyCanDialResigns() {
+    cluster.network.misdirected.put(leader.address(), NOWHERE);
+    followers.forEach(LivenessTest::cutLink);
+
+    assertThat(cluster.awaitFresh(followers)).isLessThan(8_000);
+    assertThat(cluster.leader()).isNotEqualTo(leader);
+  }
+
+  @Test
+  void aLeaderThatAppliesNothingWhileItsFollowersDoResigns() {
+    cluster.raft.starve(leader.address());
+
+    assertThat(cluster.await("another leader", () -> !cluster.leader().equals(leader)))
+        .isLessThan(8_000);
+  }
+
+  @Test
+  void aLeaderStaysThroughASlowCommitWithOneFollowerDown() {
+    followers.getFirst().process.kill();
+    cluster.raft.beBusy(20_000);
+
+    cluster.network.run(30_000);
+
+    assertThat(cluster.raft.resignations()).isZero();
+  }
+
+  @Test
+  void nodesAreNotReadyOnceOneEntryHasTakenAMinute() {
+    cluster.raft.beBusy(90_000);
+
+    cluster.network.run(55_000);
+    assertThat(cluster.nodes).allMatch(node -> node.feed.waitingFor() == null);
+    cluster.network.run(10_000);
+    assertThat(cluster.nodes).allMatch(node -> node.feed.waitingFor() != null);
+  }
+
+  @Test
+  void aFollowerThatHasDialledTheWrongVoterLooksTheLeaderUpAgain() {
+    SimNode misled = followers.getFirst();
+    cluster.network.misdirected.put(leader.address(), followers.getLast().address());
+    cutLink(misled);
+    cluster.network.run(1_000);
+
+    cluster.network.misdirected.clear();
+
+    assertThat(cluster.awaitFresh(List.of(misled))).isLessThan(4_000);
+  }
+
+  @Test
+  void anEmptyReplicaThatKnowsOnlyTheLeaderCopiesFromAFollower() {
+    cluster.network.run(30_000);
+    cluster.replicasList = List.of(leader.address());
+    cluster.add(1);
+
+    cluster.awaitFresh(cluster.replicas());
+
+    assertThat(cluster.replicas().getFirst().copiesInstalled).isPositive();
+  }
+
+  private static void cutLink(SimNode follower) {
+    follower.feed.parent().connection().close("the test cut it");
+  }
+}
