@@ -47,6 +47,7 @@ final class RunningNode implements Replication {
 
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long LOOK_UP_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long PROBATION_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final long UNKNOWN_LAG_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
@@ -74,6 +75,7 @@ final class RunningNode implements Replication {
     feed = backing.feed();
     inbox = new RequestQueue(feed, network);
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(null));
+    lookUpVoters();
     network.schedule(REPORT_GAP_NANOS, this::forgiveAfterProbation);
   }
 
@@ -259,6 +261,12 @@ final class RunningNode implements Replication {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A failover may come together with a failure of the name service. */
+  private void lookUpVoters() {
+    feed.voters().forEach(PeerNetwork::lookUp);
+    network.schedule(LOOK_UP_GAP_NANOS, this::lookUpVoters);
   }
 
   /** A voter that is ready at both ends of a probation has its last strike forgiven. */

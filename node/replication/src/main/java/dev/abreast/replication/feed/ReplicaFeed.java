@@ -392,6 +392,15 @@ public final class ReplicaFeed extends Feed {
         onDiverged("the feed's history does not pass through " + ring.head(), List.of());
         return;
       }
+      Parent deadEnd = parent();
+      if (why == Motive.LAG
+          && deadEnd != null
+          && refusals.contains(Reason.TOO_OLD)
+          && freshness.silenceNanos() >= Timing.LOST) {
+        // Only a node with no parent asks for a copy, and this one's has no way to the leader.
+        deadEnd.connection().close("it has lost the leader, and the other nodes are far ahead");
+        return;
+      }
       if (why == Motive.NO_PARENT) {
         want = escalate(asked, refusals);
         activity =

@@ -65,11 +65,20 @@ public final class PeerNetwork implements Executor, AutoCloseable {
 
   /**
    * Has this process keep the answer to a name for a second. The JVM's own 30 s would keep a voter
-   * out for that long whenever its container gets a new address. It must precede the first lookup.
+   * out for that long whenever its container gets a new address. While the name service is down,
+   * the last answer is used. It must precede the first lookup.
    */
   public static void forgetNamesQuickly() {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "" + TimeUnit.DAYS.toSeconds(7));
+  }
+
+  /** Looks a name up in the background, so that there is a last answer to fall back on. */
+  public static void lookUp(Address node) {
+    Thread.startVirtualThread(() -> {
+      var _ = new InetSocketAddress(node.host(), node.port());
+    });
   }
 
   /**

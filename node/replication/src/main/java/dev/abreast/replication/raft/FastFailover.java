@@ -32,6 +32,9 @@ final class FastFailover {
   private static final long REPORT_LIFE_NANOS = MILLISECONDS.toNanos(500);
   private static final long KEEP_ALIVE_MILLIS = 1_000;
 
+  /** Giving up on this link also cuts a checkpoint off, behind which an answer may well be slow. */
+  private static final long LEADER_ANSWER_MILLIS = 10_000;
+
   private final Address self;
   private final RaftDisk disk;
   private final Transport transport;
@@ -58,7 +61,8 @@ final class FastFailover {
 
   /**
    * Keeps a follower's links to the other followers open and tried, so that an election waits for
-   * no handshake, and loses no message to a link that died unseen. For one thread, a few times a
+   * no handshake, and loses no message to a link that died unseen. The same goes for its own link
+   * to the leader, on which it may have to leave a {@link StopToken}. For one thread, a few times a
    * second.
    */
   void tick(@Nullable Address leader) {
@@ -66,6 +70,8 @@ final class FastFailover {
       return;
     }
     nextKeepAliveNanos = System.nanoTime() + MILLISECONDS.toNanos(KEEP_ALIVE_MILLIS);
+    transport.call(
+        leader, Transport.Channel.CONTROL, RaftMessages.KEEP_ALIVE, LEADER_ANSWER_MILLIS, _ -> {});
     for (Address voter : voters.get()) {
       if (!voter.equals(self) && !voter.equals(leader)) {
         for (Transport.Channel channel : Transport.Channel.values()) {

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What lets a voter that stopped cleanly prove that its disk is current, while another is down.
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param holders just enough that the voters can have no majority without one of them
  */
 record StopToken(long number, List<Address> holders, Membership members) {
+  private static final Logger LOG = LoggerFactory.getLogger(StopToken.class);
   private static final FileFormat FORMAT = new FileFormat(0x41425354, 1);
   private static final long DEPOSIT_MILLIS = 1_000;
 
@@ -64,7 +67,11 @@ record StopToken(long number, List<Address> holders, Membership members) {
             }
           });
     }
-    return token.completeOnTimeout(null, DEPOSIT_MILLIS, MILLISECONDS).join();
+    StopToken left = token.completeOnTimeout(null, DEPOSIT_MILLIS, MILLISECONDS).join();
+    if (left == null) {
+      LOG.info("Too few voters took a stop token, so this one will rejoin as after a crash.");
+    }
+    return left;
   }
 
   /** The token that was written for the disk just as it is now, or null. */

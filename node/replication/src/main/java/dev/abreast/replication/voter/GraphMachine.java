@@ -36,7 +36,11 @@ final class GraphMachine implements StateMachine {
     this.onChange = onChange;
     this.options = options;
     this.listener = listener;
-    stored = new StoredGraph(new Graph(options, FeatureLevel.ONE));
+    stored = empty(options);
+  }
+
+  private static StoredGraph empty(GraphOptions options) {
+    return new StoredGraph(new Graph(options, FeatureLevel.ONE));
   }
 
   /** For a command that works on a stopped voter's folder. */
@@ -72,6 +76,11 @@ final class GraphMachine implements StateMachine {
     Graph old = graph();
     if (checkpoint.fileBytes() >= Math.min(LARGE_CHECKPOINT_BYTES, options.capacityBytes() / 4)) {
       old.close();
+      if (published == null) {
+        // If the checkpoint is damaged, the whole log may be applied to this one instead.
+        stored = empty(options);
+        old = graph();
+      }
     }
     stored = StoredGraph.load(checkpoint, options);
     if (!old.equals(published)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.replication.peer.Address;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,22 @@ class LivenessTest {
     cluster.awaitFresh(cluster.replicas());
 
     assertThat(cluster.replicas().getFirst().copiesInstalled).isPositive();
+  }
+
+  @Test
+  void aReplicaLeavesAVoterThatHasLostTheLeaderEvenIfItMustCopyTheGraph() {
+    SimNode replica = cluster.add(1).replicas().getFirst();
+    cluster.awaitFresh(List.of(replica));
+    Address voter = replica.feed.parent().address();
+    cluster.raft.exclude(voter);
+    cluster.network.partition(Set.of(voter, replica.address()), false);
+    cluster.network.run(40_000);
+    int copies = replica.copiesInstalled;
+
+    cluster.network.heal();
+
+    assertThat(cluster.awaitFresh(List.of(replica))).isLessThan(20_000);
+    assertThat(replica.copiesInstalled).isGreaterThan(copies);
   }
 
   private static void cutLink(SimNode follower) {

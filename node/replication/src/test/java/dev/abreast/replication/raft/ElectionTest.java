@@ -84,10 +84,10 @@ class ElectionTest extends PlayedVotersTestBase {
   }
 
   @Test
-  void aFollowerKeepsItsLinksToTheOtherFollowerOpen() {
-    await(() -> first.isFollowed(1) && second.keepAlives.get() >= 2);
+  void aFollowerKeepsItsLinksToTheOtherFollowerAndToTheLeaderOpen() {
+    await(() -> first.isFollowed(1) && second.keepAlives.get() >= 4);
 
-    assertThat(first.keepAlives).hasValue(0);
+    assertThat(first.keepAlives).hasPositiveValue();
   }
 
   private static void leadForAWhile(Played leader, Transport links) throws InterruptedException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
@@ -194,6 +195,24 @@ class RestartTest extends VotersTestBase {
 
     voters.leader().stop();
     damaged.awaitRevision(voters.commit(1, 10));
+  }
+
+  @Test
+  void aSmallVoterWhoseFirstCheckpointIsDamagedStartsFromItsLog() throws IOException {
+    voters.checkpointLogBytes = 3 << 20;
+    voters.start(1);
+    Node only = voters.leader();
+    long revision = voters.commit(50, 100_000);
+    voters.await("a checkpoint", () -> only.voter.stats().raft().checkpoints() > 0);
+    only.stop();
+    only.corrupt(".checkpoint", 2_000_000);
+    only.options = new GraphOptions(60_000, 1 << 20, 10 << 20);
+
+    only.start();
+
+    voters.await("the replay", () -> only.fatal != null || only.leads());
+    assertThat(only.fatal).isNull();
+    only.awaitRevision(revision);
   }
 
   @Test
