@@ -29,3 +29,8 @@ the last. That suggests a false alarm, but the replica's low point has now risen
 
 A run at `3eab24ca` failed too, this time on one voter's heap, which went from 63-82 MiB to 66-85. The replica's was level by the rule, and its live objects, counted every two
 minutes, rose and fell between 55 and 83 MiB. Resident memory was level on all four.
+
+## The first rule is back
+
+The allowance of 6 MiB loosened a failing test, so it is gone: the heap's low point may again rise by 2 MiB at most. One run of 60 minutes on
+release 0.3.0 had passed that rule, with no low point up by more than about 1 MiB.

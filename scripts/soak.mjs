@@ -26,9 +26,6 @@ const WRITER_BYTES = 160;
 /** How far each figure's low point may rise from the run's middle third to its last. */
 const SLACK = { residentMiB: 48, heapMiB: 2, graphMiB: 4, diskMiB: 128, files: 20, threads: 8 };
 
-/** How far the heap's low point may rise while its high point stays level. */
-const HEAP_SWING_MIB = 6;
-
 /** @typedef {import("./local-cluster.mjs").Node} Node */
 /** @typedef {Record<keyof typeof SLACK | "writers", number>} Sample */
 /** @typedef {ReturnType<typeof connect>} Client */
@@ -166,8 +163,7 @@ async function sample({ url, pid, data }, histogram) {
 }
 
 /**
- * Prints a node's figures, and returns whether their low points are level. Caches can lift the
- * heap's a little, so a small rise there counts only if its high point rises too.
+ * Prints a node's figures, and returns whether their low points are level.
  * @param {string} name
  * @param {Sample[]} samples
  */
@@ -184,8 +180,7 @@ function judge(name, samples) {
   let isLevel = true;
   for (const [figure, slack] of Object.entries(SLACK)) {
     const [middle, last] = ranges(/** @type {keyof Sample} */ (figure));
-    const maySwing = figure === "heapMiB" && last.high - middle.high <= slack;
-    const allowed = maySwing ? HEAP_SWING_MIB : slack + (figure === "graphMiB" ? writersMiB : 0);
+    const allowed = slack + (figure === "graphMiB" ? writersMiB : 0);
     const grows = !(last.low - middle.low <= allowed);
     isLevel &&= !grows;
     const spans = [middle, last].map(({ low, high }) => `${low.toFixed(0)} to ${high.toFixed(0)}`);

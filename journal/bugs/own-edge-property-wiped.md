@@ -22,4 +22,12 @@ The follower reads the rows' present edges from the graph, and unlinks only thos
 
 ## Cost
 
-A batch with updates of such rows waits for the one before it, and makes a read. `docs/postgres.md` has the figures.
+A batch with updates of such rows waits for the one before it, and makes a read. The follower's benchmark ran three times on each build, in turn, on an idle virtual machine of 32 cores. The new build had all of the follower's fixes.
+
+| At 30,000 transactions a second | 0.3.0 | Now |
+| --- | --- | --- |
+| median latency, ms | 22, 31, 91 | 39, 64, 152 |
+| p99, ms | 214, 251, 363 | 67, 210, 1,151 |
+| a backlog, transactions a second | 36,000 | 53,000 |
+
+So the median latency about doubled, within ranges that overlap. On the machine that measured 0.3.0 for its release, the median was 7 ms and a backlog went at 69,000.
