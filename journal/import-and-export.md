@@ -23,6 +23,23 @@ Files are read twice. The first pass costs about a quarter of the time, and mean
 column's type doesn't depend on its first rows. Id types are decided value by value, not by column: a column's type could differ
 between the vertex file and an edge file loaded a day later.
 
+## Claiming the bookmark
+
+Five bugs had one root: the bookmark said how far some run had come, but not which run, whether its user knew, or what had happened since.
+Now a run claims it with a token, guards every batch on that, marks it finished, tells the user, and then deletes it.
+
+| Considered | Why not |
+| --- | --- |
+| keeping a finished bookmark for ever | loading a file again on purpose would do nothing |
+| a deadline on the batches | only narrows the window, and trusts two clocks |
+| knowing an edited copy by a digest of its first lines | an edit may change every line |
+| always starting repeatable input over | a large import would never finish on a bad link, and would overwrite live writers again |
+| guarding a line with its own key on the claim | a dead run's attempt would use up the key, and the same line in another file would get `seq_reused` |
+| noting that such a line is under way | doesn't tell whether it applied or was refused |
+
+Left open: a line that fills a whole request has no room for a guard, so it is sent bare. It only sets values, but a dead run's copy
+could arrive after a later write.
+
 ## Parallel edges
 
 Version 0.2.0 merged rows with the same ends, and a file of payments lost every repeat. Each row is now an edge, and needs a key.

@@ -166,7 +166,8 @@ class DataTest extends InShell {
     }
     startCluster("target", 1);
     var first = shell.abreast("restore", url, "backup-0");
-    Shell.await(() -> status(port).path("revision").asLong() > 0);
+    // The first commit only claims the bookmark.
+    Shell.await(() -> status(port).path("revision").asLong() > 1);
     first.process().destroyForcibly().waitFor();
     assertThat(shell.abreast("restore", url, "backup-1").awaitOutput("very file").exitCode())
         .isEqualTo(2);

@@ -94,7 +94,7 @@ final class ImportCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (vertices.isEmpty() && edges.isEmpty() && commits.isEmpty()) {
       throw new IllegalArgumentException("name a file; see 'abreast import --help'");
     }
@@ -104,10 +104,16 @@ final class ImportCommand implements Callable<Integer> {
     job.describe().forEach(System.out::println);
     if (!dryRun) {
       try (Client client = connection.client()) {
-        long revision = job.load(client, connection, System.err::println);
-        System.out.printf(
-            "Loaded %,d changes in %.1f s, up to revision %d%n",
-            job.changes(), (System.nanoTime() - startNanos) / 1e9, revision);
+        job.load(
+            client,
+            connection,
+            System.err::println,
+            revision -> {
+              System.out.printf(
+                  "Loaded %,d changes in %.1f s, up to revision %d%n",
+                  job.changes(), (System.nanoTime() - startNanos) / 1e9, revision);
+              Exit.requireWritten();
+            });
       }
     }
     return Exit.OK;

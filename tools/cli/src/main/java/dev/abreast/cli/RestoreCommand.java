@@ -42,10 +42,14 @@ final class RestoreCommand implements Callable<Integer> {
       try (Graph graph = Backups.read(file, fingerprint::over);
           Client client = connection.client()) {
         Restore restore = new Restore(graph, client, connection, System.err::println);
-        long revision = restore.load(fingerprint.toString());
-        System.out.printf(
-            "Restored %s, up to revision %d%n",
-            Backups.describe(graph, restore.leftOut()), revision);
+        restore.load(
+            fingerprint.toString(),
+            revision -> {
+              System.out.printf(
+                  "Restored %s, up to revision %d%n",
+                  Backups.describe(graph, restore.leftOut()), revision);
+              Exit.requireWritten();
+            });
         Backups.requireWhole(restore.leftOut());
       }
     } else {

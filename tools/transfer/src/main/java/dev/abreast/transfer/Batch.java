@@ -37,6 +37,8 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
     private List<Change> changes = new ArrayList<>();
     private LongList lines = new LongArrayList();
     private long chars;
+    private int gaps;
+    private long lastGap;
 
     Packer(LongFunction<String> origin, Consumer<Batch> out) {
       this.origin = origin;
@@ -45,23 +47,39 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
 
     /** A line's changes stay together. */
     void add(long line, List<Change> lineChanges, int lineChars) {
-      if (changes.size() + lineChanges.size() > MAX_CHANGES || chars + lineChars > MAX_CHARS) {
-        flush();
-      }
+      makeRoom(lineChanges.size(), lineChars);
       for (Change change : lineChanges) {
         changes.add(change);
         lines.add(line);
       }
-      chars += lineChars;
+    }
+
+    /** Takes the room of a change that another run may make, so that both cut the same batches. */
+    void addGap(long line, int lineChars) {
+      makeRoom(1, lineChars);
+      gaps++;
+      lastGap = line;
     }
 
     void flush() {
-      if (!changes.isEmpty()) {
-        out.accept(new Batch(new Commit(List.of(), changes), lines, origin));
+      if (changes.size() + gaps > 0) {
+        out.accept(
+            new Batch(
+                new Commit(List.of(), changes),
+                lines.isEmpty() ? LongList.of(lastGap) : lines,
+                origin));
         changes = new ArrayList<>();
         lines = new LongArrayList();
       }
       chars = 0;
+      gaps = 0;
+    }
+
+    private void makeRoom(int count, int lineChars) {
+      if (changes.size() + gaps + count > MAX_CHANGES || chars + lineChars > MAX_CHARS) {
+        flush();
+      }
+      chars += lineChars;
     }
   }
 }

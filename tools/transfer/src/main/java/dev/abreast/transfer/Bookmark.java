@@ -1,28 +1,52 @@
 package dev.abreast.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.Change;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A vertex in which an import that has not finished keeps its place.
+ * A vertex in which an import keeps its place, until its user has been told that it is done.
  *
  * <p>A running or interrupted import's is named for its whole input, and counts batches. A refused
  * import's is named for the input before the refused line, so that it is found again after that
  * line has been corrected.
  *
+ * <p>The first form, which release 0.3.0 wrote, has no {@code run} and none of what follows it.
+ *
  * @param batches how many have been applied
  * @param files the names of the files with lines that must not apply twice
  * @param refusedLine the first line that is not loaded, or 0 if none was refused
+ * @param run the token of the {@link Claim} that holds it
+ * @param paths stands for where the input's files are, whatever they hold
+ * @param isFinished whether every batch has been applied
+ * @param isOvertaken whether another import has begun since its last claim
  */
-record Bookmark(String id, long batches, List<?> files, long refusedLine) {
-  private static final String LABEL = "_Import";
+record Bookmark(
+    String id,
+    long batches,
+    List<?> files,
+    long refusedLine,
+    @Nullable String run,
+    String paths,
+    boolean isFinished,
+    boolean isOvertaken) {
+  static final String LABEL = "_Import";
+
+  /** One that is not in the graph yet. */
+  Bookmark(String id, List<?> files, long refusedLine, String paths) {
+    this(id, 0, files, refusedLine, null, paths, false, false);
+  }
 
   /** The id for an input, which stands for its content and for all that decides its batches. */
   static String idOf(String input) {
@@ -34,48 +58,85 @@ record Bookmark(String id, long batches, List<?> files, long refusedLine) {
     String query =
         "MATCH (b:"
             + LABEL
-            + ") RETURN b.id, coalesce(b.batches, 0), coalesce(b.files, []), coalesce(b.line, 0)";
+            + ") RETURN b.id, b.batches, coalesce(b.files, []), coalesce(b.line, 0), b.run,"
+            + " coalesce(b.paths, ''), b.finished IS NOT NULL, b.overtaken IS NOT NULL";
     return Loader.rows(client, query, Map.of()).stream()
         .<Bookmark>mapMulti((row, out) -> {
           if (row.get(0) instanceof String id
               && row.get(1) instanceof Long batches
               && row.get(2) instanceof List<?> files
-              && row.get(3) instanceof Long line) {
-            out.accept(new Bookmark(id, batches, files, line));
+              && row.get(3) instanceof Long line
+              && row.get(5) instanceof String paths
+              && row.get(6) instanceof Boolean finished
+              && row.get(7) instanceof Boolean overtaken) {
+            String run = row.get(4) instanceof String token ? token : null;
+            out.accept(new Bookmark(id, batches, files, line, run, paths, finished, overtaken));
           }
         })
         .toList();
   }
 
-  /** The bookmark that an earlier run on this input left, or else a new one. */
-  static Bookmark of(String input, List<String> files, List<Bookmark> existing) {
-    String id = idOf(input);
-    return existing.stream()
-        .filter(bookmark -> bookmark.id.equals(id))
-        .findFirst()
-        .orElse(new Bookmark(id, 0, files, 0));
+  /** What an earlier run has left under the same id. */
+  Optional<Bookmark> findIn(List<Bookmark> existing) {
+    return existing.stream().filter(bookmark -> bookmark.id.equals(id)).findFirst();
   }
 
   boolean wasRefused() {
     return refusedLine > 0;
   }
 
+  /** Whether its import may be loaded again from the start. */
+  boolean isRepeatable() {
+    return files.isEmpty();
+  }
+
+  /** Whether it has been claimed, and nothing more. */
+  boolean isUnused() {
+    return batches == 0 && !wasRefused();
+  }
+
+  /**
+   * Whether a run must start over, since the rows that this counts may have been overwritten. The
+   * first form doesn't say.
+   */
+  boolean isOutdated() {
+    return isRepeatable() && (isFinished || isOvertaken || run == null);
+  }
+
   VertexId vertex() {
     return new VertexId(LABEL, id);
   }
 
-  Change put(long batchesApplied) {
-    return new Change.Put(
-        vertex(),
-        Update.setting(Map.of("batches", batchesApplied, "files", files, "line", refusedLine)));
+  /** Holds until another run claims it. */
+  Guard isUnclaimedSince() {
+    Map<String, @Nullable Object> with = new HashMap<>();
+    with.put("run", run);
+    return new Guard.Exists(vertex(), with);
+  }
+
+  Guard hasCount(long count) {
+    return new Guard.Exists(vertex(), Map.of("batches", count));
+  }
+
+  /** Writes it anew, with no run. */
+  Change put() {
+    Map<String, @Nullable Object> properties =
+        Map.of("batches", batches, "files", files, "line", refusedLine);
+    return new Change.Put(vertex(), new Update(properties, Map.of(), true, false));
+  }
+
+  Change set(Map<String, @Nullable Object> properties) {
+    return new Change.Put(vertex(), new Update(properties, Map.of(), false, true));
   }
 
   Change delete() {
     return new Change.Delete(vertex());
   }
 
-  /** {@link #delete} as a user would write it. */
-  String deleteAsJson() {
-    return "{\"delete\":[\"%s\",%s]}".formatted(LABEL, TextFile.shown(id));
+  /** What a user runs to {@link #delete} these. */
+  static String commandToDelete(List<Bookmark> bookmarks) {
+    return bookmarks.stream()
+        .map(each -> "{\"delete\":[\"%s\",%s]}".formatted(LABEL, TextFile.shown(each.id)))
+        .collect(joining(",", "abreast commit '{\"do\":[", "]}'"));
   }
 }

@@ -36,6 +36,11 @@ final class CsvSource implements Source {
 
     /** Is called once for each row, in order. A row that is skipped has no change. */
     Optional<Change> change(Row row);
+
+    /** Whether a row with no change may have one in another run, as the graph decides that. */
+    default boolean leavesGap(Row row) {
+      return false;
+    }
   }
 
   private record Columns(Header header, Layout layout) {}
@@ -92,11 +97,14 @@ final class CsvSource implements Source {
     Layout layout = columns().layout();
     table.read(
         _ -> {},
-        row ->
-            layout
-                .change(row)
-                .ifPresent(change ->
-                    packerFor(row.file(), out).add(row.line(), List.of(change), row.chars())));
+        row -> {
+          Optional<Change> change = layout.change(row);
+          if (change.isPresent()) {
+            packerFor(row.file(), out).add(row.line(), List.of(change.get()), row.chars());
+          } else if (layout.leavesGap(row)) {
+            packerFor(row.file(), out).addGap(row.line(), row.chars());
+          }
+        });
     flush();
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The edges in the CSV files of one import: how many of each type, the parallel, the dangling. */
 final class EdgeCensus {
@@ -26,6 +27,7 @@ final class EdgeCensus {
   private final LongSet missingEnds = new LongOpenHashSet();
   private long rowsWithOutsideEnds;
   private long rowsWithUnknownEnds;
+  private boolean leavesGaps = true;
 
   EdgeCensus(VertexCatalog vertices, Import.Rules rules) {
     this.vertices = vertices;
@@ -76,9 +78,28 @@ final class EdgeCensus {
             || missingEnds.contains(HashBag.hash(0, edge.to())));
   }
 
-  /** Stands for the missing vertices, on which the batches depend. */
+  /** Whether a dangling edge keeps its room in a batch, so that the graph doesn't decide them. */
+  boolean leavesGaps() {
+    return leavesGaps;
+  }
+
+  /**
+   * Closes the gaps if a run that left none has to be gone on from, as with a bookmark of the first
+   * form.
+   *
+   * @param wasBegun whether there is a bookmark for the input with this after it
+   */
+  void closeGapsIf(Predicate<String> wasBegun) {
+    leavesGaps = missingEnds.isEmpty() || !wasBegun.test(withoutMissing());
+  }
+
+  /** Stands for the missing vertices, if the batches depend on them. */
   String fingerprint() {
-    return missingEnds.isEmpty() ? "" : " without " + missingEnds.longStream().sum();
+    return leavesGaps ? "" : withoutMissing();
+  }
+
+  private String withoutMissing() {
+    return " without " + missingEnds.longStream().sum();
   }
 
   /**

@@ -77,6 +77,11 @@ final class EdgeLayout implements CsvSource.Layout {
   }
 
   @Override
+  public boolean leavesGap(Row row) {
+    return edges.leavesGaps() && edge(row) != null;
+  }
+
+  @Override
   public List<String> describe() {
     return List.of(
         "  edges go from %s to %s%s"

@@ -1,17 +1,18 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
-import dev.abreast.model.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Loads files into a cluster: those of vertices first, then of edges, then of commits. */
 public final class Import {
@@ -66,8 +67,8 @@ public final class Import {
   private final List<CsvSource> edgeSources = new ArrayList<>();
   private final Reruns reruns = new Reruns();
   private final StringBuilder fingerprint = new StringBuilder();
+  private final StringBuilder paths = new StringBuilder();
   private long changes;
-  private long loaded;
 
   /** Reads and checks every file. */
   public Import(Input input) throws IOException {
@@ -148,28 +149,29 @@ public final class Import {
     return lines;
   }
 
-  /** How many changes the files hold, or once they are loaded, how many were not skipped. */
+  /** How many changes the files hold, or once they are loaded, how many this run has applied. */
   public long changes() {
-    return loaded > 0 ? loaded : changes;
+    return changes;
   }
 
   /**
-   * Applies what an interrupted or refused run on this input has not, and returns the last
-   * revision.
+   * Applies what an interrupted or refused run on this input has not.
    *
    * @param report takes lines of progress
    */
-  public long load(Client client, Http http, Consumer<String> report) throws IOException {
-    List<Bookmark> existing = Bookmark.readAll(client);
-    Reruns.Start start = reruns.findStart(existing);
+  public void load(Client client, Http http, Consumer<String> report, Announcement done)
+      throws IOException, InterruptedException {
     Lookup graph = (label, ids) -> existing(client, label, ids);
-    if (start == null) {
+    List<Bookmark> first = Bookmark.readAll(client);
+    // An edge that is loaded may have lost an end since.
+    if (reruns.findStart(first) == null && (edges.skipsDangling() || !hasBegun(first))) {
       findDanglingEdges(graph).forEach(report);
+      edges.closeGapsIf(missing -> bookmarkOf(fingerprint + missing).findIn(first).isPresent());
     }
-    String work =
-        fingerprint + edges.fingerprint() + (start == null ? "" : " after " + start.refusal().id());
-    Bookmark bookmark = Bookmark.of(work, reruns.unrepeatableFiles(), existing);
-    if (bookmark.batches() > 0) {
+    List<Bookmark> existing = reruns.awaitOthers(client, this::canGoOn, report);
+    Reruns.Start start = reruns.findStart(existing);
+    Bookmark bookmark = bookmark(start);
+    if (hasBegun(existing)) {
       report.accept("Going on where an earlier run stopped");
     } else {
       reruns.refuseRepeats(existing, start);
@@ -179,25 +181,60 @@ public final class Import {
         report.accept("Going on from " + start + ", where an earlier run was refused");
       }
     }
-    List<Change> done = start == null ? List.of() : List.of(start.refusal().delete());
+    List<Bookmark> replaced =
+        hasBegun(existing) ? List.of() : Reruns.replacedBy(bookmark, existing);
+    Claim claim = Claim.take(client, bookmark, existing, canGoOn(existing), replaced);
+    List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
     Progress progress = new Progress(changes, report);
-    Loader loader = new Loader(client, http, bookmark, progress);
+    Loader loader = new Loader(client, http, claim, progress);
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
       int source = i;
       Consumer<Batch> out =
           batch ->
               loader.add(
                   batch,
-                  line -> Stream.concat(done.stream(), reruns.markRefusal(source, line)).toList());
+                  line ->
+                      Stream.concat(
+                              refusal.stream().map(Bookmark::delete),
+                              reruns.markRefusal(source, line))
+                          .toList());
       if (start != null && source == start.source()) {
         start.file().readFrom(start.refusal().refusedLine(), out);
       } else {
         sources.get(source).read(out);
       }
     }
-    long revision = loader.finish(done);
-    loaded = progress.done();
-    return revision;
+    long revision = loader.finish();
+    changes = progress.done() - loader.earlierChanges();
+    if (loader.earlierChanges() > 0) {
+      report.accept(
+          "An earlier run had loaded %,d changes, which were not loaded again"
+              .formatted(loader.earlierChanges()));
+    }
+    claim.release(done, revision, refusal, report);
+  }
+
+  private Bookmark bookmark(Reruns.@Nullable Start start) {
+    return bookmarkOf(
+        fingerprint + (start == null ? edges.fingerprint() : " after " + start.refusal().id()));
+  }
+
+  private Bookmark bookmarkOf(String work) {
+    return new Bookmark(
+        Bookmark.idOf(work), reruns.unrepeatableFiles(), 0, Bookmark.idOf(paths.toString()));
+  }
+
+  /** The bookmark of an earlier run on this input, if its count still holds. */
+  private Optional<Bookmark> earlier(List<Bookmark> existing) {
+    return bookmark(reruns.findStart(existing)).findIn(existing).filter(own -> !own.isOutdated());
+  }
+
+  private boolean canGoOn(List<Bookmark> existing) {
+    return earlier(existing).isPresent();
+  }
+
+  private boolean hasBegun(List<Bookmark> existing) {
+    return earlier(existing).filter(own -> !own.isUnused()).isPresent();
   }
 
   List<String> findDanglingEdges(Lookup graph) throws IOException {
@@ -222,6 +259,7 @@ public final class Import {
   private TextFile open(String use, Path path) throws IOException {
     TextFile file = new TextFile(path);
     fingerprint.append('\n').append(use).append(' ').append(file.fingerprint());
+    paths.append(List.of(use, path.toAbsolutePath().normalize()));
     return file;
   }
 

@@ -7,7 +7,6 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
@@ -23,17 +22,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies batches in order and exactly once, with several in flight.
  *
  * <p>A {@link Bookmark} in the graph, named for the input, counts the batches applied. Each commit
- * is guarded on the count before it, and raises it. So a batch that overtakes another is refused
- * and sent again, and a later run on the same input goes on where an interrupted one stopped. The
- * bookmark is deleted at the end.
+ * is guarded on this run's {@link Claim} and on the count before it, and raises that. So a batch
+ * that overtakes another is refused and sent again, and a later run on the same input goes on where
+ * an interrupted one stopped.
  */
 final class Loader {
   private static final int MAX_IN_FLIGHT = 16;
@@ -42,10 +41,12 @@ final class Loader {
   private static final long YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
+   * @param commit the batch's own, or what is left to do once that has applied
    * @param atRefusal gives the changes that record the refusal of one of the batch's lines. It is
    *     null if the input can't be corrected
    */
-  private record Step(long number, Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {}
+  private record Step(
+      long number, Batch batch, Commit commit, @Nullable LongFunction<List<Change>> atRefusal) {}
 
   /**
    * @param isFirstInFlight whether every batch before it had been acknowledged when it was sent
@@ -54,17 +55,18 @@ final class Loader {
 
   private final Client client;
   private final Http http;
-  private final Bookmark bookmark;
+  private final Claim claim;
   private final Progress progress;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long batches;
+  private long earlierChanges;
   private long lastRevision = Long.MAX_VALUE;
   private long yieldUntilNanos = System.nanoTime();
 
-  Loader(Client client, Http http, Bookmark bookmark, Progress progress) {
+  Loader(Client client, Http http, Claim claim, Progress progress) {
     this.client = client;
     this.http = http;
-    this.bookmark = bookmark;
+    this.claim = claim;
     this.progress = progress;
   }
 
@@ -91,28 +93,58 @@ final class Loader {
 
   /** If the data refuses a line, {@code atRefusal}'s changes commit with the lines before it. */
   void add(Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {
-    Step step = new Step(++batches, batch, atRefusal);
-    if (batches <= bookmark.batches()) {
+    Step step = new Step(++batches, batch, batch.commit(), atRefusal);
+    if (batches <= claim.earlierBatches()) {
+      earlierChanges += batch.commit().changes().size();
       progress.add(batch.commit().changes().size());
       return;
     }
     if (batch.commit().retryKey() != null) {
-      // Its own key makes it safe to repeat, but only if its body stays as it is.
-      sendAlone(step, commit -> commit(commit).join());
+      Receipt receipt = Receipt.of(batch.commit());
+      sendAlone(step, () -> applyOnce(receipt), Commit.of(receipt.delete()));
       return;
     }
     awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
     if (isTooLarge(send(step)) && CommitFile.isRepeatable(batch.commit())) {
       // A line may fill a request, and leave no room for the bookmark.
       inFlight.removeLast();
-      sendAlone(step, this::post);
+      sendAlone(step, () -> post(batch.commit()), Commit.of());
     }
   }
 
-  /** Waits for every batch, and returns a revision that holds them all and {@code last}. */
-  long finish(List<Change> last) {
+  /** Waits for every batch, and returns a revision that holds them all. */
+  long finish() {
     awaitFewerThan(1);
-    return client.commit(closing(List.of(), last)).join().revision();
+    return claim.finish(batches);
+  }
+
+  /** How many of the changes given were passed over, as an earlier run has applied them. */
+  long earlierChanges() {
+    return earlierChanges;
+  }
+
+  /** Adds to a failure that says nothing about the input how to go on. */
+  static AbreastException interruption(Failure failure) {
+    return new AbreastException(
+        failure.code(),
+        failure.message() + ". Run the same command again to go on where this stopped");
+  }
+
+  /** Applies a line that has its own key, unless it has applied. Returns its refusal, or null. */
+  private @Nullable Failure applyOnce(Receipt receipt) {
+    if (batches == claim.earlierBatches() + 1 && receipt.isIn(client)) {
+      return null;
+    }
+    CompletableFuture<Outcome> sent = commit(receipt.signed());
+    // Its writer may have sent it too, with no receipt, and a full request has no room for one.
+    if (isTooLarge(sent)
+        || (sent.join() instanceof Failure first && first.code() == ErrorCode.SEQ_REUSED)) {
+      sent = commit(receipt.line());
+    }
+    return sent.join() instanceof Failure failure
+            && !(failure.code() == ErrorCode.OUTCOME_FORGOTTEN && receipt.isIn(client))
+        ? failure
+        : null;
   }
 
   /** Only HTTP adds nothing to a commit. Returns its refusal, or null. */
@@ -130,28 +162,20 @@ final class Loader {
     }
   }
 
-  private Commit closing(List<Guard> guards, List<Change> changes) {
-    List<Change> all = new ArrayList<>(changes);
-    all.add(bookmark.delete());
-    return new Commit(guards, all);
-  }
-
   private CompletableFuture<Outcome> send(Step step) {
-    Commit commit = chained(step.number(), step.batch().commit());
+    Commit commit = claim.chained(step.number(), step.commit());
     inFlight.add(new Sent(step, inFlight.isEmpty(), commit(commit)));
     return inFlight.getLast().outcome();
   }
 
-  /** Applies a batch that is safe to repeat just as it is, and then counts it. */
-  private void sendAlone(Step step, Function<Commit, @Nullable Outcome> sender) {
-    Batch batch = step.batch();
+  /** Applies a batch that is safe to repeat, and then counts it in the commit {@code after}. */
+  private void sendAlone(Step step, Supplier<@Nullable Failure> sender, Commit after) {
     awaitFewerThan(1);
-    if (sender.apply(batch.commit()) instanceof Failure failure) {
+    Failure failure = sender.get();
+    if (failure != null) {
       throw stop(step, failure);
     }
-    progress.add(batch.commit().changes().size());
-    Batch empty = new Batch(Commit.of(), batch.lines(), batch.origin());
-    var _ = send(new Step(step.number(), empty, step.atRefusal()));
+    var _ = send(new Step(step.number(), step.batch(), after, null));
   }
 
   /** The client says so at once, and sends nothing. */
@@ -159,22 +183,6 @@ final class Loader {
     return outcome.state() == Future.State.SUCCESS
         && outcome.resultNow() instanceof Failure failure
         && failure.code() == ErrorCode.TOO_LARGE;
-  }
-
-  private Guard isTurnOf(long number) {
-    return number == 1
-        ? new Guard.Absent(bookmark.vertex())
-        : new Guard.Exists(bookmark.vertex(), Map.of("batches", number - 1));
-  }
-
-  private Commit chained(long number, Commit commit) {
-    List<Guard> guards = new ArrayList<>();
-    guards.add(isTurnOf(number));
-    guards.addAll(commit.guards());
-    List<Change> changes = new ArrayList<>(commit.changes().size() + 1);
-    changes.addAll(commit.changes());
-    changes.add(bookmark.put(number));
-    return new Commit(guards, changes, null, commit.deadlineMillis());
   }
 
   private CompletableFuture<Outcome> commit(Commit commit) {
@@ -206,8 +214,7 @@ final class Loader {
         case Failure failure
             when failure.code() == ErrorCode.GUARD_FAILED && failure.index() == 0 -> {
           if (oldest.isFirstInFlight()) {
-            throw new AbreastException(
-                ErrorCode.GUARD_FAILED, "another import of the same input is under way");
+            throw Claim.lost();
           }
           sendAllAgain();
         }
@@ -231,23 +238,29 @@ final class Loader {
     Batch batch = step.batch();
     ErrorCode code = failure.code();
     if (code.isTransient() || code == ErrorCode.UNAUTHORIZED || code == ErrorCode.FORBIDDEN) {
-      return new AbreastException(
-          code, failure.message() + ". Run the same command again to go on where this stopped");
+      return interruption(failure);
     }
     if (step.atRefusal() == null) {
       return new AbreastException(
           code,
           "%s. The cluster holds only a part of %s; once it can take the rest, run the same command again to go on"
-              .formatted(failure.message(), batch.origin().apply(0)));
+              .formatted(failure.message(), batch.origin().apply(batch.lineOf(0))));
     }
     long line = batch.lineOf(code == ErrorCode.GUARD_FAILED ? 0 : failure.index());
     List<Change> before = batch.commit().changes().subList(0, batch.lines().indexOf(line));
     List<Change> last = new ArrayList<>(before);
     last.addAll(step.atRefusal().apply(line));
-    client.commit(closing(List.of(isTurnOf(step.number())), last)).join();
+    claim.stopAt(step.number(), last);
     return new AbreastException(
         code,
-        "%s: %s. All before that line is loaded, and nothing from it on; correct it and run the command again"
-            .formatted(batch.origin().apply(line), failure.message()));
+        "%s: %s. %s".formatted(batch.origin().apply(line), failure.message(), advice(batch, code)));
+  }
+
+  private static String advice(Batch batch, ErrorCode code) {
+    if (code == ErrorCode.OUTCOME_FORGOTTEN) {
+      return "All before that line is loaded, and nothing after it. The line itself may have applied earlier: if the graph shows that it has, make the line empty, and else give it a new seq. Then run the command again";
+    }
+    return "All before that line is loaded, and nothing from it on; correct it%s and run the command again"
+        .formatted(batch.commit().retryKey() == null ? "" : ", give it a new seq,");
   }
 }

@@ -2,12 +2,15 @@ package dev.abreast.transfer;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.abreast.client.Client;
 import dev.abreast.model.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,11 @@ final class Reruns {
     }
   }
 
+  /** An import whose bookmark stands still for this long is taken to have stopped. */
+  private static final Duration STANDSTILL = Duration.ofSeconds(5);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
   private final List<Part> parts = new ArrayList<>();
 
   void add(int source, String earlierInput, CommitFile commits) {
@@ -66,7 +74,7 @@ final class Reruns {
       return Stream.empty();
     }
     Part last = begun.getLast();
-    return Stream.of(new Bookmark(last.idOfRefusalAt(line), 0, List.of(last.name()), line).put(0));
+    return Stream.of(new Bookmark(last.idOfRefusalAt(line), List.of(last.name()), line, "").put());
   }
 
   @Nullable Start findStart(List<Bookmark> existing) {
@@ -82,29 +90,74 @@ final class Reruns {
     return null;
   }
 
+  /**
+   * Reads the graph's bookmarks. If this import has lines that must not apply twice, it first waits
+   * for others with such lines that are running, since only their end tells them from one that was
+   * interrupted.
+   *
+   * @param canGoOn whether the bookmarks hold this import's own, so that it need not wait
+   */
+  List<Bookmark> awaitOthers(
+      Client client, Predicate<List<Bookmark>> canGoOn, Consumer<String> report)
+      throws InterruptedException {
+    List<Bookmark> before = List.of();
+    boolean isReported = false;
+    for (long movedNanos = System.nanoTime(); ; Thread.sleep(LOOK_EVERY)) {
+      List<Bookmark> existing = Bookmark.readAll(client);
+      List<Bookmark> unfinished =
+          existing.stream().filter(other -> !other.isRepeatable() && !other.wasRefused()).toList();
+      if (unfinished.isEmpty() || unrepeatableFiles().isEmpty() || canGoOn.test(existing)) {
+        return existing;
+      }
+      if (!unfinished.equals(before)) {
+        if (!before.isEmpty() && !isReported) {
+          report.accept("Waiting for another import to finish");
+          isReported = true;
+        }
+        before = unfinished;
+        movedNanos = System.nanoTime();
+      } else if (System.nanoTime() - movedNanos >= STANDSTILL.toNanos()) {
+        return existing;
+      }
+    }
+  }
+
+  /**
+   * The bookmarks that a run of {@code own} makes obsolete: those of repeatable input from the same
+   * paths, and those which {@link #awaitOthers} has seen stand still with nothing loaded.
+   */
+  static List<Bookmark> replacedBy(Bookmark own, List<Bookmark> existing) {
+    return existing.stream()
+        .filter(other -> !other.id().equals(own.id()))
+        .filter(other ->
+            other.isRepeatable()
+                ? other.paths().equals(own.paths())
+                : other.isUnused() && !own.isRepeatable())
+        .toList();
+  }
+
   /** Throws if an unfinished import may have applied lines that this one would apply again. */
   void refuseRepeats(List<Bookmark> existing, @Nullable Start start) {
-    List<String> files = unrepeatableFiles();
-    // A corrected copy often has another name, so a refusal counts whatever its file was called.
+    // An edited copy often has another name, so an import counts whatever its files were called.
     List<Bookmark> related =
         existing.stream()
             .filter(bookmark ->
                 bookmark.wasRefused()
                     ? start == null || bookmark.equals(start.refusal())
-                    : !Collections.disjoint(bookmark.files(), files))
+                    : !bookmark.isRepeatable() && !bookmark.isUnused())
             .toList();
-    if (files.isEmpty() || related.size() == (start == null ? 0 : 1)) {
+    if (unrepeatableFiles().isEmpty() || related.size() == (start == null ? 0 : 1)) {
       return;
     }
     throw new IllegalArgumentException(
         """
         %s, and this input differs from what that loaded, so lines could apply twice. \
         Run it with the files, names and options that it had. Or take out what is already loaded, and first run:
-          abreast commit '{"do":[%s]}'\
+          %s\
         """
             .formatted(
                 related.stream().map(Reruns::describe).collect(joining("; ")),
-                related.stream().map(Bookmark::deleteAsJson).collect(joining(","))));
+                Bookmark.commandToDelete(related)));
   }
 
   private static String describe(Bookmark bookmark) {
@@ -114,6 +167,9 @@ final class Reruns {
             .collect(joining(", "));
     return bookmark.wasRefused()
         ? "an import was refused at line %d of %s".formatted(bookmark.refusedLine(), files)
-        : "an import of %s has not finished".formatted(files);
+        : (bookmark.isFinished()
+                ? "an import of %s has loaded all, but may not have said so"
+                : "an import of %s has not finished")
+            .formatted(files);
   }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class Restore {
   private final Export export;
   private final Client client;
   private final Http http;
+  private final Consumer<String> report;
 
   /** {@code report} takes lines of progress, and one for each thing that is left out. */
   public Restore(Graph graph, Client client, Http http, Consumer<String> report) {
@@ -34,21 +36,24 @@ public final class Restore {
     this.export = new Export(graph, report);
     this.client = client;
     this.http = http;
+    this.report = report;
   }
 
   /**
-   * Fills a cluster that holds nothing, or only an unfinished run of this. Returns the last
-   * revision.
+   * Fills a cluster that holds nothing, or only an unfinished run of this.
    *
    * @param fingerprint stands for the bytes that the graph was read from. Two backups of one
    *     revision hold their vertices in different orders, so a run goes on only from one on the
    *     same bytes
    */
-  public long load(String fingerprint) throws IOException, InterruptedException {
+  public void load(String fingerprint, Announcement done) throws IOException, InterruptedException {
     List<Bookmark> existing = Bookmark.readAll(client);
-    Bookmark bookmark = Bookmark.of("backup " + fingerprint, List.of(), existing);
-    long before = countVertices();
-    if (bookmark.batches() == 0 && before > 0) {
+    Bookmark bookmark = new Bookmark(Bookmark.idOf("backup " + fingerprint), List.of(), 0, "");
+    Optional<Bookmark> earlier = bookmark.findIn(existing);
+    List<Bookmark> unused = existing.stream().filter(Bookmark::isUnused).toList();
+    long before = countVertices() - unused.size();
+    boolean hasBegun = earlier.filter(own -> !own.isUnused()).isPresent();
+    if (!hasBegun && before > 0) {
       throw new IllegalArgumentException(
           "the cluster holds %,d vertices, and a backup is restored only into an empty one%s"
               .formatted(
@@ -58,17 +63,23 @@ public final class Restore {
                       : ". If a restore was interrupted, run it again with the very file that it had"));
     }
     storeDefinitions();
-    Loader loader = new Loader(client, http, bookmark, export.newProgress());
+    // Once it has begun, the others came with the backup.
+    List<Bookmark> others =
+        hasBegun
+            ? List.of()
+            : unused.stream().filter(other -> !other.id().equals(bookmark.id())).toList();
+    Claim claim = Claim.take(client, bookmark, existing, earlier.isPresent(), others);
+    Loader loader = new Loader(client, http, claim, export.newProgress());
     export.forEachCommit(commit -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
-    long revision = loader.finish(List.of());
-    long after = countVertices();
+    long revision = loader.finish();
+    long after = countVertices() - 1; // The bookmark is still there.
     long sent = graph.stats().vertices() - export.omissions().vertices();
     if (after < sent) {
       throw new IOException(
           "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
               .formatted(sent, after));
     }
-    return revision;
+    claim.release(done, revision, List.of(), report);
   }
 
   /** How many things {@link #load} has left out. */

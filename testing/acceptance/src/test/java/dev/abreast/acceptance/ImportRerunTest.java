@@ -1,0 +1,193 @@
+package dev.abreast.acceptance;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An import that is stopped at a chosen moment, and run again. */
+class ImportRerunTest extends InShell {
+  private static final int LINES = 20_000;
+  private static final String PAY = "{'do':[{'put':['Account',%d],'add':{'balance':10}}]}";
+  private static final String BALANCES = "MATCH (a) RETURN a.balance, count(a)";
+  private static final String PAID_ONCE = "[[10," + LINES + "]]";
+
+  private Shell.Program node;
+
+  @BeforeEach
+  void startNode() throws Exception {
+    startNode("first");
+    write("pay.jsonl", LINES, PAY::formatted);
+  }
+
+  @Test
+  void anImportIsLoadedAnewOnlyOnceItsUserHasSeenItFinish() throws Exception {
+    var unseen =
+        shell.start("bash", "-c", "\"$0\" import \"$1\" pay.jsonl >/dev/full", Shell.LAUNCHER, url);
+    assertThat(unseen.exitCode()).isNotZero();
+    assertThat(load("pay.jsonl").result()).contains("Loaded 0 changes");
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+    load("pay.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo("[[20," + LINES + "]]");
+  }
+
+  @Test
+  void whatADeadRunHasInFlightNeverApplies() throws Exception {
+    try (var link = new HoldingLink(port, bytes -> bytes > 4000)) {
+      killOnceHeld(link, 200_000, "pay.jsonl");
+      load("pay.jsonl").result();
+      link.deliver();
+      // A refusal leaves no trace to wait for.
+      Thread.sleep(2000);
+      assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+    }
+  }
+
+  @Test
+  void anEditedCopyIsRefusedUnderAnyName() throws Exception {
+    interrupt("pay.jsonl");
+    write("fixed.jsonl", LINES, i -> PAY.formatted(i + 1));
+    assertThat(load("fixed.jsonl").awaitOutput("could apply twice").exitCode()).isEqualTo(2);
+    load("pay.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void aRunThatLoadedNothingBlocksNoOther() throws Exception {
+    try (var link = new HoldingLink(port, bytes -> bytes > 4000)) {
+      killOnceHeld(link, 1, "pay.jsonl");
+    }
+    write("fixed.jsonl", LINES, i -> PAY.formatted(i + 1));
+    load("fixed.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void aBookmarkOfTheFirstFormIsGoneOnFrom() throws Exception {
+    String loaded = "UNWIND range(0, 999) AS i CREATE (:Account {id: i, balance: 10})";
+    commit(
+        "{'cypher':'%s'},{'put':['_Import','%s'],'set':{'batches':1,'files':['pay.jsonl'],'line':0}}"
+            .formatted(loaded, "8debf8f6-431a-327b-8310-c47c0aaebe1e"));
+    assertThat(load("pay.jsonl").result()).contains("Loaded 19,000 changes");
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void rowsThatAnotherImportMayHaveOverwrittenAreLoadedAgain() throws Exception {
+    for (String edited : new String[] {"other.csv", "rows.csv"}) {
+      writeRows("rows.csv", 10);
+      interrupt("--nodes=Account=rows.csv");
+      writeRows(edited, 99);
+      load("--nodes=Account=" + edited).result();
+      assertThat(rows("MATCH (b:_Import) RETURN count(b)"))
+          .isEqualTo(edited.equals("rows.csv") ? "[[0]]" : "[[1]]");
+      writeRows("rows.csv", 10);
+      load("--nodes=Account=rows.csv").result();
+      assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+    }
+    interrupt("--nodes=Account=rows.csv");
+    load("--nodes=Account=rows.csv").awaitOutput("not loaded again").result();
+  }
+
+  @Test
+  void aLineWithItsOwnKeyAppliesOnceThoughItsOutcomeIsForgotten() throws Exception {
+    IntFunction<String> keyed =
+        i -> "{'writer':'ledger','seq':" + (i + 1) + "," + PAY.formatted(i).substring(1);
+    write("keyed.jsonl", 2, keyed);
+    try (var link =
+        new HoldingLink(port, _ -> !rows("MATCH (a:Account) RETURN a.id").equals("[]"))) {
+      killOnceHeld(link, 1, "keyed.jsonl");
+    }
+    // A restored cluster remembers no writer.
+    shell.abreast("backup", url, "saved").result();
+    node.process().destroyForcibly().waitFor();
+    shell.abreast("restore", "saved", "--data=second").result();
+    startNode("second");
+    load("keyed.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo("[[10,2]]");
+
+    // A key still stands for one commit, in any file, and where its writer has sent it too.
+    Wire.http(port, "/v1/commit", keyed.apply(2).replace('\'', '"'));
+    write("later.jsonl", 4, i -> keyed.apply(Math.min(i + 1, 3)));
+    load("later.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo("[[10,4]]");
+  }
+
+  @Test
+  void aRefusedLineWithItsOwnKeyIsSaidToNeedAnother() throws Exception {
+    write("keyed.jsonl", 1, _ -> "{'writer':'w','seq':1,'if':[{'exists':['A',1]}],'do':[]}");
+    assertThat(load("keyed.jsonl").awaitOutput("new seq").exitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void edgesThatAreLoadedAreNotCheckedAgain() throws Exception {
+    write("on.csv", 3, i -> i == 0 ? ":START_ID(Truck),:END_ID(Truck)" : "1," + i);
+    write("day.jsonl", 1, _ -> "{'do':[{'delete':['Truck',1]},{'delete':['Truck',2]}]}");
+    for (int run = 1; run <= 2; run++) {
+      boolean skip = run == 2;
+      commit("{'put':['Truck',1]},{'put':['Truck',2]}");
+      String[] input = {
+        "--edges=ON=on.csv", "day.jsonl", "pay.jsonl", "--skip-dangling-edges=" + skip
+      };
+      interrupt(input);
+      load(input).result();
+      assertThat(rows(BALANCES)).isEqualTo("[[%d,%d]]".formatted(10 * run, LINES));
+    }
+  }
+
+  private void startNode(String data) throws Exception {
+    node = shell.loneVoter(data, port).awaitOutput("serves clients");
+    Shell.await(() -> Wire.probe(port, "GET") == 200);
+  }
+
+  /** Kills an import once a part of it has applied. */
+  private void interrupt(String... input) throws Exception {
+    try (var link = new HoldingLink(port, bytes -> bytes > 300_000)) {
+      killOnceHeld(link, 1, input);
+      Shell.await(() -> !rows("MATCH (b:_Import) WHERE b.batches > 2 RETURN b.id").equals("[]"));
+    }
+  }
+
+  private void killOnceHeld(HoldingLink link, int bytes, String... input) throws Exception {
+    var run = loadThrough(link.url(), input);
+    Shell.await(() -> link.heldBytes() >= bytes);
+    run.process().destroyForcibly().waitFor();
+  }
+
+  private Shell.Program load(String... input) throws IOException {
+    return loadThrough(url, input);
+  }
+
+  private Shell.Program loadThrough(String way, String... input) throws IOException {
+    return shell.abreast(Stream.concat(Stream.of("import", way), Stream.of(input)).toArray());
+  }
+
+  private void writeRows(String name, int balance) throws IOException {
+    write(name, LINES + 1, i -> i == 0 ? "id,balance" : i + "," + balance);
+  }
+
+  private void write(String name, int lines, IntFunction<String> line) throws IOException {
+    Files.writeString(
+        shell.folder.resolve(name),
+        IntStream.range(0, lines).mapToObj(line).collect(joining("\n")).replace('\'', '"'));
+  }
+
+  private void commit(String changes) throws Exception {
+    shell.abreast("commit", url, ("{'do':[" + changes + "]}").replace('\'', '"')).result();
+  }
+
+  private String rows(String query) throws Exception {
+    var request = Map.of("members", Map.of("q", Map.of("query", query)));
+    String answer =
+        Wire.http(port, "/v1/query", new JsonMapper().writeValueAsString(request)).body();
+    return Wire.json(answer).at("/members/q/rows").toString();
+  }
+}
