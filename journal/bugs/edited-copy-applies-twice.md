@@ -14,7 +14,7 @@ An interrupted import was matched by file name.
 
 ## Fix
 
-An unfinished import with lines that are unsafe to repeat refuses every other such import, as a refused one did. One that is still making progress is waited for.
+An unfinished import with lines that are unsafe to repeat records the labels and edge types that those lines change, and refuses any import whose own meet them. Refusing every such import was tried first, and blocked unrelated files. One that is still making progress is waited for.
 
 ## Test
 
@@ -22,4 +22,4 @@ An unfinished import with lines that are unsafe to repeat refuses every other su
 
 ## Cost
 
-Such imports mostly run one after another, where they ran side by side, and the refusal takes five seconds.
+Imports with such lines on the same label mostly run one after another, where they ran side by side, and the refusal takes five seconds.

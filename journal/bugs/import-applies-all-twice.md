@@ -22,4 +22,4 @@ The run marks the bookmark finished, prints its result, checks that this was wri
 
 ## Cost
 
-Two more commits and two more reads for each import; not measured. The bookmark has four more properties, and the old form is still read.
+Two more commits and two more reads for each import; not measured. The bookmark has five more properties, and the old form is still read.

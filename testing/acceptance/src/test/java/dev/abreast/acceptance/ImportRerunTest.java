@@ -56,6 +56,8 @@ class ImportRerunTest extends InShell {
     interrupt("pay.jsonl");
     write("fixed.jsonl", LINES, i -> PAY.formatted(i + 1));
     assertThat(load("fixed.jsonl").awaitOutput("could apply twice").exitCode()).isEqualTo(2);
+    write("unrelated.jsonl", 1, _ -> "{'do':[{'delete':['Truck',1]}]}");
+    load("unrelated.jsonl").result();
     load("pay.jsonl").result();
     assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
   }

@@ -8,6 +8,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusedLine the first line that is not loaded, or 0 if none was refused
  * @param run the token of the {@link Claim} that holds it
  * @param paths stands for where the input's files are, whatever they hold
+ * @param reach the names in the input's {@link Reach}
  * @param isFinished whether every batch has been applied
  * @param isOvertaken whether another import has begun since its last claim
  */
@@ -39,13 +41,19 @@ record Bookmark(
     long refusedLine,
     @Nullable String run,
     String paths,
+    List<?> reach,
     boolean isFinished,
     boolean isOvertaken) {
   static final String LABEL = "_Import";
 
   /** One that is not in the graph yet. */
-  Bookmark(String id, List<?> files, long refusedLine, String paths) {
-    this(id, 0, files, refusedLine, null, paths, false, false);
+  Bookmark(String id, List<?> files, long refusedLine) {
+    this(id, 0, files, refusedLine, null, "", List.of(), false, false);
+  }
+
+  Bookmark forInput(String inputPaths, List<?> inputReach) {
+    return new Bookmark(
+        id, batches, files, refusedLine, run, inputPaths, inputReach, isFinished, isOvertaken);
   }
 
   /** The id for an input, which stands for its content and for all that decides its batches. */
@@ -59,8 +67,9 @@ record Bookmark(
         "MATCH (b:"
             + LABEL
             + ") RETURN b.id, b.batches, coalesce(b.files, []), coalesce(b.line, 0), b.run,"
-            + " coalesce(b.paths, ''), b.finished IS NOT NULL, b.overtaken IS NOT NULL";
-    return Loader.rows(client, query, Map.of()).stream()
+            + " coalesce(b.paths, ''), b.finished IS NOT NULL, b.overtaken IS NOT NULL,"
+            + " coalesce(b.reach, [$any])";
+    return Loader.rows(client, query, Map.of("any", Reach.ANY)).stream()
         .<Bookmark>mapMulti((row, out) -> {
           if (row.get(0) instanceof String id
               && row.get(1) instanceof Long batches
@@ -68,9 +77,11 @@ record Bookmark(
               && row.get(3) instanceof Long line
               && row.get(5) instanceof String paths
               && row.get(6) instanceof Boolean finished
-              && row.get(7) instanceof Boolean overtaken) {
+              && row.get(7) instanceof Boolean overtaken
+              && row.get(8) instanceof List<?> reach) {
             String run = row.get(4) instanceof String token ? token : null;
-            out.accept(new Bookmark(id, batches, files, line, run, paths, finished, overtaken));
+            out.accept(
+                new Bookmark(id, batches, files, line, run, paths, reach, finished, overtaken));
           }
         })
         .toList();
@@ -88,6 +99,13 @@ record Bookmark(
   /** Whether its import may be loaded again from the start. */
   boolean isRepeatable() {
     return files.isEmpty();
+  }
+
+  /** Whether both imports may have the same line, which must not apply twice. */
+  boolean mayShareLines(Bookmark other) {
+    return !isRepeatable()
+        && !other.isRepeatable()
+        && (Reach.meet(reach, other.reach) || !Collections.disjoint(files, other.files));
   }
 
   /** Whether it has been claimed, and nothing more. */

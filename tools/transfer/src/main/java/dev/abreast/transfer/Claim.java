@@ -58,7 +58,8 @@ final class Claim {
     if (!goesOn) {
       changes.add(wanted.put());
     }
-    Map<String, @Nullable Object> own = new HashMap<>(Map.of("run", run, "paths", wanted.paths()));
+    Map<String, @Nullable Object> own =
+        new HashMap<>(Map.of("run", run, "paths", wanted.paths(), "reach", wanted.reach()));
     own.put("overtaken", null);
     changes.add(wanted.set(own));
     for (Bookmark other : existing) {

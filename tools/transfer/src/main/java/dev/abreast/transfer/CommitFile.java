@@ -23,11 +23,14 @@ final class CommitFile implements Source {
   private record Parsed(long number, int chars, Commit commit) {}
 
   private final TextFile file;
+  private final Reach reach;
   private long commits;
   private long changes;
   private long firstUnrepeatableLine = Long.MAX_VALUE;
 
-  CommitFile(TextFile file) {
+  /** {@link #check} adds to {@code reach}. */
+  CommitFile(TextFile file, Reach reach) {
+    this.reach = reach;
     this.file = file;
   }
 
@@ -40,6 +43,7 @@ final class CommitFile implements Source {
           changes += parsed.commit().changes().size();
           if (!isRepeatable(parsed.commit())) {
             firstUnrepeatableLine = Math.min(firstUnrepeatableLine, parsed.number());
+            parsed.commit().changes().forEach(reach::add);
           }
         });
     return changes;

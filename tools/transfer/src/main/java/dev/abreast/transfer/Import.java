@@ -65,6 +65,7 @@ public final class Import {
   private final EdgeCensus edges;
   private final List<Source> sources = new ArrayList<>();
   private final List<CsvSource> edgeSources = new ArrayList<>();
+  private final Reach reach = new Reach();
   private final Reruns reruns = new Reruns();
   private final StringBuilder fingerprint = new StringBuilder();
   private final StringBuilder paths = new StringBuilder();
@@ -93,7 +94,7 @@ public final class Import {
     sources.addAll(edgeSources);
     for (Path path : input.commits()) {
       String before = fingerprint.toString();
-      CommitFile file = new CommitFile(open("commits", path));
+      CommitFile file = new CommitFile(open("commits", path), reach);
       reruns.add(sources.size(), before, file);
       sources.add(file);
     }
@@ -168,13 +169,13 @@ public final class Import {
       findDanglingEdges(graph).forEach(report);
       edges.closeGapsIf(missing -> bookmarkOf(fingerprint + missing).findIn(first).isPresent());
     }
-    List<Bookmark> existing = reruns.awaitOthers(client, this::canGoOn, report);
+    List<Bookmark> existing = Reruns.awaitOthers(client, bookmark(null), this::canGoOn, report);
     Reruns.Start start = reruns.findStart(existing);
     Bookmark bookmark = bookmark(start);
     if (hasBegun(existing)) {
       report.accept("Going on where an earlier run stopped");
     } else {
-      reruns.refuseRepeats(existing, start);
+      reruns.refuseRepeats(bookmark, existing, start);
       if (start == null) {
         catalog.labels().forEach(label -> refuseTwins(graph, label));
       } else {
@@ -220,8 +221,8 @@ public final class Import {
   }
 
   private Bookmark bookmarkOf(String work) {
-    return new Bookmark(
-        Bookmark.idOf(work), reruns.unrepeatableFiles(), 0, Bookmark.idOf(paths.toString()));
+    return new Bookmark(Bookmark.idOf(work), reruns.unrepeatableFiles(), 0)
+        .forInput(Bookmark.idOf(paths.toString()), reach.names());
   }
 
   /** The bookmark of an earlier run on this input, if its count still holds. */

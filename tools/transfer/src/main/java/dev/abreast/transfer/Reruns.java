@@ -74,7 +74,7 @@ final class Reruns {
       return Stream.empty();
     }
     Part last = begun.getLast();
-    return Stream.of(new Bookmark(last.idOfRefusalAt(line), List.of(last.name()), line, "").put());
+    return Stream.of(new Bookmark(last.idOfRefusalAt(line), List.of(last.name()), line).put());
   }
 
   @Nullable Start findStart(List<Bookmark> existing) {
@@ -91,22 +91,23 @@ final class Reruns {
   }
 
   /**
-   * Reads the graph's bookmarks. If this import has lines that must not apply twice, it first waits
-   * for others with such lines that are running, since only their end tells them from one that was
-   * interrupted.
+   * Reads the graph's bookmarks. It first waits for running imports that may share lines with this
+   * one, since only their end tells them from one that was interrupted.
    *
    * @param canGoOn whether the bookmarks hold this import's own, so that it need not wait
    */
-  List<Bookmark> awaitOthers(
-      Client client, Predicate<List<Bookmark>> canGoOn, Consumer<String> report)
+  static List<Bookmark> awaitOthers(
+      Client client, Bookmark own, Predicate<List<Bookmark>> canGoOn, Consumer<String> report)
       throws InterruptedException {
     List<Bookmark> before = List.of();
     boolean isReported = false;
     for (long movedNanos = System.nanoTime(); ; Thread.sleep(LOOK_EVERY)) {
       List<Bookmark> existing = Bookmark.readAll(client);
       List<Bookmark> unfinished =
-          existing.stream().filter(other -> !other.isRepeatable() && !other.wasRefused()).toList();
-      if (unfinished.isEmpty() || unrepeatableFiles().isEmpty() || canGoOn.test(existing)) {
+          existing.stream()
+              .filter(other -> own.mayShareLines(other) && !other.wasRefused())
+              .toList();
+      if (unfinished.isEmpty() || canGoOn.test(existing)) {
         return existing;
       }
       if (!unfinished.equals(before)) {
@@ -132,19 +133,19 @@ final class Reruns {
         .filter(other ->
             other.isRepeatable()
                 ? other.paths().equals(own.paths())
-                : other.isUnused() && !own.isRepeatable())
+                : other.isUnused() && own.mayShareLines(other))
         .toList();
   }
 
   /** Throws if an unfinished import may have applied lines that this one would apply again. */
-  void refuseRepeats(List<Bookmark> existing, @Nullable Start start) {
+  void refuseRepeats(Bookmark own, List<Bookmark> existing, @Nullable Start start) {
     // An edited copy often has another name, so an import counts whatever its files were called.
     List<Bookmark> related =
         existing.stream()
             .filter(bookmark ->
                 bookmark.wasRefused()
                     ? start == null || bookmark.equals(start.refusal())
-                    : !bookmark.isRepeatable() && !bookmark.isUnused())
+                    : own.mayShareLines(bookmark) && !bookmark.isUnused())
             .toList();
     if (unrepeatableFiles().isEmpty() || related.size() == (start == null ? 0 : 1)) {
       return;

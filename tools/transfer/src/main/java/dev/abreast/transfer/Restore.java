@@ -48,7 +48,7 @@ public final class Restore {
    */
   public void load(String fingerprint, Announcement done) throws IOException, InterruptedException {
     List<Bookmark> existing = Bookmark.readAll(client);
-    Bookmark bookmark = new Bookmark(Bookmark.idOf("backup " + fingerprint), List.of(), 0, "");
+    Bookmark bookmark = new Bookmark(Bookmark.idOf("backup " + fingerprint), List.of(), 0);
     Optional<Bookmark> earlier = bookmark.findIn(existing);
     List<Bookmark> unused = existing.stream().filter(Bookmark::isUnused).toList();
     long before = countVertices() - unused.size();
