@@ -13,6 +13,11 @@ public interface Query {
    */
   String AUTH = "auth";
 
+  /** Whether a parameter stands for all claims, or for one. */
+  static boolean isClaim(String parameter) {
+    return parameter.equals(AUTH) || parameter.startsWith(AUTH + ".");
+  }
+
   /** The tree. Queries that differ only in layout, numbers and strings have equal shapes. */
   Block shape();
 

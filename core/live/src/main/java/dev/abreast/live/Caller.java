@@ -122,7 +122,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
 
   /** Whether a parameter stands for all claims, or for one. */
   public static boolean isClaim(String parameter) {
-    return parameter.equals(Query.AUTH) || parameter.startsWith(CLAIM_PREFIX);
+    return Query.isClaim(parameter);
   }
 
   private @Nullable Object claim(String parameter) {

@@ -2,6 +2,7 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one MATCH from its text alone. It takes every vertex that is named by id, then follows
- * edges in the order written, and only then looks up a property or scans a label.
+ * edges in the order written, and only then looks up a property or scans a label. Each condition is
+ * tested as soon as it can be, and as its {@link Permission} allows.
  */
 final class MoveOrder {
   private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final Set<Variable> unbound = new HashSet<>();
   private final List<Hop> hops;
   private final List<Expr> conditions;
+  private final Permission permission;
 
   /** The variables that each condition, and each of its operands, reads. */
   private final IdentityHashMap<Expr, Set<Variable>> reads = new IdentityHashMap<>();
@@ -39,6 +42,7 @@ final class MoveOrder {
   private MoveOrder(Clause.Match match) {
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
+    permission = Permission.of(match);
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     match.nodes().stream()
         .filter(node -> !node.bound())
@@ -60,7 +64,15 @@ final class MoveOrder {
   }
 
   private void addTests() {
-    conditions.removeIf(condition -> isKnown(condition) && moves.add(new Move.Test(condition)));
+    Set<Variable> pending = new HashSet<>(unbound);
+    hops.forEach(hop -> pending.add(hop.edge()));
+    List<Expr> ready = new ArrayList<>();
+    conditions.removeIf(condition ->
+        isKnown(condition)
+            && Collections.disjoint(pending, permission.waitsFor(condition))
+            && ready.add(condition));
+    ready.sort(Comparator.comparingInt(permission::rank));
+    ready.forEach(condition -> moves.add(new Move.Test(condition)));
   }
 
   private Move next() {

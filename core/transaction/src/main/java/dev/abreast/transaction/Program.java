@@ -3,6 +3,7 @@ package dev.abreast.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
@@ -40,6 +41,7 @@ public final class Program {
   final Query query;
   final List<WritingQuery.Step> writes;
   private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
+  private final IdentityHashMap<Clause.Filter, List<Expr>> tests = new IdentityHashMap<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
 
   private Program(WritingQuery checked, Edition edition) {
@@ -89,6 +91,11 @@ public final class Program {
     return requireNonNull(plans.get(match));
   }
 
+  /** Its conditions, in the order to test them. */
+  List<Expr> testsOf(Clause.Filter filter) {
+    return requireNonNull(tests.get(filter));
+  }
+
   private void plan(Block block) {
     block.clauses().forEach(this::plan);
   }
@@ -104,7 +111,10 @@ public final class Program {
         }
         match.conditions().forEach(this::plan);
       }
-      case Clause.Filter filter -> filter.conditions().forEach(this::plan);
+      case Clause.Filter filter -> {
+        tests.put(filter, Permission.of(filter.conditions(), filter.trusted()).ordered());
+        filter.conditions().forEach(this::plan);
+      }
       case Clause.Let let -> let.bindings().forEach(binding -> plan(binding.value()));
       case Clause.Unwind unwind -> plan(unwind.list());
       case Clause.Apply apply -> plan(apply.body());

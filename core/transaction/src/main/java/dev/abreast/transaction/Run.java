@@ -138,7 +138,7 @@ final class Run {
 
   private boolean accepts(Clause.Filter filter, Row row) {
     QueryError pending = null;
-    for (Expr condition : filter.conditions()) {
+    for (Expr condition : program.testsOf(filter)) {
       try {
         if (!Logic.accepts(expressions.eval(condition, row))) {
           return false;

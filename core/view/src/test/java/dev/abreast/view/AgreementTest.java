@@ -7,6 +7,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.oracle.Claims;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
@@ -85,6 +86,20 @@ class AgreementTest {
       var queries = new RandomQueries(seed);
       new Trial(seed, graph)
           .run(Stream.generate(queries::nextOfShortcuts).limit(2 * QUERIES).toList(), CROWD);
+    }
+  }
+
+  /** Claims change when conditions are tested, and where properties are read. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeWhereQueriesReadClaims(long seed) {
+    List<Member> members =
+        members(seed).stream()
+            .map(each -> Claims.in(each, seed + each.query().length()))
+            .filter(each -> each.query().contains("$auth"))
+            .toList();
+    try (Graph graph = new Graph()) {
+      new Trial(seed, graph).run(members, 1);
     }
   }
 

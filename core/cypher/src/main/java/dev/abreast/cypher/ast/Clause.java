@@ -21,12 +21,23 @@ public sealed interface Clause {
    * @param conditions the conjuncts of WHERE, inline properties (as {@code v.name = value}), and
    *     label tests beyond {@link PatternVertex#label}. Each goes through {@link
    *     dev.abreast.cypher.value.Logic#accepts}
+   * @param trusted the claims that it reads, and the earlier variables that come from claims. They
+   *     change no row: see {@link dev.abreast.cypher.Permission}
    */
-  record Match(int stage, List<PatternVertex> nodes, List<Hop> hops, List<Expr> conditions)
-      implements Clause {}
+  record Match(
+      int stage,
+      List<PatternVertex> nodes,
+      List<Hop> hops,
+      List<Expr> conditions,
+      List<Expr> trusted)
+      implements Clause {
+    public Match(int stage, List<PatternVertex> nodes, List<Hop> hops, List<Expr> conditions) {
+      this(stage, nodes, hops, conditions, List.of());
+    }
+  }
 
   /** Keeps the rows that the conditions accept, as in {@link Match}. */
-  record Filter(int stage, List<Expr> conditions) implements Clause {}
+  record Filter(int stage, List<Expr> conditions, List<Expr> trusted) implements Clause {}
 
   /** Adds values to each row. No binding reads another of the same clause. */
   record Let(int stage, List<Binding> bindings) implements Clause {}

@@ -23,9 +23,18 @@ public sealed interface Expr {
    * A value of the row, or the variable of an enclosing comprehension, quantifier or reduce().
    *
    * @param slot unique in the query, and below {@link dev.abreast.cypher.Query#slots}
-   * @param name for people only
+   * @param name changes no result
    */
-  record Variable(int slot, String name) implements Expr {}
+  record Variable(int slot, String name) implements Expr {
+    /** One that the query gives no name. */
+    public static Variable unnamed(int slot) {
+      return new Variable(slot, "_" + slot);
+    }
+
+    public boolean isUnnamed() {
+      return equals(unnamed(slot));
+    }
+  }
 
   /** The revision's time, in Unix milliseconds. */
   record Timestamp() implements Expr {}

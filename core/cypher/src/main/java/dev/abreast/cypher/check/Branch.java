@@ -169,6 +169,7 @@ final class Branch {
     Expr list = checker.expressions.value(syntax.expression(), scope);
     String name = Literals.name(syntax.name());
     Variable element = checker.variable(name, Types.ANY, syntax);
+    checker.trust.derive(element, list);
     Variable position = isOrderSeen ? checker.variable(null, Types.INTEGER, syntax) : null;
     clauses.add(new Clause.Unwind(checker.stage(syntax), list, element, position));
     scope = scope.declare(name, element, syntax.name());
@@ -190,6 +191,7 @@ final class Branch {
       Variable column = body.columns().get(i);
       if (column.slot() < firstSlot || columns.contains(column)) {
         Variable copy = checker.variable(name, checker.typing.of(column), syntax);
+        checker.trust.derive(copy, column);
         copies.add(new Binding(copy, column));
         column = copy;
       }

@@ -27,6 +27,7 @@ public final class Checker {
   final Calls calls = new Calls(this);
   final CompoundCalls compounds = new CompoundCalls(this);
 
+  final Trust trust = new Trust(this);
   final Edition edition;
 
   private int slots;
@@ -80,7 +81,7 @@ public final class Checker {
     if (slots == QueryLimits.VARIABLES) {
       throw Position.of(syntax).tooMany(QueryLimits.VARIABLES, "variables and columns");
     }
-    Variable variable = new Variable(slots, name == null ? "_" + slots : name);
+    Variable variable = name == null ? Variable.unnamed(slots) : new Variable(slots, name);
     slots++;
     typing.declare(variable, types);
     return variable;

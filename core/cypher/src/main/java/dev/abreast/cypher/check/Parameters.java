@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
@@ -69,6 +70,12 @@ final class Parameters {
       return (Parameter) value;
     }
     return add(new RowCount(value, clause, position));
+  }
+
+  boolean isClaim(Expr expr) {
+    return expr instanceof Parameter(int index)
+        && sources.get(index) instanceof Named parameter
+        && Query.isClaim(parameter.name());
   }
 
   boolean isConstant(Expr expr) {

@@ -239,11 +239,13 @@ final class Patterns {
           (i, chosen) -> hops.set(i, chosen.resolve(hops.get(i), hops, scope, conditions)));
       checker.expressions.endInlining(paths);
       clauses.add(
-          new Clause.Match(
-              checker.stage(syntax),
-              List.copyOf(nodes.values()),
-              List.copyOf(hops),
-              List.copyOf(conditions)));
+          checker.trust.tie(
+              new Clause.Match(
+                  checker.stage(syntax),
+                  List.copyOf(nodes.values()),
+                  List.copyOf(hops),
+                  List.copyOf(conditions)),
+              firstSlot));
       if (!paths.isEmpty()) {
         List<Binding> bindings = new ArrayList<>();
         paths.forEach((path, value) -> bindings.add(new Binding(path, value)));
@@ -269,6 +271,10 @@ final class Patterns {
       refuseParameter(syntax.PARAMETER());
       deferred.add(() -> {
         List<Expr> conditions = inline(vertex, syntax.map(), syntax.where(), scope);
+        if (vertex.slot() >= firstSlot) {
+          // For the subqueries of the clause's own WHERE.
+          conditions.forEach(condition -> checker.trust.derive(vertex, condition));
+        }
         if (chosen != null) {
           chosen.noteOfEnd(conditions);
         }

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
@@ -215,6 +216,9 @@ final class Projection {
       Aggregation aggregation =
           checker.calls.aggregation(call, before, value -> hold(value, null, call));
       aggregations.add(aggregation);
+      if (aggregation.argument() != null) {
+        checker.trust.derive(aggregation.result(), aggregation.argument());
+      }
       grouped.put(phrase, aggregation.result());
       if (aggregation.kind() == Aggregation.Kind.COLLECT) {
         (call.COLLECT() != null ? collected : sampled)
@@ -265,7 +269,8 @@ final class Projection {
       clauses.add(new Clause.Slice(sliceStage, Body.order(sequence, read), skip, limit));
     }
     if (!conditions.isEmpty()) {
-      clauses.add(new Clause.Filter(checker.stage(syntax), conditions));
+      List<Expr> trusted = checker.trust.among(conditions.stream().flatMap(Parts::of), firstSlot);
+      clauses.add(new Clause.Filter(checker.stage(syntax), conditions, trusted));
     }
   }
 
@@ -297,6 +302,7 @@ final class Projection {
       }
     }
     Variable variable = checker.variable(name, checker.typing.of(value), at);
+    checker.trust.derive(variable, value);
     pending.add(new Binding(variable, value));
     return variable;
   }

@@ -83,7 +83,8 @@ public final class Reachability {
       Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     return switch (clause) {
       case Clause.Match match -> match(match, read, lengths, isCounted);
-      case Clause.Filter(int stage, var conditions) -> new Clause.Filter(stage, all(conditions));
+      case Clause.Filter(int stage, var conditions, var trusted) ->
+          new Clause.Filter(stage, all(conditions), trusted);
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(stage, bindings.stream().map(each -> binding(each, read)).toList());
       case Clause.Unwind(int stage, var list, var element, var position) ->
@@ -146,7 +147,7 @@ public final class Reachability {
       hops.add(hop);
     }
     return new Clause.Match(
-        match.stage(), match.nodes(), List.copyOf(hops), List.copyOf(conditions));
+        match.stage(), match.nodes(), List.copyOf(hops), List.copyOf(conditions), match.trusted());
   }
 
   /** A match uses no edge twice. That can be tested only against hops that list all their edges. */

@@ -60,6 +60,9 @@ final class Statements {
     List<Block> branches = new ArrayList<>();
     for (Part part : parts) {
       branches.add(branch(part, branches.size(), names, hidden, stage, syntax));
+      for (int i = 0; i < columns.size(); i++) {
+        checker.trust.derive(columns.get(i), branches.getLast().columns().get(i));
+      }
     }
     List<Variable> yielded =
         RowSequence.concat(columns, keys.stream().map(SortKey::variable).toList());

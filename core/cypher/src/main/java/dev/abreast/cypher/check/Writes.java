@@ -95,6 +95,7 @@ final class Writes {
 
   private Write merge(MergeContext syntax) {
     isMerge = true;
+    int firstSlot = checker.nextSlot();
     addPath(syntax.path());
     List<Expr> conditions = new ArrayList<>();
     for (Write.Element element : elements) {
@@ -110,11 +111,13 @@ final class Writes {
       }
     }
     return new Write.Merge(
-        new Clause.Match(
-            checker.stage(syntax),
-            List.copyOf(nodes.values()),
-            List.copyOf(hops),
-            List.copyOf(conditions)),
+        checker.trust.tie(
+            new Clause.Match(
+                checker.stage(syntax),
+                List.copyOf(nodes.values()),
+                List.copyOf(hops),
+                List.copyOf(conditions)),
+            firstSlot),
         new Write.Create(List.copyOf(elements)),
         assign(
             syntax.mergeAction().stream()

@@ -52,8 +52,10 @@ final class Binder {
     var schedule = new Schedule(step.offers);
     boolean screensFirst = screen != null && !screen.fetches;
     for (boolean fetches : new boolean[] {false, true}) {
+      boolean isLate = false;
       for (Condition test : tests) {
-        if (schedule.fetches(test.code().reads()) == fetches) {
+        isLate = (isLate && step.keepsOrder) || schedule.fetches(test.code().reads());
+        if (isLate == fetches) {
           schedule.add(test.code().reads(), new Op(Kind.TEST, 0, null, test.code().scalar()));
         }
       }

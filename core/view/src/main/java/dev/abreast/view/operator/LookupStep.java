@@ -34,6 +34,9 @@ public abstract class LookupStep extends StatefulStep {
 
   List<Condition> tests = List.of();
 
+  /** Whether no test may run before one that is listed earlier. */
+  boolean keepsOrder;
+
   /** As in {@link Conditions}. */
   int stage;
 
@@ -79,6 +82,10 @@ public abstract class LookupStep extends StatefulStep {
     tests = conditions;
     earlierMark = markBefore;
     mark = markAfter;
+  }
+
+  public final void keepOrderOfTests() {
+    keepsOrder = true;
   }
 
   /** Has its {@link Surprise}s reported under this name. */

@@ -20,7 +20,6 @@ import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.UnwindStep;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +77,7 @@ final class Clauses {
   }
 
   private void filter(Clause.Filter filter) {
-    Filters filters = new Filters(filter.stage(), filter.conditions(), Set.of(), flow);
+    Filters filters = Filters.of(filter, flow);
     filters.append(null, "", List.of());
     filters.raise();
   }

@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -209,22 +210,43 @@ final class CutVertices {
     var nodes = partition(match.nodes(), each -> beyond.contains(each.variable()));
     Set<Variable> entities = entitiesOf(match);
     // A row that a condition rejects raises no error, so one that can't fail may come earlier.
+    Permission permission = Permission.of(match);
     var conditions =
         partition(
             match.conditions(),
-            each -> Syntax.within(each).anyMatch(beyond::contains) || !isSafeTest(each, entities));
+            each ->
+                Syntax.within(each).anyMatch(beyond::contains)
+                    || !isSafeTest(each, entities)
+                    || !Collections.disjoint(permission.waitsFor(each), beyond));
+    boolean keepsOrder =
+        conditions.tail.stream().noneMatch(each -> permission.guards(each, vertex))
+            || conditions.head.stream()
+                .allMatch(each -> permission.rank(each) == 0 || isAnchor(each));
     boolean mayReuseEdge =
         hops.head.stream()
             .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));
     boolean hasAnchor = nodes.tail.stream().anyMatch(each -> each.bound() || isAnchor(each));
-    if (!mayReuseEdge && !hasAnchor) {
+    if (!mayReuseEdge && !hasAnchor && keepsOrder) {
       nodes.tail.add(new PatternVertex(vertex, true, null));
       List<Clause> head = new ArrayList<>(clauses.subList(0, index));
-      head.add(new Clause.Match(match.stage(), nodes.head, hops.head, conditions.head));
+      head.add(
+          new Clause.Match(match.stage(), nodes.head, hops.head, conditions.head, match.trusted()));
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
-      tail.set(0, new Clause.Match(match.stage(), nodes.tail, hops.tail, conditions.tail));
+      List<Expr> trusted = new ArrayList<>(match.trusted());
+      if (permission.isNeeded()) {
+        trusted.add(vertex);
+      }
+      tail.set(0, new Clause.Match(match.stage(), nodes.tail, hops.tail, conditions.tail, trusted));
       add(head, vertex, tail);
     }
+  }
+
+  private static boolean isAnchor(Expr condition) {
+    return condition.children().stream()
+        .anyMatch(side ->
+            side instanceof Expr.Property(_, String name)
+                && name.equals(Entities.ID)
+                && isAnchor(condition, side));
   }
 
   private boolean isAnchor(PatternVertex node) {

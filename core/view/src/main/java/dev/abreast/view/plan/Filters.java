@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.QueryError;
@@ -9,20 +10,31 @@ import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.operator.Condition;
 import dev.abreast.view.operator.LookupStep;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The conditions of one clause. Each is tested as soon as its variables are bound. */
+/**
+ * The conditions of one clause. Each is tested as soon as its variables are bound, and its {@link
+ * Clearance} allows.
+ */
 final class Filters {
   private final int stage;
   private final Flow flow;
   private final List<Expr> waiting;
   private final Set<Variable> unbound;
+  private final Clearance clearance;
+
+  /** The variables that the next step binds. */
+  private final List<Variable> reached = new ArrayList<>();
 
   /** Tests of the next lookup that follow from conditions which it can't test itself. */
   private List<Condition> fenced = List.of();
@@ -30,23 +42,57 @@ final class Filters {
   /** The slot that holds a row's least error so far. */
   private int mark = Conditions.NO_MARK;
 
-  Filters(int stage, List<Expr> conditions, Set<Variable> unbound, Flow flow) {
+  private Filters(
+      int stage, List<Expr> conditions, Set<Variable> unbound, Clearance clearance, Flow flow) {
     this.stage = stage;
     this.flow = flow;
     this.waiting = new ArrayList<>(conditions);
     this.unbound = new HashSet<>(unbound);
+    this.clearance = clearance;
+    clearance.passed(List.of(), waiting);
+  }
+
+  /** Those of a match, and some {@code more} that its pattern implies. */
+  static Filters of(Clause.Match match, List<Expr> more, Flow flow) {
+    List<Expr> conditions = new ArrayList<>(match.conditions());
+    conditions.addAll(more);
+    Set<Variable> unbound = MoveOrder.newVariables(match);
+    return new Filters(match.stage(), conditions, unbound, Clearance.of(match, flow), flow);
+  }
+
+  static Filters of(Clause.Filter filter, Flow flow) {
+    return new Filters(
+        filter.stage(), filter.conditions(), Set.of(), Clearance.of(filter, flow), flow);
   }
 
   void bind(Variable variable, Binding binding) {
     flow.bind(variable, binding);
     unbound.remove(variable);
+    reach(variable);
+  }
+
+  /** Notes that the next step binds a variable, or follows an edge that is bound already. */
+  void reach(Variable variable) {
+    clearance.reach(variable);
+    reached.add(variable);
+  }
+
+  /** Notes that the next lookup seeks a range of this property. */
+  void useRange(Expr.Property property) {
+    clearance.useRange(property, waiting);
   }
 
   /**
    * Binds the vertex of a seek in a label, with {@link Fences} for what it compares with the clock.
    */
   void bindFenced(Variable variable, Binding.Found vertex, Name label) {
-    var fences = new Fences(variable, label, waiting, this::isReady, flow);
+    clearance.reach(variable);
+    List<Expr> later = waiting.stream().filter(each -> clearance.rank(each) > 0).toList();
+    List<Expr> usable = new ArrayList<>(waiting);
+    if (clearance.isDoubtful(variable, later)) {
+      usable.removeIf(each -> clearance.rank(each) > 0);
+    }
+    var fences = new Fences(variable, label, usable, this::isReady, flow);
     bind(variable, vertex);
     fenced = fences.tests(vertex);
   }
@@ -61,42 +107,56 @@ final class Filters {
   }
 
   /**
-   * Appends a lookup, if there is one, with every condition that can be tested now: the cheap ones
-   * in the lookup itself, then those that are tracked, then those with subqueries.
+   * Appends a lookup, if there is one, with every condition that can be tested now, rank by rank.
+   * Within a rank the cheap ones come first, then those that are tracked, then those with
+   * subqueries. The lookup itself makes the cheap tests that nothing else comes before.
    *
    * @param own tests that the pattern itself implies
    */
   void append(@Nullable LookupStep lookup, String text, List<Code> own) {
-    Map<Boolean, List<Expr>> byReadiness =
-        waiting.stream().collect(Collectors.partitioningBy(this::isReady));
-    List<Expr> ready = byReadiness.getOrDefault(true, List.of());
-    waiting.clear();
-    waiting.addAll(byReadiness.getOrDefault(false, List.of()));
+    Deque<List<Expr>> ranks =
+        new ArrayDeque<>(
+            waiting.stream()
+                .filter(each -> isReady(each) && clearance.allows(each))
+                .collect(Collectors.groupingBy(clearance::rank, TreeMap::new, Collectors.toList()))
+                .values());
     flow.testing = lookup;
-    Tests cheap = new Tests(new ArrayList<>(own));
-    Tests tracked = new Tests(new ArrayList<>());
-    List<Expr> withSubquery = new ArrayList<>();
-    for (Expr condition : ready) {
-      if (Syntax.within(condition).anyMatch(Expr.Subquery.class::isInstance)) {
-        withSubquery.add(condition);
-      } else {
-        Code code = compile(condition);
-        (code.tracked() ? tracked : cheap).add(condition, code);
-      }
+    var first = new Batch(own);
+    int rankCount = 0;
+    while (!ranks.isEmpty() && first.isCheap() && fitsIn(ranks.getFirst(), lookup)) {
+      first.add(ranks.removeFirst());
+      rankCount++;
     }
     if (lookup == null) {
-      appendStep(cheap);
+      appendStep(first.cheap);
     } else {
-      test(lookup, cheap, own.size());
+      test(lookup, first.cheap, own.size(), rankCount > 1);
       flow.testing = null;
-      flow.append(lookup, text + (cheap.shown.isEmpty() ? "" : " where " + cheap));
+      flow.append(lookup, text + (first.cheap.shown.isEmpty() ? "" : " where " + first.cheap));
+      passed(first.cheap.shown);
     }
-    appendStep(tracked);
-    for (Expr condition : withSubquery) {
-      Tests one = new Tests(new ArrayList<>());
-      one.add(condition, compile(condition));
-      appendStep(one);
+    first.appendRest();
+    for (List<Expr> rank : ranks) {
+      var next = new Batch(List.of());
+      next.add(rank);
+      appendStep(next.cheap);
+      next.appendRest();
     }
+  }
+
+  /** One that reads only earlier variables would have those read before the lookup has run. */
+  private boolean fitsIn(List<Expr> rank, @Nullable LookupStep lookup) {
+    return clearance.rank(rank.getFirst()) == 0
+        || (lookup != null && rank.stream().noneMatch(clearance::readsDoubtful));
+  }
+
+  /** Notes that a step has been appended which makes these tests. */
+  private void passed(List<Expr> tested) {
+    Set<Expr> done = Collections.newSetFromMap(new IdentityHashMap<>());
+    done.addAll(tested);
+    waiting.removeIf(done::contains);
+    clearance.passed(reached, waiting);
+    reached.clear();
   }
 
   /** Ends the clause: a row that is marked, and that no condition rejected, fails. */
@@ -107,7 +167,7 @@ final class Filters {
   }
 
   /** Gives a lookup its tests, of which the pattern itself implies the first few. */
-  private void test(LookupStep lookup, Tests tests, int implied) {
+  private void test(LookupStep lookup, Tests tests, int implied, boolean keepsOrder) {
     var constraints = new Constraints(lookup, flow);
     List<Condition> conditions = new ArrayList<>(fenced);
     fenced = List.of();
@@ -118,6 +178,9 @@ final class Filters {
           shown == null
               ? new Condition(code)
               : new Condition(code, Derivations.parameters(shown, flow), constraints.of(shown)));
+    }
+    if (keepsOrder) {
+      lookup.keepOrderOfTests();
     }
     if (tests.codes.stream().anyMatch(Code::canFail)) {
       int earlier = mark;
@@ -131,6 +194,7 @@ final class Filters {
   private void appendStep(Tests tests) {
     if (!tests.codes.isEmpty()) {
       flow.calculate(conditions(tests), tests.shown.isEmpty() ? "" : "filter " + tests);
+      passed(tests.shown);
     }
   }
 
@@ -147,6 +211,42 @@ final class Filters {
   private Code compile(Expr condition) {
 
     return new Expressions(flow).compile(condition).code().failingIf(!Syntax.isBoolean(condition));
+  }
+
+  /** Conditions that may be tested together, by the kind of step that they need. */
+  private final class Batch {
+    final Tests cheap;
+    private final Tests tracked = new Tests(new ArrayList<>());
+    private final List<Expr> withSubquery = new ArrayList<>();
+
+    Batch(List<Code> own) {
+      cheap = new Tests(new ArrayList<>(own));
+    }
+
+    void add(List<Expr> conditions) {
+      for (Expr condition : conditions) {
+        if (Syntax.within(condition).anyMatch(Expr.Subquery.class::isInstance)) {
+          withSubquery.add(condition);
+        } else {
+          Code code = compile(condition);
+          (code.tracked() ? tracked : cheap).add(condition, code);
+        }
+      }
+    }
+
+    boolean isCheap() {
+      return tracked.codes.isEmpty() && withSubquery.isEmpty();
+    }
+
+    /** Appends the steps for all but the cheap ones. */
+    void appendRest() {
+      appendStep(tracked);
+      for (Expr condition : withSubquery) {
+        Tests one = new Tests(new ArrayList<>());
+        one.add(condition, compile(condition));
+        appendStep(one);
+      }
+    }
   }
 
   private static final class Tests {

@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -59,6 +60,7 @@ final class MoveOrder {
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
+  private final Permission permission;
   private final Map<Variable, PatternVertex> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
@@ -94,6 +96,7 @@ final class MoveOrder {
     this.match = match;
     this.draft = draft;
     this.statistics = draft.statistics;
+    this.permission = Permission.of(match);
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     for (Expr condition : match.conditions()) {
       var filter =
@@ -295,8 +298,19 @@ final class MoveOrder {
                         ? FEW_VERTICES
                         : 1));
       }
+      if (options.stream().anyMatch(option -> !option.walksPaths())) {
+        options.removeIf(this::searchesUnpermitted);
+      }
       options.sort(Comparator.comparingDouble(option -> option.visits + option.kept));
       return options;
+    }
+
+    /** Whether it would test steps from a vertex that the rest of the pattern may yet reject. */
+    private boolean searchesUnpermitted(Option option) {
+      return option.move instanceof Move.Follow follow
+          && follow.hop().search() != null
+          && permission.leadingTo(follow.near().variable()).stream()
+              .anyMatch(each -> unbound.contains(each) && !each.equals(follow.hop().edge()));
     }
 
     private Option start(Move move, PatternVertex node, double found) {

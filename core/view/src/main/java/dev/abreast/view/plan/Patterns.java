@@ -46,12 +46,12 @@ final class Patterns {
     this.match = match;
     this.flow = flow;
     this.expressions = new Expressions(flow);
-    List<Expr> conditions = new ArrayList<>(match.conditions());
+    List<Expr> conditions = new ArrayList<>();
     match.nodes().stream()
         .filter(this::isSpread)
         .forEach(node ->
             conditions.add(new Expr.HasLabel(node.variable(), requireNonNull(node.label()))));
-    this.filters = new Filters(match.stage(), conditions, MoveOrder.newVariables(match), flow);
+    this.filters = Filters.of(match, conditions, flow);
   }
 
   static void plan(Clause.Match match, Flow flow) {
@@ -180,6 +180,7 @@ final class Patterns {
 
   private void seek(Move.Range range) {
     PatternVertex node = range.node();
+    filters.useRange(new Expr.Property(node.variable(), range.property()));
     find(
         node,
         SeekStep.scan(label(node)),
@@ -218,6 +219,7 @@ final class Patterns {
     used.add(new Used(hop.types(), edgeHandle));
     if (hop.bound()) {
       tests.add(Handles.areSame(edgeHandle, expressions.handle(hop.edge(), Kind.EDGE)));
+      filters.reach(hop.edge());
     } else {
       filters.bind(hop.edge(), edge);
     }
@@ -288,7 +290,7 @@ final class Patterns {
   /** A hop of which only the best chains match. */
   private void search(Move.Follow move, Search search) {
     leadOn(move.near());
-    SearchStep step = SearchRules.step(move, search, edges(move), flow);
+    SearchStep step = SearchRules.step(move, search, match.trusted(), edges(move), flow);
     flow.append(step, Text.of(search) + " " + describe(move) + Text.ofSteps(search));
     filters.bind(move.hop().edge(), new Binding.Stored(step.slots.path(), Kind.ANY));
     if (step.canFail()) {

@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -74,8 +75,9 @@ public final class SearchRules {
             .filter(each -> !search.roles().containsKey(each)));
   }
 
-  static SearchStep step(Move.Follow move, Search search, Edges edges, Flow flow) {
-    SearchStep.Rules rules = new SearchRules(search, flow).rules(edges, move.fromLeft());
+  static SearchStep step(
+      Move.Follow move, Search search, List<Expr> trusted, Edges edges, Flow flow) {
+    SearchStep.Rules rules = new SearchRules(search, flow).rules(trusted, edges, move.fromLeft());
     var expressions = new Expressions(flow);
     return new SearchStep(
         expressions.handle(move.near().variable(), Kind.VERTEX),
@@ -95,12 +97,13 @@ public final class SearchRules {
     return Code.pure(frame -> error.eval(frame) == null, step.slots.error()).failingIf(true);
   }
 
-  private SearchStep.Rules rules(Edges edges, boolean fromLeft) {
+  private SearchStep.Rules rules(List<Expr> trusted, Edges edges, boolean fromLeft) {
     search
         .roles()
         .forEach((variable, role) ->
             declare(variable, role == Search.Role.EDGE, (role == Search.Role.LEFT) == fromLeft));
-    List<Condition> tests = search.tests().stream().map(this::test).toList();
+    List<Condition> tests =
+        Permission.of(search.tests(), trusted).ordered().stream().map(this::test).toList();
     SearchStep.Cost cost = search.cost() == null ? null : cost(search.cost(), edges);
     if (parts.stream().noneMatch(Expr.Subquery.class::isInstance)) {
       reads.removeIf(read -> compiled.stream().noneMatch(code -> code.reads().get(read.slot())));

@@ -1,0 +1,220 @@
+package dev.abreast.cypher;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.ScalarFunction;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * When the conditions of a clause that depends on a token's claims may be tested. Their order
+ * changes no row, but it changes the work, and a query that takes too much fails. So no work may
+ * depend on a row's values before the edges and conditions that tie it to the claims have accepted
+ * it. Every planner follows this, and it follows from the text alone.
+ *
+ * <p>A condition is tested once the variables that it {@linkplain #waitsFor waits for} are bound.
+ * Those that can be tested at one point go by their {@linkplain #rank ranks}. In a clause with
+ * nothing trusted, none waits and all have one rank.
+ */
+public final class Permission {
+  /**
+   * In the order of testing. A <em>tie</em> reads what is trusted, or joins variables. It is
+   * <em>steered</em> if a caller's parameters may take part, and <em>costly</em> if its work is out
+   * of proportion to its operands.
+   */
+  private enum Kind {
+    /** A tie by {@code =} or IN that is neither, as {@code l.carrier = $auth.carrier} is. */
+    KEY,
+    TIE,
+    COSTLY_TIE,
+    STEERED_TIE,
+    COSTLY_STEERED_TIE,
+    FILTER,
+    COSTLY_FILTER
+  }
+
+  /** More than three times the variables of a query. */
+  private static final int RANKS_PER_KIND = 1 << 16;
+
+  private record Test(Kind kind, Set<Variable> reads, Set<Variable> waitsFor, int rank) {}
+
+  private static final Test AT_ONCE = new Test(Kind.KEY, Set.of(), Set.of(), 0);
+
+  private final List<Expr> conditions;
+  private final Set<Expr> trusted;
+  private final Ties ties;
+  private final IdentityHashMap<Expr, Test> tests = new IdentityHashMap<>();
+
+  private Permission(List<Expr> conditions, List<Hop> hops, Set<Variable> own, List<Expr> trusted) {
+    this.conditions = conditions;
+    this.trusted = Set.copyOf(trusted);
+    this.ties = new Ties(this.trusted);
+    if (!trusted.isEmpty()) {
+      hops.forEach(ties::add);
+      for (Expr condition : conditions) {
+        Set<Variable> reads = untrustedIn(condition);
+        ties.add(reads, readsTrusted(condition));
+        if (readsClaim(condition) || namesById(condition)) {
+          reads.forEach(ties::keep);
+        }
+      }
+      // Such a branch, as one to the user's role, is there only to reject rows. To wait for any
+      // other would multiply the rows of two branches before either is filtered.
+      own.stream()
+          .filter(Variable::isUnnamed)
+          .filter(each -> hops.stream().noneMatch(hop -> hop.edge().equals(each)))
+          .forEach(ties::keep);
+      conditions.forEach(each -> tests.put(each, test(each, own)));
+    }
+  }
+
+  public static Permission of(Clause.Match match) {
+    Set<Variable> own = new HashSet<>();
+    match.nodes().forEach(node -> own.add(node.variable()));
+    match.hops().forEach(hop -> own.add(hop.edge()));
+    return new Permission(match.conditions(), match.hops(), own, match.trusted());
+  }
+
+  /** That of conditions with no pattern. */
+  public static Permission of(List<Expr> conditions, List<Expr> trusted) {
+    return new Permission(conditions, List.of(), Set.of(), trusted);
+  }
+
+  /** Whether the clause depends on claims at all. */
+  public boolean isNeeded() {
+    return !trusted.isEmpty();
+  }
+
+  /** The variables that it has to accept. */
+  public List<Variable> untrusted() {
+    return ties.variables().stream().sorted(Comparator.comparingInt(Variable::slot)).toList();
+  }
+
+  /** The conditions, by rank. */
+  public List<Expr> ordered() {
+    return conditions.stream().sorted(Comparator.comparingInt(this::rank)).toList();
+  }
+
+  /** A condition is tested only on rows that those of lower ranks have not rejected. */
+  public int rank(Expr condition) {
+    return tests.getOrDefault(condition, AT_ONCE).rank;
+  }
+
+  /** An edge among these counts as bound once its hop has been followed. */
+  public Set<Variable> waitsFor(Expr condition) {
+    return tests.getOrDefault(condition, AT_ONCE).waitsFor;
+  }
+
+  /** The variables that lie between one and the claims. */
+  public Set<Variable> leadingTo(Variable variable) {
+    return trusted.contains(variable) ? Set.of() : ties.between(variable);
+  }
+
+  /** Whether a condition has a say in whether the caller may see what a variable holds. */
+  public boolean guards(Expr condition, Variable variable) {
+    Test test = tests.get(condition);
+    if (test == null || trusted.contains(variable)) {
+      return false;
+    }
+    Set<Variable> between = ties.between(variable);
+    return (test.kind.compareTo(Kind.FILTER) < 0
+            || test.reads.size() > 1
+            || !test.reads.contains(variable))
+        && test.reads.stream().allMatch(each -> each.equals(variable) || between.contains(each));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order is the meaning.
+  private Test test(Expr condition, Set<Variable> own) {
+    Set<Variable> reads = untrustedIn(condition);
+    boolean isCostly = isCostly(condition);
+    Kind kind = kind(condition, reads, own.containsAll(reads), isCostly);
+    if (kind == Kind.KEY) {
+      return new Test(kind, reads, Set.of(), 0);
+    }
+    Set<Variable> waitsFor = new HashSet<>();
+    int distance = 0;
+    for (Variable variable : reads) {
+      // A costly one waits for every branch off its path.
+      waitsFor.addAll(isCostly ? ties.before(variable) : ties.between(variable));
+      distance = Math.max(distance, ties.between(variable).size());
+    }
+    // Of two branches that wait for each other, the one that is there to reject rows goes first.
+    boolean rejects = namesById(condition) || reads.stream().allMatch(Variable::isUnnamed);
+    int nearness = 3 * distance + (rejects ? 0 : reads.size() > 1 ? 1 : 2);
+    return new Test(kind, reads, waitsFor, kind.ordinal() * RANKS_PER_KIND + nearness);
+  }
+
+  private Kind kind(Expr condition, Set<Variable> reads, boolean readsOnlyOwn, boolean isCostly) {
+    boolean joins = reads.size() > 1;
+    boolean isSteered =
+        !readsOnlyOwn
+            || Parts.of(condition)
+                .anyMatch(part -> part instanceof Expr.Parameter && !trusted.contains(part));
+    if (!isSteered && (joins || readsTrusted(condition))) {
+      boolean isKey =
+          condition instanceof Expr.Binary(var operator, _, _)
+              && (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN);
+      return isCostly ? Kind.COSTLY_TIE : isKey ? Kind.KEY : Kind.TIE;
+    }
+    if (readsTrusted(condition)
+        || (joins && Parts.of(condition).anyMatch(Expr.Subquery.class::isInstance))) {
+      return isCostly ? Kind.COSTLY_STEERED_TIE : Kind.STEERED_TIE;
+    }
+    return isCostly ? Kind.COSTLY_FILTER : Kind.FILTER;
+  }
+
+  /** Whether its work may be out of proportion to its operands. */
+  public static boolean isCostly(Expr condition) {
+    return Parts.of(condition).anyMatch(Permission::loops);
+  }
+
+  private static boolean loops(Expr part) {
+    return switch (part) {
+      case Expr.Subquery _, Expr.Comprehension _, Expr.Quantified _, Expr.Reduce _ -> true;
+      case Expr.Binary binary -> binary.operator() == BinaryOperator.MATCHES;
+      case Expr.Call call ->
+          call.function() == ScalarFunction.RANGE || call.function() == ScalarFunction.REPLACE;
+      default -> false;
+    };
+  }
+
+  private static boolean namesById(Expr condition) {
+    return condition instanceof Expr.Binary(var operator, Expr.Property(_, String name), _)
+        && operator == BinaryOperator.EQUAL
+        && name.equals(Entities.ID);
+  }
+
+  private boolean readsTrusted(Expr condition) {
+    return Parts.of(condition).anyMatch(this::isTrusted);
+  }
+
+  private boolean readsClaim(Expr condition) {
+    return Parts.of(condition).anyMatch(part -> part instanceof Expr.Parameter && isTrusted(part));
+  }
+
+  private boolean isTrusted(Expr part) {
+    return (part instanceof Expr.Parameter || part instanceof Variable) && trusted.contains(part);
+  }
+
+  /** The variables of the row that an expression reads, and that are not trusted. */
+  private Set<Variable> untrustedIn(Expr expr) {
+    Set<Variable> found = new HashSet<>();
+    expr.children().forEach(child -> found.addAll(untrustedIn(child)));
+    switch (expr) {
+      case Variable variable when !trusted.contains(variable) -> found.add(variable);
+      case Expr.Comprehension loop -> found.remove(loop.element());
+      case Expr.Quantified loop -> found.remove(loop.element());
+      case Expr.Reduce loop -> found.removeAll(Set.of(loop.element(), loop.accumulator()));
+      default -> {}
+    }
+    return found;
+  }
+}

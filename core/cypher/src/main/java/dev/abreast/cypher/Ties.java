@@ -1,0 +1,121 @@
+package dev.abreast.cypher;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * How the hops and the conditions of one clause join its variables to one another, and to the
+ * claims. It is a graph with a node for each variable, for each condition, and one for all that is
+ * trusted. Add everything before asking.
+ */
+final class Ties {
+  private final Object claims = new Object();
+  private final Set<Expr> trusted;
+  private final Map<Object, Set<Object>> neighbours = new HashMap<>();
+
+  private final Set<Object> kept = new HashSet<>();
+
+  private final Map<Variable, Set<Variable>> before = new HashMap<>();
+  private final Map<Variable, Set<Variable>> between = new HashMap<>();
+
+  Ties(Set<Expr> trusted) {
+    this.trusted = trusted;
+  }
+
+  /**
+   * Adds a hop. Its edge is a node of its own even if it is trusted, since it has to be followed.
+   */
+  void add(Hop hop) {
+    for (Variable end : List.of(hop.left(), hop.right())) {
+      join(hop.edge(), trusted.contains(end) ? claims : end);
+    }
+    if (trusted.contains(hop.edge())) {
+      join(hop.edge(), claims);
+    }
+  }
+
+  /** Adds a condition, by the variables that it reads and that are not trusted. */
+  void add(Set<Variable> reads, boolean readsTrusted) {
+    Object condition = new Object();
+    reads.forEach(variable -> join(condition, variable));
+    if (readsTrusted) {
+      join(condition, claims);
+    }
+  }
+
+  /** Makes the branch to a variable count as part of the way to any other. */
+  void keep(Variable variable) {
+    kept.add(variable);
+  }
+
+  Set<Variable> variables() {
+    return variables(neighbours.keySet());
+  }
+
+  /** The variables that the claims lead to without passing this one. */
+  Set<Variable> before(Variable variable) {
+    return before.computeIfAbsent(variable, _ -> variables(reachedWithout(variable)));
+  }
+
+  /** The same, without the branches that lead nowhere. */
+  Set<Variable> between(Variable variable) {
+    return between.computeIfAbsent(
+        variable, _ -> variables(pruned(reachedWithout(variable), variable)));
+  }
+
+  private Set<Object> reachedWithout(Variable variable) {
+    Set<Object> reached = new HashSet<>(Set.of(claims, variable));
+    Deque<Object> pending = new ArrayDeque<>(List.of(claims));
+    while (!pending.isEmpty()) {
+      neighboursOf(pending.pop()).stream().filter(reached::add).forEach(pending::add);
+    }
+    reached.remove(variable);
+    return reached;
+  }
+
+  private Set<Object> pruned(Set<Object> nodes, Variable goal) {
+    Map<Object, Long> degrees = new HashMap<>();
+    for (Object node : nodes) {
+      degrees.put(
+          node,
+          neighboursOf(node).stream()
+              .filter(next -> next.equals(goal) || nodes.contains(next))
+              .count());
+    }
+    Deque<Object> pending = new ArrayDeque<>(nodes);
+    while (!pending.isEmpty()) {
+      Object node = pending.pop();
+      boolean isLeaf = degrees.getOrDefault(node, 0L) <= 1;
+      if (isLeaf && !node.equals(claims) && !kept.contains(node) && nodes.remove(node)) {
+        neighboursOf(node).forEach(next -> degrees.merge(next, -1L, Long::sum));
+        pending.addAll(neighboursOf(node));
+      }
+    }
+    return nodes;
+  }
+
+  private void join(Object one, Object other) {
+    neighbours.computeIfAbsent(one, _ -> new HashSet<>()).add(other);
+    neighbours.computeIfAbsent(other, _ -> new HashSet<>()).add(one);
+  }
+
+  private Set<Object> neighboursOf(Object node) {
+    return neighbours.getOrDefault(node, Set.of());
+  }
+
+  private static Set<Variable> variables(Set<Object> nodes) {
+    return nodes.stream()
+        .filter(Variable.class::isInstance)
+        .map(Variable.class::cast)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

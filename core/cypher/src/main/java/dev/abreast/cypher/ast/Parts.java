@@ -1,0 +1,97 @@
+package dev.abreast.cypher.ast;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists every expression in a part of a query, at any depth, with each mention of a variable. */
+public final class Parts {
+  private final List<Expr> found = new ArrayList<>();
+
+  private Parts() {}
+
+  public static Stream<Expr> of(Expr expr) {
+    Parts walk = new Parts();
+    walk.expr(expr);
+    return walk.found.stream();
+  }
+
+  public static Stream<Expr> of(List<Clause> clauses) {
+    Parts walk = new Parts();
+    clauses.forEach(walk::clause);
+    return walk.found.stream();
+  }
+
+  public static Stream<Expr> of(Block block) {
+    Parts walk = new Parts();
+    walk.block(block);
+    return walk.found.stream();
+  }
+
+  private void expr(@Nullable Expr expr) {
+    if (expr != null) {
+      found.add(expr);
+      expr.children().forEach(this::expr);
+    }
+    if (expr instanceof Expr.Subquery subquery) {
+      block(subquery.body());
+    }
+  }
+
+  private void block(Block block) {
+    block.clauses().forEach(this::clause);
+    found.addAll(block.columns());
+    order(block.order());
+  }
+
+  private void order(List<SortKey> order) {
+    order.forEach(key -> found.add(key.variable()));
+  }
+
+  private void clause(Clause clause) {
+    switch (clause) {
+      case Clause.Match match -> {
+        match.nodes().stream().map(PatternVertex::variable).forEach(found::add);
+        for (Hop hop : match.hops()) {
+          found.add(hop.edge());
+          if (hop.search() != null) {
+            hop.search().expressions().forEach(this::expr);
+          }
+        }
+        match.conditions().forEach(this::expr);
+      }
+      case Clause.Filter filter -> filter.conditions().forEach(this::expr);
+      case Clause.Let let -> {
+        for (Clause.Binding binding : let.bindings()) {
+          found.add(binding.variable());
+          expr(binding.value());
+        }
+      }
+      case Clause.Unwind unwind -> {
+        found.add(unwind.element());
+        expr(unwind.position());
+        expr(unwind.list());
+      }
+      case Clause.Aggregate aggregate -> {
+        found.addAll(aggregate.keys());
+        for (Aggregation aggregation : aggregate.aggregations()) {
+          found.add(aggregation.result());
+          expr(aggregation.argument());
+        }
+        order(aggregate.collectOrder());
+        order(aggregate.firstOrder());
+      }
+      case Clause.Slice slice -> {
+        order(slice.order());
+        expr(slice.skip());
+        expr(slice.limit());
+      }
+      case Clause.Apply apply -> block(apply.body());
+      case Clause.Union union -> {
+        union.branches().forEach(this::block);
+        found.addAll(union.columns());
+      }
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.abreast.view;
+
+import dev.abreast.model.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+
+/** Random queries of the tenant "bolt" about loads, with each way of writing its permission. */
+final class TenantQueries {
+  private static final String ME = "(u:User {id: $auth.sub})";
+
+  /**
+   * {@code LOAD} stands for the load's pattern, {@code TESTS} for a WHERE that is not at the end,
+   * and {@code test} for the part of the permission that is written among the other conditions.
+   */
+  private record Form(String match, String test) {}
+
+  private static final List<Form> FORMS =
+      List.of(
+          new Form("MATCH " + ME + "-[:MAY_SEE]->(:Depot)<-[:AT]-LOAD", ""),
+          new Form("MATCH LOAD-[:AT]->(:Depot)<-[:MAY_SEE]-(u:User)", "u.id = $auth.sub"),
+          new Form("MATCH " + ME + "-[:MAY_SEE]->(d) MATCH (d)<-[:AT]-LOAD", ""),
+          new Form("MATCH " + ME + " OPTIONAL MATCH (u)-[:MAY_SEE]->(d)<-[:AT]-LOAD", ""),
+          new Form("MATCH " + ME + "-[m:KNOWS]->(:Depot)<-[:AT]-LOAD", "m.active"),
+          new Form("MATCH " + ME + "-[m:KNOWS]->(:Depot)<-[:AT]-LOAD", "m.until > timestamp()"),
+          new Form("MATCH " + ME + "-[:MAY_SEE]->(:Depot)<-[:AT*1..2]-LOAD", ""),
+          new Form("MATCH (:Yard {id: 1})<-[:IN]-LOAD<-[:OWNS]-(:Carrier {id: $auth.carrier})", ""),
+          new Form(
+              "MATCH " + ME + "-[:KNOWS]->(d)<-[:AT]-LOAD, (d)<-[:RUNS]-(:Carrier {name: 'bolt'})",
+              ""),
+          new Form(
+              "MATCH ANY SHORTEST (:Yard {id: 1}) (()<-[:IN]-(l:Load) TESTS)+ (z) WITH z AS l",
+              "l.carrier = $auth.carrier"),
+          new Form("MATCH LOAD", "l.carrier = $auth.carrier"),
+          new Form("MATCH LOAD", "l.carrier IN $auth.carriers"),
+          new Form("MATCH LOAD", "toLower(l.carrier) STARTS WITH $auth['carrier']"),
+          new Form("MATCH LOAD", "any(c IN $auth.carriers WHERE c = l.carrier)"),
+          new Form("MATCH LOAD", "(l.carrier = $auth.carrier OR l.carrier = 'public')"),
+          new Form("MATCH (:Yard {id: 1})<-[e:IN]-LOAD", "l.carrier = $auth.carrier"),
+          new Form("MATCH LOAD", "EXISTS { " + ME + "-[:MAY_SEE]->()<-[:AT]-(l) }"),
+          new Form("MATCH " + ME + ", LOAD", "(u)-[:MAY_SEE]->()<-[:AT]-(l)"),
+          new Form("MATCH " + ME + ", LOAD", "l.carrier = u.carrier"),
+          new Form("MATCH LOAD WITH l", "l.carrier = $auth.carrier"),
+          new Form("MATCH LOAD MATCH (l)<-[:OWNS]-(:Carrier {id: $auth.carrier})", ""),
+          new Form("WITH $auth.carrier AS mine MATCH LOAD", "l.carrier = mine"),
+          new Form("UNWIND $auth.carriers AS c MATCH (:Carrier {id: c})-[:OWNS]->LOAD", ""),
+          new Form(
+              "MATCH " + ME + "-[:MAY_SEE]->(x) WITH collect(x) AS mine MATCH LOAD-[:AT]->(d)",
+              "d IN mine"));
+
+  private static final List<String> FILTERS =
+      List.of(
+          "l.price >= $least",
+          "l.price * 2 < $least",
+          "100 / l.price > 1",
+          "l.due < timestamp() + $least",
+          "l.note <> $text",
+          "l.note =~ '.*x'",
+          "size(l.tags + $tags) > 2",
+          "any(t IN $tags WHERE t IN l.tags)",
+          "none(t IN l.tags WHERE t IN $tags)",
+          "EXISTS { (l)-[:HAS]->(p) WHERE p.n < l.price }",
+          "CASE WHEN l.price > $least THEN size($tags + $tags) ELSE 0 END >= 0");
+
+  private static final List<String> RESULTS =
+      List.of(
+          "l.id, l.price",
+          "l",
+          "l.id ORDER BY l.price DESC LIMIT 3",
+          "l.id, size(l.tags), CASE WHEN l.price > $least THEN $text + $text END IS NULL",
+          "count(*), sum(l.price)",
+          "l.id, COUNT { (l)-[:HAS]->() }");
+
+  private final Random random;
+
+  TenantQueries(long seed) {
+    random = new Random(seed);
+  }
+
+  Member next() {
+    Form form = pick(FORMS);
+    List<String> tests = new ArrayList<>(List.of(form.test));
+    String load = pick(List.of("(l:Load)", "(l:Load {id: $id})", "(l:Load {id: $id})"));
+    if (load.equals("(l:Load)") && !form.match.contains("LOAD WITH") && random.nextBoolean()) {
+      tests.add("l.id IN [$id, 'bolt-1']");
+    }
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      tests.add(pick(FILTERS));
+    }
+    if (form.match.contains("[e:") && random.nextBoolean()) {
+      tests.add("e.bay > $least");
+    }
+    tests.remove("");
+    Collections.shuffle(tests, random);
+    Map<String, Object> params = new HashMap<>();
+    params.put("auth", Map.of("carrier", "bolt"));
+    params.put("auth.sub", "bolt");
+    params.put("auth.carrier", "bolt");
+    params.put("auth.carriers", List.of("bolt", "zip"));
+    params.put("id", pick(List.of("acme-", "acme-", "bolt-")) + random.nextInt(8));
+    params.put("least", (long) random.nextInt(100));
+    params.put("text", "x".repeat(pick(List.of(3, 3000))));
+    params.put("tags", LongStream.range(0, pick(List.of(3, 3, 3000))).boxed().toList());
+    String where = " WHERE " + String.join(" AND ", tests);
+    String match =
+        form.match.contains("TESTS") ? form.match.replace("TESTS", where) : form.match + where;
+    return new Member(match.replace("LOAD", load) + " RETURN " + pick(RESULTS), params);
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

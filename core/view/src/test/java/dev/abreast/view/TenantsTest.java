@@ -1,0 +1,266 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Verdicts;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.watch.Interest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * One tenant's queries, on two graphs that differ only in the values of another tenant's rows. They
+ * must give the same answers and errors. They must also take the same work, or a caller who fills
+ * the budget to the brim could tell the graphs apart. {@code -Dseeds=N} runs more seeds.
+ */
+final class TenantsTest {
+  private static final int QUERIES = 30;
+  private static final int LOADS = 40;
+  private static final long LATER = 1_000_000_000;
+
+  /** So tight that a long list of the caller's, or of the other tenant's, passes them. */
+  private static final ViewLimits LIMITS = new ViewLimits(1000, 100_000, 1 << 24);
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void readsTakeTheSameWorkAndGiveTheSameAnswers(long seed) {
+    try (World one = new World(seed, false);
+        World other = new World(seed, true)) {
+      var queries = new TenantQueries(seed);
+      for (int i = 0; i < QUERIES; i++) {
+        Member query = queries.next();
+        // The first use of a regular expression in the process pays for compiling it.
+        var _ = one.read(new Member("RETURN 'x' =~ '.*x'"));
+        same(query, one, other, world -> world.read(query));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsGiveTheRightAnswersWhateverTheOtherTenantWrites(long seed) {
+    try (World one = new World(seed, false);
+        World other = new World(seed, true)) {
+      var queries = new TenantQueries(seed);
+      for (int i = 0; i < QUERIES; i++) {
+        Member query = queries.next();
+        same(query, one, other, world -> world.watch(query));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void guardsAndStatementsTakeTheSameStepsAndGiveTheSameAnswers(long seed) {
+    try (World one = new World(seed, false);
+        World other = new World(seed, true)) {
+      var queries = new TenantQueries(seed);
+      for (int i = 0; i < QUERIES; i++) {
+        Member query = queries.next();
+        if (!query.query().contains("SHORTEST")) {
+          same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
+          same(query, one, other, world -> world.stepsLeftAfter(query));
+        }
+      }
+    }
+  }
+
+  private static void same(Member query, World one, World other, Function<World, Object> answer) {
+    assertThat(answer.apply(other))
+        .as(() ->
+            query.query()
+                + " for "
+                + query.params().get("id")
+                + "\n"
+                + other.explain(query).replaceAll("(?m)^\\$.*\n", ""))
+        .isEqualTo(answer.apply(one));
+  }
+
+  private static final class World implements AutoCloseable {
+    private final Graph graph = new Graph();
+    private final NaiveStore naive = new NaiveStore();
+    private final Planner planner;
+    private final boolean isOdd;
+
+    /** Both worlds draw the same from it. */
+    private final Random common;
+
+    private final Random hidden;
+    private long now = 1000;
+
+    /** In an odd world, the other tenant's values are large or of the wrong type too. */
+    World(long seed, boolean isOdd) {
+      this.isOdd = isOdd;
+      common = new Random(seed);
+      hidden = new Random(2 * seed + (isOdd ? 1 : 0) + 1000);
+      planner =
+          new Planner(LIMITS, seed % 2 == 0 ? Tuning.DEFAULT : Tuning.small(seed), new Interest());
+      List<Change> changes = new ArrayList<>(List.of(put("Yard", 1L, Map.of())));
+      for (String tenant : List.of("bolt", "acme")) {
+        changes.add(put("User", tenant, Map.of("carrier", tenant)));
+        changes.add(put("Carrier", tenant, Map.of("name", tenant)));
+        changes.add(put("Depot", tenant, Map.of()));
+        changes.add(link("Carrier", tenant, "RUNS", "Depot", tenant, Map.of()));
+        changes.add(link("User", tenant, "MAY_SEE", "Depot", tenant, Map.of()));
+        for (int i = 0; i < LOADS; i++) {
+          String id = tenant + "-" + i;
+          changes.addAll(load(tenant, i));
+          changes.add(put("Part", id, Map.of("n", (long) i)));
+          changes.add(link("Load", id, "HAS", "Part", id, Map.of()));
+          changes.add(link("Load", id, "AT", "Depot", tenant, Map.of()));
+          changes.add(link("Carrier", tenant, "OWNS", "Load", id, Map.of()));
+        }
+        boolean isOwn = tenant.equals("bolt");
+        changes.add(
+            link(
+                "User",
+                "bolt",
+                "KNOWS",
+                "Depot",
+                tenant,
+                Map.of("active", isOwn, "until", isOwn ? LATER : 0)));
+      }
+      write(changes);
+    }
+
+    /** The answer, and the work unless an index of values is asked, which tells how many it has. */
+    Object read(Member query) {
+      View view = planner.read(planner.key(query), graph.pinNewest());
+      Object answer =
+          attempt(() -> {
+            view.begin(null, graph.pinNewest(), now, Map.of());
+            while (!view.proceed(1000)) {}
+            return checked(query, view.result());
+          });
+      return explain(query).contains("range of") ? answer : List.of(answer, view.work());
+    }
+
+    Object watch(Member query) {
+      var watched = new Watched(planner, planner.key(query), graph);
+      List<Object> answers = new ArrayList<>();
+      for (int i = 0; i < 6; i++) {
+        boolean hasEnded = !answers.isEmpty() && answers.getLast() instanceof String;
+        answers.add(hasEnded ? "ended" : attempt(() -> checked(query, watched.catchUp())));
+        write(load(i % 2 == 0 ? "acme" : "bolt", common.nextInt(8)));
+      }
+      return answers;
+    }
+
+    Object commit(Commit commit) {
+      // Long enough for the log's share to have come back.
+      now += 2000;
+      Outcome outcome = graph.apply(now, commit);
+      return outcome instanceof Committed done ? done.results() : ((Failure) outcome).message();
+    }
+
+    /** The longest range that a guard may build before this one, for the log still to decide it. */
+    List<Object> stepsLeftAfter(Member query) {
+      long low = 0;
+      Object answer = "too long";
+      for (long step = 1 << 16; step > 0; step /= 2) {
+        Member filler = new Member("RETURN size(range(1, $n))", Map.of("n", low + step));
+        Object next =
+            commit(new Commit(List.of(new Guard.Some(filler), new Guard.Some(query)), List.of()));
+        if (!next.equals(Verdicts.NEEDED.message())) {
+          low += step;
+          answer = next;
+        }
+      }
+      return List.of(answer, low);
+    }
+
+    String explain(Member query) {
+      return planner.explain(planner.key(query), graph.pinNewest());
+    }
+
+    private Object checked(Member query, Result result) {
+      assertThat(result.toMemberResult())
+          .as(query.query())
+          .isEqualTo(NaiveEvaluator.evaluate(query, naive.newest()));
+      return result.toMemberResult();
+    }
+
+    private static Object attempt(Supplier<Object> work) {
+      try {
+        return work.get();
+      } catch (AbreastException refused) {
+        return refused.code().name();
+      }
+    }
+
+    private List<Change> load(String tenant, int number) {
+      boolean isOwn = tenant.equals("bolt");
+      Random random = isOwn ? common : hidden;
+      boolean isLarge = !isOwn && isOdd && number < 8;
+      Map<String, Object> values = new HashMap<>();
+      values.put("carrier", tenant);
+      values.put(
+          "price", isLarge && number % 4 == 0 ? "free" : (Object) (long) random.nextInt(100));
+      values.put("due", random.nextBoolean() ? 0 : LATER);
+      values.put("note", "x".repeat(isLarge ? 100_000 : random.nextInt(5)));
+      values.put(
+          "tags",
+          LongStream.range(0, isLarge ? 10_000 : random.nextInt(4))
+              .map(tag -> -tag)
+              .boxed()
+              .toList());
+      String id = tenant + "-" + number;
+      return List.of(
+          put("Load", id, values),
+          link("Load", id, "IN", "Yard", 1L, Map.of("bay", (long) random.nextInt(100))));
+    }
+
+    private void write(List<Change> changes) {
+      now += 10;
+      var commit = new Commit(List.of(), changes);
+      assertThat(graph.apply(now, commit)).isInstanceOf(Committed.class);
+      naive.apply(now, commit);
+    }
+
+    private static Change put(String label, Object id, Map<String, Object> values) {
+      return new Change.Put(new VertexId(label, id), Update.setting(new HashMap<>(values)));
+    }
+
+    private static Change link(
+        String from,
+        Object fromId,
+        String type,
+        String to,
+        Object toId,
+        Map<String, Object> values) {
+      var edge = new EdgeId(new VertexId(from, fromId), type, new VertexId(to, toId));
+      return new Change.Link(edge, Update.setting(new HashMap<>(values)));
+    }
+
+    @Override
+    public void close() {
+      graph.close();
+    }
+  }
+}
