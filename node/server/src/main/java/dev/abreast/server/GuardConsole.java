@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Watches the guards of one commit as a group, the way that a client would. So it shares views with
  * the node's consoles, and is under the same limits. Its lane's thread owns all but the volatile
  * fields.
+ *
+ * <p>A guard that reads claims may be the permission for those after it. As in the log, they run
+ * only once it holds, or their cost would tell of rows that the caller may not see.
  */
 final class GuardConsole implements GuardViews, Outlet {
   private static final long GROUP_ID = 1;
@@ -43,6 +47,10 @@ final class GuardConsole implements GuardViews, Outlet {
   private final Map<String, MemberResult> results = new HashMap<>();
   private final Map<String, @Nullable Failure> objections = new LinkedHashMap<>();
   private @Nullable Console console;
+
+  /** How many of the guards, from the first, the group has been asked for. */
+  private int asked;
+
   private long revision = -1;
   private long wantedRevision = -1;
   private Consumer<Verdicts> answer = _ -> {};
@@ -72,12 +80,10 @@ final class GuardConsole implements GuardViews, Outlet {
               "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards by query");
       return;
     }
-    Map<String, Member> members = new LinkedHashMap<>();
     for (Guard.ByQuery guard : all) {
       String name = "query guard " + guards.size();
       guards.put(name, guard);
       objections.put(name, null);
-      members.put(name, guard.query());
     }
     readClock =
         all.stream()
@@ -87,7 +93,34 @@ final class GuardConsole implements GuardViews, Outlet {
     console.setCaller(Caller.BOUND);
     console.handle(
         new Request.Subscribe(
-            GROUP_ID, members, 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
+            GROUP_ID, nextMembers(), 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
+  }
+
+  /** Takes the next guards, up to one that may be a permission. */
+  private Map<String, Member> nextMembers() {
+    Map<String, Member> members = new LinkedHashMap<>();
+    for (var next : List.copyOf(guards.entrySet()).subList(asked, guards.size())) {
+      Guard.ByQuery guard = next.getValue();
+      members.put(next.getKey(), guard.query());
+      if (!(guard instanceof Guard.Unchanged)
+          && guard.query().params().keySet().stream().anyMatch(Caller::isClaim)) {
+        break;
+      }
+    }
+    asked += members.size();
+    return members;
+  }
+
+  /** Whether the guards so far decide the commit: one of them objects, or there are no more. */
+  private boolean isDecided() {
+    return results.size() == guards.size()
+        || objections.values().stream().anyMatch(Objects::nonNull);
+  }
+
+  private void askForMore() {
+    if (console != null && results.size() == asked && !isDecided()) {
+      console.handle(new Request.Modify(GROUP_ID, nextMembers(), List.of()));
+    }
   }
 
   @Override
@@ -164,12 +197,16 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private void reach(long pushed) {
     revision = pushed;
-    isReady = true;
-    answerIfThere();
+    if (isDecided()) {
+      isReady = true;
+      answerIfThere();
+    } else {
+      lane.execute(() -> attempt(this::askForMore));
+    }
   }
 
   private void answerIfThere() {
-    if (revision == wantedRevision && failure == null) {
+    if (revision == wantedRevision && failure == null && isDecided()) {
       answer.accept(new Verdicts(revision, new ArrayList<>(objections.values()), readClock));
     }
   }

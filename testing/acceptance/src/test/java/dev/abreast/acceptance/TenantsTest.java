@@ -67,6 +67,28 @@ class TenantsTest extends WithTenants {
   }
 
   @Test
+  void aLongGuardDoesNotRunBeforeThePermissionThatPrecedesItHolds() throws Exception {
+    start(0);
+    define(
+        """
+        {'probe': {'console': true, 'do': [], 'if': [
+          {'some': 'RETURN size(range(1, 200000))'},
+          {'some': 'MATCH (l:Load {id: $id, carrier: $auth.carrier}) RETURN 1'},
+          {'some': 'MATCH (l:Load {id: $id}) WHERE l.note >= $least AND all(a IN range(1, $n) WHERE all(b IN range(1, $n) WHERE a + b > l.id - 1)) RETURN 1'}]}}\
+        """);
+    String bolt = token("console", "ann", "carrier=bolt");
+    String call = "'name':'probe','params':{'id':%d,'least':'%s','n':%d}";
+    for (String least : List.of("a", "z")) {
+      JsonNode answer = write(bolt, call.formatted(2, least, 5000));
+      assertThat(code(answer)).isEqualTo("guard_failed");
+      assertThat(answer.findPath("index").asInt()).isEqualTo(1);
+    }
+    assertThat(code(write(bolt, call.formatted(1, "0", 5)))).isEqualTo("ok");
+    assertThat(write(bolt, call.formatted(1, "z", 5)).findPath("index").asInt()).isEqualTo(2);
+    assertThat(code(write(bolt, call.formatted(1, "0", 5000)))).isEqualTo("too_expensive");
+  }
+
+  @Test
   void groupsFollowDefinitionsPermissionsAndClaims() throws Exception {
     start(1);
     int replica = port + 3;
