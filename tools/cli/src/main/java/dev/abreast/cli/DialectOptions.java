@@ -45,7 +45,8 @@ final class DialectOptions {
       names = "--quote",
       paramLabel = "CHAR",
       converter = Symbol.class,
-      description = "Around CSV fields (default: a double quote).")
+      description =
+          "Around CSV fields (default: a double quote). A backslash reads the escapes of PostgreSQL's COPY instead.")
   private @Nullable Character quote;
 
   @Option(

@@ -200,6 +200,9 @@ final class Column {
   void settle() {
     if (!isDeclared && firstText == null && values > 0) {
       chooseType();
+    } else if (!isDeclared && values == 0 && nullWords > 0) {
+      type =
+          ValueType.LONG; // Nothing shows that it is text, and as any other type it sets nothing.
     }
     if (type == ValueType.DOUBLE && firstThousandsPoint != null && firstDecimalPoint != null) {
       throw firstThousandsPoint
@@ -299,7 +302,10 @@ final class Column {
           "%s has decimals, as on line %d: %s; --decimal-comma takes that point to part thousands");
     }
     if (!isText()) {
-      note.accept(firstNullWord, "%s has no value where, as on line %d, it has %s");
+      note.accept(
+          firstNullWord,
+          "%s has no value where, as on line %d, it has %s"
+              + (values == 0 && !isDeclared ? "; :string in its heading keeps that as text" : ""));
       note.accept(firstLetterBoolean, "%s is boolean, as PostgreSQL writes it: line %d has %s");
     } else {
       note.accept(firstNullWord, "%s is text, and so on line %d is %s; --null makes that no value");

@@ -34,6 +34,11 @@ final class CsvSource implements Source {
       return null;
     }
 
+    /** Is called once for each row, in order, after all tables of vertices have been counted. */
+    default boolean isSkippedDuplicate(Row row) {
+      return false;
+    }
+
     /** Is called once for each row, in order. A row that is skipped has no change. */
     Optional<Change> change(Row row);
 
@@ -46,6 +51,7 @@ final class CsvSource implements Source {
   private record Columns(Header header, Layout layout) {}
 
   private final CsvTable table;
+  private final SkippedRows skipped;
   private final Function<Header, Layout> layoutOf;
   private @Nullable Columns columns;
   private List<String> notes = List.of();
@@ -56,7 +62,8 @@ final class CsvSource implements Source {
 
   private Batch.@Nullable Packer packer;
 
-  CsvSource(CsvTable table, Function<Header, Layout> layoutOf) {
+  CsvSource(CsvTable table, SkippedRows skipped, Function<Header, Layout> layoutOf) {
+    this.skipped = skipped;
     this.table = table;
     this.layoutOf = layoutOf;
   }
@@ -64,7 +71,7 @@ final class CsvSource implements Source {
   @Override
   public long check() throws IOException {
     notes =
-        table.read(
+        readRows(
             fields -> {
               Header header = new Header(fields);
               columns = new Columns(header, layoutOf.apply(header));
@@ -95,7 +102,7 @@ final class CsvSource implements Source {
   @Override
   public void read(Consumer<Batch> out) throws IOException {
     Layout layout = columns().layout();
-    table.read(
+    readRows(
         _ -> {},
         row -> {
           Optional<Change> change = layout.change(row);
@@ -110,12 +117,35 @@ final class CsvSource implements Source {
 
   void forEachEdge(BiConsumer<Row, EdgeId> out) throws IOException {
     Layout layout = columns().layout();
-    table.read(
+    readRows(
         _ -> {},
         row -> {
           EdgeId edge = layout.edge(row);
           if (edge != null) {
             out.accept(row, edge);
+          }
+        });
+  }
+
+  /** After {@link #check}: leaves the duplicates out of every source that has the same rows. */
+  void skipDuplicates() throws IOException {
+    Layout layout = columns().layout();
+    table.read(
+        _ -> {},
+        row -> {
+          if (layout.isSkippedDuplicate(row)) {
+            skipped.add(row);
+          }
+        });
+  }
+
+  private List<String> readRows(Consumer<List<String>> onHeader, Consumer<Row> onRow)
+      throws IOException {
+    return table.read(
+        onHeader,
+        row -> {
+          if (!skipped.contains(row)) {
+            onRow.accept(row);
           }
         });
   }

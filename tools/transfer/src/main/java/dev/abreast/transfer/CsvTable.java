@@ -1,24 +1,16 @@
 package dev.abreast.transfer;
 
 import static dev.abreast.transfer.TextFile.shown;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import de.siegmar.fastcsv.reader.CommentStrategy;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
-import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +20,12 @@ import org.jspecify.annotations.Nullable;
  * <p>An {@code IllegalArgumentException} from whatever takes a row is blamed on the row's line.
  */
 final class CsvTable {
-  /** Read after the file's own text. Inside a field, it shows that a quote was left open. */
-  private static final String END_MARK = "\u0000end of file\u0000";
-
-  /** How PostgreSQL and MySQL write null. */
-  private static final String NULL = "\\N";
-
   private static final BitSet NONE_QUOTED = new BitSet();
 
   private final List<TextFile> files;
   private final List<String> givenHeader;
   private final Dialect dialect;
+  private @Nullable Syntax syntax;
 
   /**
    * @param givenHeader the names of the columns, or empty if the first file starts with them
@@ -51,7 +38,32 @@ final class CsvTable {
 
   /** Returns a note for each thing in the files that was not taken as it stands. */
   List<String> read(Consumer<List<String>> onHeader, Consumer<Row> onRow) throws IOException {
-    return new Reading(onHeader, onRow).run();
+    if (syntax == null) {
+      syntax = findSyntax();
+    }
+    return new Reading(syntax, onHeader, onRow).run();
+  }
+
+  private Syntax findSyntax() throws IOException {
+    Preamble top = Preamble.of(files.getFirst(), dialect, false);
+    char delimiter =
+        givenHeader.isEmpty() || dialect.delimiter() != null
+            ? top.delimiter(dialect)
+            : Separators.find(files, givenHeader.size(), dialect);
+    boolean hasEscapes =
+        dialect.hasEscapes()
+            || (delimiter == '\t' && dialect.quote() == null && Escapes.areIn(files, dialect));
+    boolean isPadded = givenHeader.isEmpty() && top.isPadded(dialect);
+    return new Syntax(dialect, delimiter, hasEscapes, isPadded || dialect.trim());
+  }
+
+  /** How many fields are left without the blank ones at the end. */
+  static int used(List<String> fields) {
+    int used = fields.size();
+    while (used > 0 && fields.get(used - 1).isBlank()) {
+      used--;
+    }
+    return used;
   }
 
   @Override
@@ -60,32 +72,35 @@ final class CsvTable {
   }
 
   /** One pass over the files. */
-  private final class Reading implements FieldModifier {
+  private final class Reading {
+    private final Syntax syntax;
     private final Consumer<List<String>> onHeader;
     private final Consumer<Row> onRow;
-    private final Preamble top = Preamble.of(files.getFirst(), dialect);
-    private final char delimiter = top.delimiter(dialect);
-    private final boolean isPadded = givenHeader.isEmpty() && top.isPadded(dialect);
-    private final boolean trims = isPadded || dialect.trim();
     private final SingleQuotes singleQuotes = new SingleQuotes();
 
     /** Which fields of the latest record had quotes. */
-    private final BitSet quoted = new BitSet();
+    private BitSet quoted = NONE_QUOTED;
 
     private List<String> header = List.of();
+    private LaterHeaders laterHeaders = new LaterHeaders(header);
+
+    /** Where the file that is being read has each column. */
+    private int[] places = {};
+
     private boolean isHeaderQuoted;
     private boolean isAtTopOfPart;
+    private boolean beganWithComments;
     private long comments;
 
-    Reading(Consumer<List<String>> onHeader, Consumer<Row> onRow) throws IOException {
+    Reading(Syntax syntax, Consumer<List<String>> onHeader, Consumer<Row> onRow) {
+      this.syntax = syntax;
       this.onHeader = onHeader;
       this.onRow = onRow;
     }
 
     List<String> run() throws IOException {
       if (!givenHeader.isEmpty()) {
-        header = givenHeader;
-        blame(files.getFirst(), 1, () -> onHeader.accept(header));
+        blame(files.getFirst(), 1, () -> setHeader(givenHeader));
       }
       for (TextFile file : files) {
         read(file);
@@ -97,96 +112,123 @@ final class CsvTable {
       if (comments > 0) {
         notes.add("%,d lines are skipped as comments".formatted(comments));
       }
-      if (isPadded && !dialect.trim()) {
+      if (syntax.hasEscapes() && !dialect.hasEscapes()) {
+        notes.add(
+            "read with backslash escapes and no quotes, as PostgreSQL's COPY writes; --quote '\"' reads it as CSV");
+      }
+      if (syntax.trims() && !dialect.trim()) {
         notes.add(
             "space around fields is dropped unless they are quoted, as the header has it too");
       }
       return notes;
     }
 
-    @Override
-    public String modify(long line, int index, boolean isQuoted, String field) {
-      quoted.set(index, isQuoted);
-      return trims && !isQuoted ? field.strip() : field;
+    private void read(TextFile file) throws IOException {
+      Preamble preamble = Preamble.of(file, dialect, !header.isEmpty());
+      comments += preamble.comments();
+      beganWithComments |= file.equals(files.getFirst()) && preamble.comments() > 0;
+      isAtTopOfPart = true;
+      places = IntStream.range(0, header.size()).toArray();
+      syntax.read(
+          file,
+          preamble.lines(),
+          (line, fields, literal) -> {
+            quoted = literal;
+            blame(file, line, () -> take(file, line, withoutMark(fields)));
+            return true;
+          });
     }
 
-    private void read(TextFile file) throws IOException {
-      Preamble preamble = Preamble.of(file, dialect);
-      comments += preamble.comments();
-      isAtTopOfPart = true;
-      file.read(text -> {
-        for (long i = 0; i < preamble.lines(); i++) {
-          text.readLine();
-        }
-        Iterator<CsvRecord> records = parse(text).iterator();
-        for (long line = preamble.lines() + 1; hasNext(records, file, line); ) {
-          CsvRecord record = records.next();
-          long at = preamble.lines() + record.getStartingLineNumber();
-          blame(file, at, () -> take(file, at, record.getFields()));
-          line = at;
-        }
-      });
+    /** Files that were joined may each have begun with a byte-order mark. */
+    private List<String> withoutMark(List<String> fields) {
+      String first = fields.getFirst();
+      if (first.isEmpty() || first.charAt(0) != TextFile.BYTE_ORDER_MARK || quoted.get(0)) {
+        return fields;
+      }
+      if (first.indexOf(dialect.quoteOrDefault()) == 1) {
+        throw new IllegalArgumentException(
+            "another file starts here, with a byte-order mark; name the files one by one");
+      }
+      List<String> bare = new ArrayList<>(fields);
+      bare.set(0, first.substring(1));
+      return bare;
     }
 
     private void take(TextFile file, long line, List<String> fields) {
-      int used = fields.size();
-      while (used > 0 && fields.get(used - 1).isBlank()) {
-        used--;
-      }
-      if (used == 0 || fields.getFirst().equals(END_MARK)) {
+      int used = used(fields);
+      if (used == 0) {
         return;
-      }
-      if (fields.getLast().endsWith(END_MARK)) {
-        throw new IllegalArgumentException("a quote opens in this row, and never closes");
       }
       boolean fits = used <= header.size() && fields.size() >= header.size();
       if (header.isEmpty()) {
         takeHeader(fields.subList(0, used));
-      } else if ((!fits || top.comments() > 0) && isComment(fields)) {
+      } else if ((!fits || beganWithComments) && isComment(fields, fits)) {
         comments++;
-      } else if (!fits) {
-        throw misfit(fields, used);
-      } else if (fields.getFirst().equals(header.getFirst())
-          && fields.subList(0, used).equals(header)
-          && !isAtTopOfPart) {
-        throw new IllegalArgumentException("the header is repeated here; remove this line");
-      } else if (!isAtTopOfPart || !names(fields.subList(0, used)).equals(names(header))) {
+        return;
+      } else if (!takeLaterHeader(fields.subList(0, fits ? header.size() : used))) {
+        if (!fits) {
+          throw misfit(fields, used);
+        }
         onRow.accept(row(file, line, fields));
       }
       isAtTopOfPart = false;
+    }
+
+    private boolean takeLaterHeader(List<String> fields) {
+      if (isAtTopOfPart) {
+        Optional<int[]> own = laterHeaders.atTop(fields);
+        places = own.orElse(places);
+        return own.isPresent();
+      }
+      if (laterHeaders.isRepeated(fields)) {
+        throw new IllegalArgumentException(
+            "the header is repeated here; remove this line, or if its order differs, start another file with it");
+      }
+      return false;
     }
 
     private void takeHeader(List<String> fields) {
       if (dialect.quote() == null && fields.stream().anyMatch(SingleQuotes::surround)) {
         throw new IllegalArgumentException("the header has single quotes; " + SingleQuotes.ADVICE);
       }
-      header = fields;
       isHeaderQuoted = quoted.nextClearBit(0) >= fields.size();
+      setHeader(fields);
+    }
+
+    private void setHeader(List<String> fields) {
+      header = fields;
+      laterHeaders = new LaterHeaders(header);
+      places = IntStream.range(0, header.size()).toArray();
       onHeader.accept(header);
     }
 
-    private boolean isComment(List<String> fields) {
+    private boolean isComment(List<String> fields, boolean fits) {
       return dialect.comment() == null
           && !quoted.get(0)
           && !fields.getFirst().isEmpty()
           && "#/".indexOf(fields.getFirst().charAt(0)) >= 0
-          && Preamble.looksLikeComment(String.join(String.valueOf(delimiter), fields));
+          && Preamble.isComment(String.join(String.valueOf(syntax.delimiter()), fields), fits);
     }
 
     private Row row(TextFile file, long line, List<String> fields) {
       // Where every field is quoted, "" is the only way to write no value.
       boolean isAllQuoted = isHeaderQuoted && quoted.nextClearBit(0) >= header.size();
       List<@Nullable String> values = new ArrayList<>(header.size());
-      Row row =
-          new Row(file, line, values, quoted.isEmpty() ? NONE_QUOTED : (BitSet) quoted.clone());
+      BitSet inQuotes = quoted.isEmpty() ? NONE_QUOTED : new BitSet();
+      Row row = new Row(file, line, values, inQuotes);
       for (int i = 0; i < header.size(); i++) {
-        String text = fields.get(i);
-        boolean isLiteral = quoted.get(i) && !isAllQuoted;
+        String text = fields.get(places[i]);
+        boolean isQuoted = quoted.get(places[i]);
+        if (isQuoted) {
+          inQuotes.set(i);
+        }
+        boolean isLiteral = isQuoted && !isAllQuoted;
         boolean isNull =
-            !isLiteral && (text.isEmpty() || text.equals(NULL) || dialect.nulls().contains(text));
+            !isLiteral
+                && (text.isEmpty() || text.equals(Escapes.NULL) || dialect.nulls().contains(text));
         values.add(isNull ? null : text);
-        if (!isNull && dialect.quote() == null) {
-          singleQuotes.observe(row, i, !quoted.get(i) && SingleQuotes.surround(text));
+        if (!isNull && dialect.quote() == null && !syntax.hasEscapes()) {
+          singleQuotes.observe(row, i, !isQuoted && SingleQuotes.surround(text));
         }
       }
       return row;
@@ -199,30 +241,11 @@ final class CsvTable {
               : dialect.quote() == null && fields.stream().anyMatch(text -> text.startsWith("'"))
                   ? "; " + SingleQuotes.ADVICE
                   : "; put quotes around a field that holds the separator, "
-                      + shown(String.valueOf(delimiter));
+                      + shown(String.valueOf(syntax.delimiter()));
       return new IllegalArgumentException(
           "this row has %d fields, and the header has %d%s"
               .formatted(fields.size(), header.size(), advice));
     }
-
-    private CsvReader<CsvRecord> parse(Reader text) {
-      var builder =
-          CsvReader.builder()
-              .fieldSeparator(delimiter)
-              .quoteCharacter(dialect.quoteOrDefault())
-              .trimWhitespacesAroundQuotes(trims && delimiter > ' ')
-              .allowExtraFields(true)
-              .allowMissingFields(true);
-      if (dialect.comment() != null) {
-        builder.commentCharacter(dialect.comment()).commentStrategy(CommentStrategy.SKIP);
-      }
-      return builder.build(CsvRecordHandler.of(fields -> fields.fieldModifier(this)), marked(text));
-    }
-  }
-
-  /** A file of rows may start with a header of its own, which lacks the types. */
-  private static List<String> names(List<String> fields) {
-    return fields.stream().map(field -> Heading.parse(0, field).name()).toList();
   }
 
   private static void blame(TextFile file, long line, Runnable work) {
@@ -231,35 +254,5 @@ final class CsvTable {
     } catch (IllegalArgumentException e) {
       throw file.fault(line, requireNonNullElse(e.getMessage(), e.toString()));
     }
-  }
-
-  private static boolean hasNext(Iterator<CsvRecord> records, TextFile file, long lastLine) {
-    try {
-      return records.hasNext();
-    } catch (CsvParseException e) {
-      Throwable cause = requireNonNullElse(e.getCause(), e);
-      if (cause instanceof UncheckedIOException unreadable) {
-        throw unreadable;
-      }
-      throw file.fault(
-          lastLine,
-          "the row after this one is not well-formed CSV; look at its quotes (%s)"
-              .formatted(requireNonNull(cause.getMessage()).lines().findFirst().orElse("")));
-    }
-  }
-
-  /** The text, and then a line of {@link #END_MARK}. */
-  private static Reader marked(Reader text) {
-    Reader end = Reader.of("\n" + END_MARK);
-    return new Reader() {
-      @Override
-      public int read(char[] buffer, int offset, int length) throws IOException {
-        int count = text.read(buffer, offset, length);
-        return count >= 0 ? count : end.read(buffer, offset, length);
-      }
-
-      @Override
-      public void close() {}
-    };
   }
 }

@@ -39,7 +39,7 @@ final class EdgeLayout implements CsvSource.Layout {
     this.edges = edges;
     catalog = edges.vertices();
     for (EndColumns.End end : List.of(ends.from(), ends.to())) {
-      end.labels().forEach(label -> catalog.declareIdType(label, end.ids()));
+      end.labels().forEach(label -> catalog.declareEndType(label, end.ids()));
     }
     type = givenType;
     if (ends.isForeignKey()) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns of a table that hold the two ends of its edges. */
@@ -32,8 +33,11 @@ final class EndColumns {
    * @param owner the labels that the command line gives these rows as vertices, if they are any
    */
   Found find(@Nullable String owner) {
-    Optional<End> from = takeStated("start_id", FROM_WORDS).or(this::takeLeading);
-    Optional<End> to = takeStated("end_id", TO_WORDS).or(this::takeLeading);
+    boolean goesByLabels = prefersLabels(owner != null && !owner.isEmpty());
+    Optional<End> from =
+        goesByLabels ? takeLeading() : takeStated("start_id", FROM_WORDS).or(this::takeLeading);
+    Optional<End> to =
+        goesByLabels ? takeLeading() : takeStated("end_id", TO_WORDS).or(this::takeLeading);
     if (from.isPresent() && to.isPresent()) {
       return new Found(from.get(), to.get(), false);
     }
@@ -72,6 +76,50 @@ final class EndColumns {
         own(owner), new End(new IdColumns(parts), catalog.labelsOf(key.target())), true);
   }
 
+  /**
+   * Whether a column such as {@code source} is a property, beside two that are named for labels.
+   * Throws if the header fits both forms.
+   */
+  private boolean prefersLabels(boolean rowsAreVertices) {
+    boolean hasStart = header.peek(column -> column.type().equals("start_id")).isPresent();
+    boolean hasEnd = header.peek(column -> column.type().equals("end_id")).isPresent();
+    Optional<Heading> from = header.peek(column -> !hasStart && isWord(column, FROM_WORDS));
+    Optional<Heading> to = header.peek(column -> !hasEnd && isWord(column, TO_WORDS));
+    List<Heading> words = Stream.concat(from.stream(), to.stream()).toList();
+    List<Heading> rivals =
+        header.free().stream()
+            .filter(column -> !words.contains(column))
+            .filter(column ->
+                !labelsCalled(column).isEmpty()
+                    || column.type().equals("start_id")
+                    || column.type().equals("end_id")
+                    || (rowsAreVertices && (column.isCalled("id") || column.type().equals("id"))))
+            .toList();
+    if (words.isEmpty() || rivals.size() < 2) {
+      return false;
+    }
+    if (to.isEmpty()
+        && rivals.size() == 2
+        && rivals.getLast().index() == 1
+        && rivals.equals(namedForLabels())
+        && !hasEnd) {
+      return true;
+    }
+    throw new IllegalArgumentException(
+        "the ends of an edge may be in %s, or in %s; call those that are as in :START_ID(Load),:END_ID(Truck)%s"
+            .formatted(
+                describe(rivals),
+                describe(words),
+                rowsAreVertices ? ", or use --foreign-key" : ""));
+  }
+
+  /** A column that is declared a date, say, holds no ids. */
+  private static boolean isWord(Heading column, List<String> words) {
+    ValueType type = ValueType.named(column.type());
+    return words.stream().anyMatch(column::refersTo)
+        && (type == null || type == ValueType.LONG || type == ValueType.STRING);
+  }
+
   private End own(String labels) {
     return new End(VertexLayout.takeIds(header, labels), List.of(labels.split(":", 2)[0]));
   }
@@ -84,7 +132,7 @@ final class EndColumns {
             .map(ids -> new End(ids, catalog.labelsOf(ids.first().group())))
             .or(() ->
                 header
-                    .take(column -> words.stream().anyMatch(column::refersTo))
+                    .take(column -> isWord(column, words))
                     .map(column -> new End(IdColumns.of(column), catalog.labelsOf(""))));
     if (end.isPresent() && end.get().labels().isEmpty()) {
       throw lacksEnds();
@@ -134,6 +182,10 @@ final class EndColumns {
   }
 
   static String describe(End end) {
-    return end.ids().parts().stream().map(part -> shown(part.text())).collect(joining(" and "));
+    return describe(end.ids().parts());
+  }
+
+  private static String describe(List<Heading> columns) {
+    return columns.stream().map(part -> shown(part.text())).collect(joining(" and "));
   }
 }

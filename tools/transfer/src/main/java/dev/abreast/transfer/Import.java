@@ -66,6 +66,10 @@ public final class Import {
   private final List<Source> sources = new ArrayList<>();
   private final List<CsvSource> edgeSources = new ArrayList<>();
   private final Reach reach = new Reach();
+
+  /** For each table of vertices. */
+  private final List<SkippedRows> skipped = new ArrayList<>();
+
   private final Reruns reruns = new Reruns();
   private final StringBuilder fingerprint = new StringBuilder();
   private final StringBuilder paths = new StringBuilder();
@@ -79,12 +83,16 @@ public final class Import {
     catalog = new VertexCatalog(rules);
     edges = new EdgeCensus(catalog, rules);
     fingerprint.append(List.of(rules.idType(), rules.idTypes(), dialect.decimalComma()));
+    List<CsvSource> vertexSources = new ArrayList<>();
     for (Csv csv : input.vertices()) {
-      sources.add(
+      skipped.add(new SkippedRows());
+      vertexSources.add(
           new CsvSource(
               open("vertices " + csv.name(), csv),
+              skipped.getLast(),
               header -> new VertexLayout(header, csv.name(), catalog, dialect)));
     }
+    sources.addAll(vertexSources);
     for (Csv csv : input.edges()) {
       addEdges(csv);
     }
@@ -98,19 +106,30 @@ public final class Import {
       reruns.add(sources.size(), before, file);
       sources.add(file);
     }
-    for (Source source : sources) {
+    for (Source source : vertexSources) {
+      changes += source.check();
+    }
+    if (catalog.hasDuplicatesToSkip()) {
+      for (CsvSource source : vertexSources) {
+        source.skipDuplicates();
+      }
+    }
+    for (Source source : sources.subList(vertexSources.size(), sources.size())) {
       changes += source.check();
     }
   }
 
   private void addEdges(Csv csv) throws IOException {
-    String owner =
+    Csv owner =
         input.vertices().stream()
             .filter(vertices -> vertices.files().equals(csv.files()))
-            .map(Csv::name)
             .findFirst()
             .orElse(null);
-    addEdges(open("edges " + csv.name(), csv), csv.name(), owner != null, ends -> ends.find(owner));
+    addEdges(
+        open("edges " + csv.name(), csv),
+        csv.name(),
+        owner,
+        ends -> ends.find(owner == null ? null : owner.name()));
   }
 
   private void addEdges(ForeignKey key) throws IOException {
@@ -123,21 +142,25 @@ public final class Import {
           "--foreign-key names %s, but there is no --nodes %1$s=FILE".formatted(key.label()));
     }
     for (Csv csv : tables) {
-      addEdges(open(key.toString(), csv), key.type(), true, ends -> ends.find(csv.name(), key));
+      addEdges(open(key.toString(), csv), key.type(), csv, ends -> ends.find(csv.name(), key));
     }
   }
 
+  /**
+   * @param owner the table that has these rows as vertices, if any
+   */
   private void addEdges(
       CsvTable table,
       String type,
-      boolean rowsAreVertices,
+      @Nullable Csv owner,
       Function<EndColumns, EndColumns.Found> find) {
     edgeSources.add(
         new CsvSource(
             table,
+            owner == null ? new SkippedRows() : skipped.get(input.vertices().indexOf(owner)),
             header -> {
               EndColumns.Found ends = find.apply(new EndColumns(header, catalog));
-              return new EdgeLayout(header, ends, rowsAreVertices, type, edges, input.dialect());
+              return new EdgeLayout(header, ends, owner != null, type, edges, input.dialect());
             }));
   }
 

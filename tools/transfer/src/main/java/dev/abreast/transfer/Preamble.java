@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * What stands above the first row of a CSV file: blank lines, comments, and Excel's {@code sep=;}.
@@ -20,9 +19,17 @@ record Preamble(long lines, long comments, String firstRow) {
   private static final Pattern COMMENT =
       Pattern.compile("(#[ #].*|#[^,;\t|]*|// .*)", Pattern.DOTALL);
 
+  /** Not {@code #java} or {@code ##,5}, which may be rows. */
+  private static final Pattern PLAIN_COMMENT = Pattern.compile("#+( .*)?|// .*", Pattern.DOTALL);
+
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
   private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=.\"?");
 
-  static Preamble of(TextFile file, Dialect dialect) throws IOException {
+  /**
+   * @param mayLackHeader whether a row of data may come first
+   */
+  static Preamble of(TextFile file, Dialect dialect, boolean mayLackHeader) throws IOException {
     List<Preamble> found = new ArrayList<>();
     file.read(text -> {
       long lines = 0;
@@ -30,7 +37,7 @@ record Preamble(long lines, long comments, String firstRow) {
       String line;
       for (; (line = text.readLine()) != null; lines++) {
         if (dialect.comment() == null
-            ? looksLikeComment(line)
+            ? isComment(line, mayLackHeader)
             : line.indexOf(dialect.comment()) == 0) {
           comments++;
         } else if (!line.isBlank() && !SEPARATOR_HINT.matcher(line).matches()) {
@@ -46,13 +53,23 @@ record Preamble(long lines, long comments, String firstRow) {
     return COMMENT.matcher(line).matches();
   }
 
+  static boolean isComment(String line, boolean mayBeRow) {
+    return mayBeRow ? PLAIN_COMMENT.matcher(line).matches() : looksLikeComment(line);
+  }
+
+  /** The separators that the first row has, outside quotes. */
+  List<Character> separators(Dialect dialect) {
+    String bare = withoutQuoted(dialect, "");
+    return SEPARATORS.stream().filter(candidate -> bare.indexOf(candidate) >= 0).toList();
+  }
+
   /** The separator that the first row has most of, outside quotes. */
   char delimiter(Dialect dialect) {
     if (dialect.delimiter() != null) {
       return dialect.delimiter();
     }
     String bare = withoutQuoted(dialect, "");
-    return Stream.of(',', ';', '\t', '|')
+    return SEPARATORS.stream()
         .max(comparingLong(candidate -> bare.chars().filter(c -> c == candidate).count()))
         .orElseThrow();
   }

@@ -25,7 +25,7 @@ import java.util.zip.ZipInputStream;
 /** A file of UTF-8 text, which is compressed if its name ends in {@code .gz} or {@code .zip}. */
 record TextFile(Path path) {
   private static final int BUFFER_BYTES = 1 << 16;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final char REPLACEMENT = '\uFFFD';
   private static final int SHOWN_CHARS = 60;
 

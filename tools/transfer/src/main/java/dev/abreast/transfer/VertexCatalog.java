@@ -6,6 +6,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,10 @@ final class VertexCatalog {
   private final Set<String> names = new LinkedHashSet<>();
   private final boolean skipsDuplicates;
 
+  // The labels of which some id has been read as each type.
+  private final Set<String> withIntegerIds = new HashSet<>();
+  private final Set<String> withStringIds = new HashSet<>();
+
   VertexCatalog(Import.Rules rules) {
     defaultIdType = rules.idType();
     idTypes = new HashMap<>(rules.idTypes());
@@ -58,14 +63,31 @@ final class VertexCatalog {
     declareIdType(label, ids);
   }
 
-  /** Takes up an id type that a heading states, unless the command line has given one. */
-  void declareIdType(String label, IdColumns ids) {
-    IdType stated = IdType.of(ids.first());
-    if (ids.isComposite()) {
-      idTypes.put(label, IdType.STRING);
-    } else if (stated != IdType.AUTO && defaultIdType == IdType.AUTO) {
-      idTypes.putIfAbsent(label, stated);
+  /** As for a vertex's heading, unless the label's own files have settled its id type. */
+  void declareEndType(String label, IdColumns ids) {
+    if (!labels.containsKey(label)) {
+      declareIdType(label, ids);
     }
+  }
+
+  /** Takes up an id type that a heading states, unless the command line has given one. */
+  private void declareIdType(String label, IdColumns ids) {
+    IdType stated = ids.isComposite() ? IdType.STRING : IdType.of(ids.first());
+    if (!ids.isComposite()
+        && (stated == IdType.AUTO || defaultIdType != IdType.AUTO || idTypes.containsKey(label))) {
+      return;
+    }
+    boolean isString = stated == IdType.STRING;
+    if ((isString ? withIntegerIds : withStringIds).contains(label)) {
+      throw new IllegalArgumentException(
+          "%s makes the ids of %s %s, but an earlier file has some as %s; pass --id-type %2$s=string or %2$s=integer"
+              .formatted(
+                  shown(ids.first().text()),
+                  TextFile.plain(label),
+                  isString ? "strings" : "integers",
+                  isString ? "integers" : "strings"));
+    }
+    idTypes.put(label, stated);
   }
 
   Set<String> labels() {
@@ -79,7 +101,9 @@ final class VertexCatalog {
   }
 
   VertexId vertex(String label, String id) {
-    return new VertexId(label, idTypes.getOrDefault(label, defaultIdType).parse(id));
+    Object parsed = idTypes.getOrDefault(label, defaultIdType).parse(id);
+    (parsed instanceof String ? withStringIds : withIntegerIds).add(label);
+    return new VertexId(label, parsed);
   }
 
   /** The vertex with this id, or null if the files have it under none of several labels. */
@@ -130,9 +154,14 @@ final class VertexCatalog {
     }
   }
 
+  /** After all rows have been counted. */
+  boolean hasDuplicatesToSkip() {
+    return skipsDuplicates && labels.values().stream().anyMatch(label -> label.ids.hasRepeats());
+  }
+
   /** Is called once for each row, in order, after all have been counted. */
-  boolean isSkippedDuplicate(VertexId vertex) {
-    return skipsDuplicates && label(vertex.label()).ids.next(hashOfId(vertex.id())) > 1;
+  boolean isDuplicate(VertexId vertex) {
+    return label(vertex.label()).ids.next(hashOfId(vertex.id())) > 1;
   }
 
   /** A hash doesn't tell 17 from "17": within one label, an import has only one of them. */

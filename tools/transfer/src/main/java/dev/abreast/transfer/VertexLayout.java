@@ -75,11 +75,13 @@ final class VertexLayout implements CsvSource.Layout {
   }
 
   @Override
+  public boolean isSkippedDuplicate(Row row) {
+    return catalog.isDuplicate(vertex(row));
+  }
+
+  @Override
   public Optional<Change> change(Row row) {
     VertexId vertex = vertex(row);
-    if (catalog.isSkippedDuplicate(vertex)) {
-      return Optional.empty();
-    }
     Map<String, @Nullable Object> values = header.values(row);
     for (Heading part : idProperties) {
       values.put(

@@ -1,0 +1,25 @@
+# A carriage return inside quotes lost a value and the next row
+
+## Who found it
+
+The tester of the operator's commands and the connectors, a model.
+
+## How it showed
+
+With `1,"a\rb"` and `2,`, the first row got the value "2", and the second was gone.
+
+## Cause
+
+FastCSV's default parser takes the row's line feed for the end of a CRLF.
+
+## Fix
+
+The import always uses FastCSV's other parser, which the library's system property `de.siegmar.fastcsv.relaxed` selects.
+
+## Test
+
+`MisreadsTest.aCarriageReturnInQuotesIsText`.
+
+## Cost
+
+The library calls that parser the slower one; not measured.

@@ -1,0 +1,157 @@
+package dev.abreast.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that could be taken for something else: each loads as it is meant, or is refused. */
+class MisreadsTest extends WithFiles {
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void aCarriageReturnInQuotesIsText(String end) throws IOException {
+    addVertices("A", String.join(end, "id,s", "1,\"a\rb\"", "2,", "3,\"c\r\"", ""));
+    assertThat(loaded()).contains("1],'set':{'s':'a\\rb'}", "['A',2]", "3],'set':{'s':'c\\r'}");
+  }
+
+  @Test
+  void aSpaceMayBeTheSeparator() throws IOException {
+    dialect = new Dialect(' ', null, null, ';', List.of(), false, false);
+    addVertices("A", "id x y\n1 2 3\n");
+    assertThat(loaded()).isEqualTo("{'do':[{'put':['A',1],'set':{'x':2,'y':3}}]}\n");
+  }
+
+  @Test
+  void withNoHeaderTheSeparatorIsTheOneThatFits() throws IOException {
+    headerless("id,s", "1\tSmith, John\n");
+    assertThat(loaded()).contains("['A',1],'set':{'s':'Smith, John'}");
+    headerless("id,s", "1;a, b, c\n2;d\n");
+    assertThat(loaded()).contains("['A',1],'set':{'s':'a, b, c'}");
+    headerless("id,x,y", "1;52,5;13,4\n");
+    assertRefused("line 1", "--delimiter");
+    dialect = new Dialect(null, null, null, ';', List.of(), false, true);
+    assertThat(loaded()).contains("['A',1],'set':{'x':52.5,'y':13.4}");
+  }
+
+  @Test
+  void aRowThatStartsWithAHashIsNoComment() throws IOException {
+    headerless("id", "# tags\n#java\n##\u00e9\ngo\n#zig\n# end\n");
+    assertThat(loaded()).contains("'#java'", "'##\u00e9'", "'#zig'").doesNotContain("tags", "end");
+    headerless("id,n", "#generated\n#java,1\n");
+    assertThat(loaded()).contains("'#java'").doesNotContain("generated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,b,a\n2,y,\"x\"", "ID,A,B\n2,x,y", "2,x,y", "b,a,id:ID\ny,x,2"})
+  void aLaterFilesColumnsGoByItsOwnHeader(String later) throws IOException {
+    vertices.add(new Import.Csv("A", List.of(write("id,a,b\n1,p,q"), write(later)), List.of()));
+    assertThat(loaded()).contains("['A',2],'set':{'a':'x','b':'y'}");
+    assertNoted("A: 2 vertices");
+  }
+
+  @Test
+  void aLaterFileMayHaveItsEndsTheOtherWayRound() throws IOException {
+    addVertices("A", "id\n1\n2");
+    var files = List.of(write(":START_ID,:END_ID\n"), write(":END_ID,:START_ID\n1,2"));
+    edges.add(new Import.Csv("R", files, List.of()));
+    assertThat(loaded()).contains("[['A',2],'R',['A',1]]");
+  }
+
+  @Test
+  void anotherHeaderIsNoRow() throws IOException {
+    vertices.add(new Import.Csv("A", List.of(write("id,a\n1,p"), write("id,c\n2,x")), List.of()));
+    assertRefused("1, line 1", "looks like a header");
+    for (String repeat : List.of("\uFEFFid,a", "A,ID")) {
+      vertices.clear();
+      addVertices("A", "id,a\n1,p\n" + repeat + "\n2,q");
+      assertRefused("line 3", "header is repeated");
+    }
+    vertices.clear();
+    addVertices("State", "id\nHI\nID\n\uFEFFIL");
+    assertThat(loaded()).contains("'ID'", "'IL'");
+  }
+
+  @Test
+  void theTextOfPostgresCopyIsReadWithItsEscapes() throws IOException {
+    addVertices("A", "id\ts\n1\tC:\\\\in\n2\ta\\nb\n3\t\"H\"\n4\t\"\n5\t\"\n6\t\\N\n7\t\\\\N\n");
+    assertThat(loaded())
+        .contains("'s':'C:\\\\in'", "'s':'a\\nb'", "'s':'\\'H\\''", "5],'set':{'s':'\\''}")
+        .contains("{'put':['A',6]}", "'s':'\\\\N'");
+    assertNoted("backslash escapes");
+  }
+
+  @Test
+  void tabsThatMayBeEitherFormatAreRefusedUntilTheQuoteIsNamed() throws IOException {
+    addVertices("A", "id\ts\n1\tC:\\new\n");
+    assertRefused("line 2", "--quote '\\'");
+    dialect = new Dialect(null, '"', null, ';', List.of(), false, false);
+    assertThat(loaded()).contains("'C:\\\\new'");
+    dialect = new Dialect(null, '\\', null, ';', List.of(), false, false);
+    assertThat(loaded()).contains("'C:\\new'");
+  }
+
+  @Test
+  void tabsThatPostgresCannotHaveWrittenAreCsv() throws IOException {
+    addVertices("A", "id\ts\n1\tC:\\new\\data\n2\t\\N\n");
+    addVertices("B", "id\ts\n1\t\"a\nb\"\n2\t\\N\n");
+    assertThat(loaded()).contains("'C:\\\\new\\\\data'", "'s':'a\\nb'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"string", "long"})
+  void aForeignKeysTypeLeavesItsTargetsIdsAlone(String type) throws IOException {
+    addVertices("Truck", "id\n7\n007\nA7");
+    addVertices("Load", "id,truck_id:" + type + "\n5,7");
+    foreignKeys.add(new Import.ForeignKey("Load", List.of("truck_id"), "ON", "Truck"));
+    assertThat(loaded()).contains("'007'", "'A7'", "'ON',['Truck',7]");
+  }
+
+  @Test
+  void aLaterHeadingCannotChangeIdsThatAreChecked() throws IOException {
+    addVertices("Truck", "id\n7");
+    addVertices("Truck", "id:long\n8");
+    assertThat(loaded()).contains("['Truck',7]", "['Truck',8]");
+    vertices.removeLast();
+    addVertices("Truck", "id:ID{id-type:string}\n8");
+    assertRefused("line 1", "--id-type Truck=string");
+  }
+
+  @Test
+  void aPropertyIsNotTakenForAnEnd() throws IOException {
+    addVertices("Person", "id\n7\n2001\n2005");
+    addVertices("Company", "id\n3");
+    for (String rest : List.of("source\n7,3,2001", "from:date,to:date\n7,3,2001,2005")) {
+      addEdges("AT", "person_id,company_id," + rest);
+      assertThat(loaded()).contains("[['Person',7],'AT',['Company',3]]");
+      edges.clear();
+    }
+    addEdges("AT", "person_id,company_id,from,to\n7,3,2001,2005");
+    assertRefused("line 1", "\"person_id\" and \"company_id\", or in \"from\" and \"to\"");
+  }
+
+  @Test
+  void aSkippedDuplicateMakesNoEdge() throws IOException {
+    skipDuplicates = true;
+    addVertices("Truck", "id\n1\n2");
+    addVertices("Load", "id,truck_id\n5,1\n5,2\n6,");
+    addVertices("Load", "id,truck_id\n6,2\n5,9");
+    foreignKeys.add(new Import.ForeignKey("Load", List.of("truck_id"), "ON", "Truck"));
+    assertThat(loaded()).endsWith("{'do':[{'link':[['Load',5],'ON',['Truck',1]]}]}\n");
+    assertNoted("ON: 1 edges");
+  }
+
+  @Test
+  void aColumnOfNothingButNullsSetsNothing() throws IOException {
+    addVertices("A", "id,tons,land:string\n1,NULL,NA\n2,NULL,NA");
+    assertThat(loaded()).contains("['A',1],'set':{'land':'NA'}").doesNotContain("NULL");
+    assertNoted("\"tons\" has no value");
+  }
+
+  private void headerless(String header, String rows) throws IOException {
+    vertices.clear();
+    vertices.add(new Import.Csv("A", List.of(write(rows)), List.of(header.split(","))));
+  }
+}
