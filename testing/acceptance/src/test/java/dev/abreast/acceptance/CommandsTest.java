@@ -32,6 +32,8 @@ class CommandsTest extends InShell {
                 .abreast("query", url, "-p", "id=\"17\"", "MATCH (t:Truck {id: $id}) RETURN t")
                 .result())
         .contains("0 rows");
+    assertThat(shell.abreast("query", url, "-p", "ids=[\n17,\n]", "RETURN $ids").exitCode())
+        .isEqualTo(2);
     assertThat(shell.abreast("explain", url, TRUCKS).result()).contains("Truck");
     assertThat(shell.abreast("views", url).result()).contains("MATCH (t:Truck)");
 

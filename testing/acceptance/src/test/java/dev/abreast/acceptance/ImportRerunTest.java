@@ -145,6 +145,16 @@ class ImportRerunTest extends InShell {
     }
   }
 
+  @Test
+  void anEndNamedByItsSecondLabelIsFoundMissingBeforeAnythingLoads() throws Exception {
+    commit("{'put':['Ferry',1],'add_labels':['Boat']}");
+    write("docks.csv", 2, i -> i == 0 ? "id" : "1");
+    write("at.csv", 2, i -> i == 0 ? ":START_ID(Boat),:END_ID(Dock)" : "1,1");
+    var refused = load("--nodes=Dock=docks.csv", "--edges=AT=at.csv");
+    assertThat(refused.awaitOutput("first label").exitCode()).isEqualTo(3);
+    assertThat(rows("MATCH (v) RETURN count(v)")).isEqualTo("[[1]]");
+  }
+
   private void startNode(String data) throws Exception {
     node = shell.loneVoter(data, port).awaitOutput("serves clients");
     Shell.await(() -> Wire.probe(port, "GET") == 200);

@@ -90,7 +90,7 @@ final class Members {
     try {
       return ValueJson.decode(text.getBytes(UTF_8));
     } catch (AbreastException notJson) {
-      if (text.matches("[\\[{\"].*")) {
+      if (text.matches("(?s)\\s*[\\[{\"].*")) {
         throw notJson;
       }
       return text;

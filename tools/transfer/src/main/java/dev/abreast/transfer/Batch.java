@@ -2,6 +2,7 @@ package dev.abreast.transfer;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
 
   static final int MAX_CHARS = 1 << 20;
 
+  /** For the names of properties, which a row of CSV doesn't count among its characters. */
+  private static final int MAX_OVERHEAD_BYTES = Limits.REQUEST_BYTES / 2;
+
   /** A commit that came from one line. */
   static Batch of(Commit commit, long line, LongFunction<String> origin) {
     return new Batch(commit, LongList.of(line), origin);
@@ -37,6 +41,7 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
     private List<Change> changes = new ArrayList<>();
     private LongList lines = new LongArrayList();
     private long chars;
+    private long overheadBytes;
     private int gaps;
     private long lastGap;
 
@@ -47,7 +52,12 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
 
     /** A line's changes stay together. */
     void add(long line, List<Change> lineChanges, int lineChars) {
-      makeRoom(lineChanges.size(), lineChars);
+      add(line, lineChanges, lineChars, 0);
+    }
+
+    /** The same for a line that takes this many more bytes in a request. */
+    void add(long line, List<Change> lineChanges, int lineChars, int lineOverhead) {
+      makeRoom(lineChanges.size(), lineChars, lineOverhead);
       for (Change change : lineChanges) {
         changes.add(change);
         lines.add(line);
@@ -55,8 +65,8 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
     }
 
     /** Takes the room of a change that another run may make, so that both cut the same batches. */
-    void addGap(long line, int lineChars) {
-      makeRoom(1, lineChars);
+    void addGap(long line, int lineChars, int lineOverhead) {
+      makeRoom(1, lineChars, lineOverhead);
       gaps++;
       lastGap = line;
     }
@@ -72,14 +82,18 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
         lines = new LongArrayList();
       }
       chars = 0;
+      overheadBytes = 0;
       gaps = 0;
     }
 
-    private void makeRoom(int count, int lineChars) {
-      if (changes.size() + gaps + count > MAX_CHANGES || chars + lineChars > MAX_CHARS) {
+    private void makeRoom(int count, int lineChars, int lineOverhead) {
+      if (changes.size() + gaps + count > MAX_CHANGES
+          || chars + lineChars > MAX_CHARS
+          || overheadBytes + lineOverhead > MAX_OVERHEAD_BYTES) {
         flush();
       }
       chars += lineChars;
+      overheadBytes += lineOverhead;
     }
   }
 }

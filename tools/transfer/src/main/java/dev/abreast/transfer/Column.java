@@ -4,6 +4,8 @@ import static dev.abreast.transfer.TextFile.shown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.Limits;
+import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,9 @@ final class Column {
   /** A sum in a spreadsheet is rounded to about this share of itself. */
   private static final double SUM_TOLERANCE = 1e-6;
 
+  /** The JSON around a property, at most that of a date or a time. */
+  private static final int PUNCTUATION_BYTES = 24;
+
   private record Example(Row row, String text) {
     long line() {
       return row.line();
@@ -52,6 +58,7 @@ final class Column {
 
   private final Heading heading;
   private final Dialect dialect;
+  private final int nameBytes;
   private final boolean isList;
   private final boolean isDeclared;
   private ValueType type;
@@ -61,7 +68,7 @@ final class Column {
   private long decimals;
   private long booleans;
   private long nullWords;
-  private double sum;
+  private final Object2DoubleOpenHashMap<TextFile> sums = new Object2DoubleOpenHashMap<>();
   private boolean hasEmptyText;
   private @Nullable Example firstNullWord;
   private @Nullable Example firstLetterBoolean;
@@ -90,7 +97,8 @@ final class Column {
           "column %d, %s, has no place in this kind of file; give it a name, or call it :IGNORE"
               .formatted(heading.index() + 1, shown(heading.text())));
     }
-    if (name().getBytes(UTF_8).length > Limits.NAME_BYTES) {
+    nameBytes = name().getBytes(UTF_8).length;
+    if (nameBytes > Limits.NAME_BYTES) {
       throw new IllegalArgumentException(
           "the name %s has more than %d bytes".formatted(shown(name()), Limits.NAME_BYTES));
     }
@@ -104,6 +112,10 @@ final class Column {
   /** Whether a field that should refer to a vertex is empty, or a word for null. */
   static boolean isNothing(String text) {
     return text.isEmpty() || text.equalsIgnoreCase("null");
+  }
+
+  int overheadBytes(Row row) {
+    return row.value(heading) == null ? 0 : nameBytes + PUNCTUATION_BYTES;
   }
 
   void observe(Row row) {
@@ -138,7 +150,7 @@ final class Column {
     if (!isDeclared) {
       classify(row, text);
     } else if (value(field) instanceof Number number) {
-      sum += number.doubleValue();
+      add(row, number.doubleValue());
     }
   }
 
@@ -167,14 +179,18 @@ final class Column {
     if (ValueType.isPlainInteger(number)) {
       integers++;
       long integer = Long.parseLong(number);
-      sum += (double) integer;
+      add(row, (double) integer);
       if (firstHugeInteger == null
           && (integer > MAX_EXACT_INTEGER || integer < -MAX_EXACT_INTEGER)) {
         firstHugeInteger = new Example(row, text);
       }
     } else if (mayBeNumber && DECIMAL.matcher(number).matches()) {
       decimals++;
-      sum += Double.parseDouble(number);
+      double decimal = Double.parseDouble(number);
+      add(row, decimal);
+      if (firstHugeInteger == null && losesWholeDigits(number, decimal)) {
+        firstHugeInteger = new Example(row, text);
+      }
       if (decimals == thousandsLookalikes + 1
           && !dialect.decimalComma()
           && LOCAL_NUMBER.matcher(text).matches()
@@ -195,6 +211,18 @@ final class Column {
     } else if (firstLocalNumber == null) {
       firstLocalNumber = new Example(row, text);
     }
+  }
+
+  private void add(Row row, double number) {
+    sums.addTo(row.file(), number);
+  }
+
+  /** With an exponent, a number only claims to be near. */
+  private static boolean losesWholeDigits(String text, double value) {
+    return Double.isInfinite(value)
+        || (Math.abs(value) >= (double) MAX_EXACT_INTEGER
+            && text.chars().noneMatch(Character::isLetter)
+            && new BigDecimal(text).compareTo(new BigDecimal(value)) != 0);
   }
 
   void settle() {
@@ -243,11 +271,13 @@ final class Column {
     }
   }
 
-  /** After {@link #settle}: whether the last row has the sum of the others here. */
+  /** After {@link #settle}: whether a file's last row has the sum of that file, or of all. */
   boolean endsWithSum(Row last) {
     return valueIn(last) instanceof Number number
         && number.doubleValue() != 0
-        && Math.abs(sum - 2 * number.doubleValue()) <= SUM_TOLERANCE * Math.abs(sum);
+        && DoubleStream.of(sums.getDouble(last.file()), sums.values().doubleStream().sum())
+            .anyMatch(
+                sum -> Math.abs(sum - 2 * number.doubleValue()) <= SUM_TOLERANCE * Math.abs(sum));
   }
 
   void putValue(Row row, Map<String, @Nullable Object> properties) {

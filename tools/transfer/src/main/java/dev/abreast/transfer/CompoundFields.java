@@ -19,6 +19,9 @@ final class CompoundFields {
   private static final Pattern COORDINATE =
       Pattern.compile("\\s*['\"]?(\\w+)['\"]?\\s*:\\s*['\"]?([^'\"\\s]+)['\"]?\\s*");
 
+  /** Cypher would take 240105 for May of the year 2401. */
+  private static final Pattern SHORT_DATE = Pattern.compile("\\d\\d(0[1-9]|1[0-2])\\d\\d(T.*)?");
+
   private CompoundFields() {}
 
   /**
@@ -38,6 +41,10 @@ final class CompoundFields {
               .replace(" UTC", "Z")
               .replace(" +", "+")
               .replace(" -", "-");
+      if (type.function().contains("date") && SHORT_DATE.matcher(iso).matches()) {
+        throw new IllegalArgumentException(
+            "six digits can be read in several ways; write it as in 2024-01-05");
+      }
       String zone = heading.option("timezone");
       return Temporals.parse(type, iso, zone.isEmpty() ? "Z" : zone);
     } catch (DateTimeException | IllegalArgumentException e) {

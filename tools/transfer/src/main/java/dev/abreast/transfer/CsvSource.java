@@ -106,10 +106,12 @@ final class CsvSource implements Source {
         _ -> {},
         row -> {
           Optional<Change> change = layout.change(row);
+          int overhead = columns().header().overheadBytes(row);
           if (change.isPresent()) {
-            packerFor(row.file(), out).add(row.line(), List.of(change.get()), row.chars());
+            packerFor(row.file(), out)
+                .add(row.line(), List.of(change.get()), row.chars(), overhead);
           } else if (layout.leavesGap(row)) {
-            packerFor(row.file(), out).addGap(row.line(), row.chars());
+            packerFor(row.file(), out).addGap(row.line(), row.chars(), overhead);
           }
         });
     flush();

@@ -81,7 +81,9 @@ final class DanglingEdges {
     if (!edges.skipsDangling()) {
       throw new AbreastException(
           ErrorCode.MISSING_VERTEX,
-          firstMissing + ". Nothing is loaded; add it, or " + EdgeCensus.SKIP_ADVICE);
+          firstMissing
+              + ". Nothing is loaded; add it, name it by its first label if it has several, or "
+              + EdgeCensus.SKIP_ADVICE);
     }
     edges.addMissing(end);
   }

@@ -104,15 +104,24 @@ final class EdgeCensus {
 
   /**
    * The edge for the next row with these ends, type and key. The first keeps its key, and later
-   * ones get {@code #2}, {@code #3} and so on after it, so loading a file again changes nothing.
+   * ones get {@code #2}, {@code #3} and so on after it, so loading a file again changes nothing. A
+   * number is passed over if another row has that key of its own.
    */
   EdgeId apart(EdgeId edge) {
     Rows rows = byType.get(edge.type());
-    int number =
-        rows == null || !rows.separate().hasRepeats() ? 1 : rows.separate().next(hash(edge));
-    return number == 1
-        ? edge
-        : new EdgeId(edge.from(), edge.type(), edge.to(), edge.key() + "#" + number);
+    if (rows == null || !rows.separate().hasRepeats()) {
+      return edge;
+    }
+    while (true) {
+      int number = rows.separate().next(hash(edge));
+      if (number == 1) {
+        return edge;
+      }
+      EdgeId numbered = new EdgeId(edge.from(), edge.type(), edge.to(), edge.key() + "#" + number);
+      if (!rows.separate().contains(hash(numbered)) && !rows.merging().contains(hash(numbered))) {
+        return numbered;
+      }
+    }
   }
 
   /** A line for each edge type, and any notes. */

@@ -118,6 +118,15 @@ final class EdgeLayout implements CsvSource.Layout {
   private @Nullable VertexId vertex(EndColumns.End end, Row row) {
     String id = end.ids().text(row);
     VertexId vertex = id.isEmpty() ? null : catalog.vertex(end.labels(), id);
+    String space = end.ids().first().group();
+    if (vertex != null && catalog.isInOtherSpace(vertex, space)) {
+      if (edges.skipsDangling()) {
+        return null;
+      }
+      throw new IllegalArgumentException(
+          "the id %s is not in :ID(%s), but in another id space; correct it, or %s"
+              .formatted(TextFile.shown(id), TextFile.plain(space), EdgeCensus.SKIP_ADVICE));
+    }
     if (vertex == null && !edges.skipsDangling()) {
       throw new IllegalArgumentException(
           id.isEmpty()

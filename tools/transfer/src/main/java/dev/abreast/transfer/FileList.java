@@ -28,12 +28,28 @@ public final class FileList {
     for (String name : names.split(",", -1)) {
       Path path = Path.of(name);
       List<Path> found = Files.exists(path) ? List.of(path) : matching(path);
+      if (!found.isEmpty() && !Files.exists(path)) {
+        refuseWildcard(path, found);
+      }
       if (found.isEmpty()) {
         throw new NoSuchFileException(name);
       }
       found.stream().filter(file -> !files.contains(file)).forEach(files::add);
     }
     return files;
+  }
+
+  /** As a regular expression, {@code trucks*.csv} finds trucks.csv, but not trucks2.csv. */
+  private static void refuseWildcard(Path pattern, List<Path> found) throws IOException {
+    String name = String.valueOf(pattern.getFileName());
+    String asShell = Pattern.quote(name).replace("*", "\\E.*\\Q").replace("?", "\\E.\\Q");
+    for (Path file : matching(pattern.resolveSibling(asShell))) {
+      if (!found.contains(file)) {
+        throw new IllegalArgumentException(
+            "%s is a regular expression, and so leaves out %s; write .* for any text, or name the files"
+                .formatted(pattern, file));
+      }
+    }
   }
 
   private static List<Path> matching(Path pattern) throws IOException {

@@ -20,6 +20,14 @@ final class Header {
   private static final Set<String> ROLES =
       Set.of("id", "start_id", "end_id", "label", "type", "key", "ignore");
 
+  /** The roles that are also common words in vocabularies, and the prefixes of those. */
+  private static final Set<String> WORD_ROLES = Set.of("label", "type", "key");
+
+  private static final Set<String> VOCABULARIES =
+      Set.of(
+          "rdf", "rdfs", "owl", "skos", "dc", "dct", "dcterms", "foaf", "schema", "og", "xsi",
+          "xlink");
+
   private final List<Heading> all = new ArrayList<>();
   private final List<Heading> free = new ArrayList<>();
   private final List<Heading> taken = new ArrayList<>();
@@ -35,7 +43,18 @@ final class Header {
     Set<String> prefixes =
         all.stream().filter(Header::hasNoKnownType).map(Heading::name).collect(toSet());
     all.replaceAll(heading ->
-        !heading.type().isEmpty() && prefixes.contains(heading.name()) ? asName(heading) : heading);
+        (!heading.type().isEmpty() && prefixes.contains(heading.name()))
+                || (mayBeWord(heading) && VOCABULARIES.contains(heading.name()))
+            ? asName(heading)
+            : heading);
+    for (Heading heading : all) {
+      heading.checkOptions();
+      if (mayBeWord(heading)) {
+        notes.add(
+            "%s gives each row's %s, and is no property; a type after it, such as :string, makes it one"
+                .formatted(TextFile.shown(heading.text()), heading.type()));
+      }
+    }
     putAllBack();
   }
 
@@ -44,6 +63,13 @@ final class Header {
         && !heading.type().isEmpty()
         && !ROLES.contains(heading.type())
         && ValueType.named(heading.type().replace("[]", "")) == null;
+  }
+
+  /** Such as {@code rdfs:label}, but not {@code kind:LABEL}. */
+  private static boolean mayBeWord(Heading heading) {
+    return !heading.name().isEmpty()
+        && WORD_ROLES.contains(heading.type())
+        && heading.text().endsWith(heading.type());
   }
 
   private Heading asName(Heading heading) {
@@ -136,6 +162,15 @@ final class Header {
   /** Settles the columns' types, once every row has been observed. */
   void settle() {
     properties.forEach(Column::settle);
+  }
+
+  /** About what a row's properties take in a request, besides the text of their values. */
+  int overheadBytes(Row row) {
+    int bytes = 0;
+    for (Column column : properties) {
+      bytes += column.overheadBytes(row);
+    }
+    return bytes;
   }
 
   /** Whether the last row has, in some column, the sum of those above it. */

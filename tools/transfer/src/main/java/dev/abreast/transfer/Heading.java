@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One field of a CSV header, as Neo4j's bulk import writes it: {@code name:type(group){options}}. A
@@ -17,6 +18,9 @@ record Heading(int index, String text, String name, String type, String group, S
       Pattern.compile(
           "(.*?)\\s*(?::\\s*([A-Za-z_]+(?:\\[])?)\\s*(?:\\((.*)\\))?\\s*(?:\\{(.*)})?)?",
           Pattern.DOTALL);
+
+  private static final Pattern OPTION =
+      Pattern.compile("(?i)\\s*((timezone|crs|id-type|label)\\s*:.*)?");
 
   static Heading parse(int index, String text) {
     Matcher parts = SYNTAX.matcher(text.strip());
@@ -35,6 +39,19 @@ record Heading(int index, String text, String name, String type, String group, S
   /** The same column, with its whole text as its name: {@code dc:creator} has no type. */
   Heading asName() {
     return new Heading(index, text, text, "", "", "");
+  }
+
+  /** Refuses what would otherwise be ignored, though it is meant to change the values. */
+  void checkOptions() {
+    boolean isZoneInBrackets =
+        !group.isEmpty() && (type.startsWith("time") || type.startsWith("datetime"));
+    if (!type.equals("ignore")
+        && (isZoneInBrackets
+            || !Stream.of(options.split(",")).allMatch(OPTION.asMatchPredicate()))) {
+      throw new IllegalArgumentException(
+          "%s has an unknown option; there are timezone, crs, id-type and label, written as in {timezone:Europe/Berlin}"
+              .formatted(TextFile.shown(text)));
+    }
   }
 
   /** The value of {@code key} among the options, or empty. */

@@ -287,10 +287,12 @@ public final class Import {
     return file;
   }
 
+  /** A vertex is named by its first label only. */
   private static List<Object> existing(Client client, String label, List<Object> ids) {
     String query =
-        "UNWIND $ids AS id MATCH (v:`%s` {id: id}) RETURN v.id".formatted(label.replace("`", "``"));
-    return Loader.rows(client, query, Map.of("ids", ids)).stream()
+        "UNWIND $ids AS id MATCH (v:`%s` {id: id}) WHERE labels(v)[0] = $label RETURN v.id"
+            .formatted(label.replace("`", "``"));
+    return Loader.rows(client, query, Map.of("ids", ids, "label", label)).stream()
         .map(row -> Objects.requireNonNull(row.getFirst()))
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.abreast.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -10,13 +11,14 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -28,6 +30,11 @@ record TextFile(Path path) {
   static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final char REPLACEMENT = '\uFFFD';
   private static final int SHOWN_CHARS = 60;
+
+  /**
+   * Windows writes them in a code page of its own. They are only compared, so any bytes will do.
+   */
+  private static final Charset ENTRY_NAMES = ISO_8859_1;
 
   interface Reading {
     void read(BufferedReader text) throws IOException;
@@ -97,17 +104,19 @@ record TextFile(Path path) {
   }
 
   private InputStream open() throws IOException {
-    if (name().endsWith(".zip")) {
+    String name = name().toLowerCase(Locale.ROOT);
+    if (name.endsWith(".zip")) {
       return openOnlyEntry();
     }
-    InputStream in = Files.newInputStream(path);
-    return name().endsWith(".gz") ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    return name.endsWith(".gz")
+        ? new WholeGzip(Files.newByteChannel(path), BUFFER_BYTES)
+        : Files.newInputStream(path);
   }
 
   /** Passes over folders and hidden files, such as those that macOS adds. */
   private InputStream openOnlyEntry() throws IOException {
     List<String> names;
-    try (ZipFile archive = new ZipFile(path.toFile())) {
+    try (ZipFile archive = new ZipFile(path.toFile(), ENTRY_NAMES)) {
       names =
           archive.stream()
               .map(ZipEntry::getName)
@@ -119,7 +128,9 @@ record TextFile(Path path) {
           "%s holds %d files, not one: unpack it, and name them".formatted(path, names.size()));
     }
     // Unlike a ZipFile's streams, this one checks the entry's checksum.
-    var in = new ZipInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES));
+    var in =
+        new ZipInputStream(
+            new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES), ENTRY_NAMES);
     for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
       if (entry.getName().equals(names.getFirst())) {
         return in;

@@ -35,6 +35,7 @@ final class VertexCatalog {
   }
 
   private final IdType defaultIdType;
+  private final Map<String, IdType> givenIdTypes;
   private final Map<String, IdType> idTypes;
   private final Map<String, Label> labels = new LinkedHashMap<>();
   private final Map<String, Set<String>> labelsByGroup =
@@ -48,6 +49,7 @@ final class VertexCatalog {
 
   VertexCatalog(Import.Rules rules) {
     defaultIdType = rules.idType();
+    givenIdTypes = rules.idTypes();
     idTypes = new HashMap<>(rules.idTypes());
     skipsDuplicates = rules.skipDuplicateVertices();
   }
@@ -90,6 +92,11 @@ final class VertexCatalog {
     idTypes.put(label, stated);
   }
 
+  /** Whether the command line says that the label's ids are strings. */
+  boolean isToldStrings(String label) {
+    return givenIdTypes.getOrDefault(label, defaultIdType) == IdType.STRING;
+  }
+
   Set<String> labels() {
     return names;
   }
@@ -126,6 +133,21 @@ final class VertexCatalog {
   boolean has(VertexId vertex) {
     Label label = labels.get(vertex.label());
     return label != null && label.ids.contains(hashOfId(vertex.id()));
+  }
+
+  /** Whether an end names one id space of its label, and the files have its id in another. */
+  boolean isInOtherSpace(VertexId vertex, String space) {
+    Label label = labels.get(vertex.label());
+    if (label == null
+        || label.idsBySpace.size() < 2
+        || space.equalsIgnoreCase(vertex.label())
+        || label.idsBySpace.keySet().stream().noneMatch(space::equalsIgnoreCase)) {
+      return false;
+    }
+    long hash = hashOfId(vertex.id());
+    return label.idsBySpace.entrySet().stream()
+        .anyMatch(
+            other -> !other.getKey().equalsIgnoreCase(space) && other.getValue().contains(hash));
   }
 
   /** {@code space} is the name in {@code :ID(...)}, or empty. */

@@ -3,6 +3,7 @@ package dev.abreast.transfer;
 import dev.abreast.model.Change;
 import dev.abreast.model.VertexId;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +17,7 @@ final class VertexLayout implements CsvSource.Layout {
   private final IdColumns ids;
   private final Labels labels;
   private final Set<List<String>> declared = new HashSet<>();
-  private final TotalRow totalRow = new TotalRow();
+  private final Map<TextFile, TotalRow> totalRows = new LinkedHashMap<>();
 
   /** An id column with another name than {@code id} is a property of that name too. */
   private final List<Heading> idProperties;
@@ -66,12 +67,15 @@ final class VertexLayout implements CsvSource.Layout {
     declare(labels.of(row));
     VertexId vertex = vertex(row);
     catalog.count(vertex, ids.first().group());
-    totalRow.observe(row, vertex.id());
+    totalRows.computeIfAbsent(row.file(), _ -> new TotalRow()).observe(row, vertex.id());
+    for (Heading part : idProperties) {
+      var _ = idProperty(part, row, vertex);
+    }
   }
 
   @Override
   public void settle() {
-    totalRow.refuse(header);
+    totalRows.values().forEach(totalRow -> totalRow.refuse(header));
   }
 
   @Override
@@ -84,10 +88,22 @@ final class VertexLayout implements CsvSource.Layout {
     VertexId vertex = vertex(row);
     Map<String, @Nullable Object> values = header.values(row);
     for (Heading part : idProperties) {
-      values.put(
-          part.name(), ids.isComposite() ? IdType.of(part).parse(row.name(part)) : vertex.id());
+      values.put(part.name(), idProperty(part, row, vertex));
     }
     return Optional.of(new Change.Put(vertex, Labels.update(labels.of(row), values)));
+  }
+
+  private Object idProperty(Heading part, Row row, VertexId vertex) {
+    if (!ids.isComposite()) {
+      return vertex.id();
+    }
+    String text = row.name(part);
+    IdType type = IdType.of(part);
+    return type == IdType.AUTO
+            && !ValueType.isPlainInteger(text)
+            && catalog.isToldStrings(vertex.label())
+        ? text
+        : type.parse(text);
   }
 
   private void declare(List<String> names) {

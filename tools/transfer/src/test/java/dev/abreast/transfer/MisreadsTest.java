@@ -1,9 +1,23 @@
 package dev.abreast.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.Limits;
+import dev.abreast.protocol.RequestJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +162,115 @@ class MisreadsTest extends WithFiles {
     addVertices("A", "id,tons,land:string\n1,NULL,NA\n2,NULL,NA");
     assertThat(loaded()).contains("['A',1],'set':{'land':'NA'}").doesNotContain("NULL");
     assertNoted("\"tons\" has no value");
+  }
+
+  @Test
+  void aWordOfAVocabularyIsAPropertyAndAnotherRoleIsNoted() throws IOException {
+    addVertices("A", "id,rdfs:label,kind:label\n1,Berlin,City");
+    addEdges("R", "from,to,dc:type\n1,1,ring");
+    assertThat(loaded()).contains("'rdfs:label':'Berlin'", "['City']", "'R'", "'dc:type':'ring'");
+    assertNoted("\"kind:label\" gives each row's label");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{time-zone:Europe/Berlin}", "{timezone=Europe/Berlin}", "(CET)"})
+  void aMisspeltOptionIsRefused(String option) throws IOException {
+    addVertices("A", "id,due:datetime" + option + "\n1,2027-07-05 14:30");
+    assertRefused("line 1", "unknown option");
+  }
+
+  @Test
+  void eachFileMayEndInTotals() throws IOException {
+    var files = List.of(write("id,n\n1,10\n2,20\nAlle,30"), write("id,n\n4,1\n5,2\nAlle,3"));
+    vertices.add(new Import.Csv("A", files, List.of()));
+    assertRefused("0, line 4", "totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9007199254740993.00", "1.5e400"})
+  void aDecimalThatADoubleCannotHoldIsRefused(String number) throws IOException {
+    addVertices("A", "id,n\n1,1.5e30\n2,9007199254740994.00\n3," + number);
+    assertRefused("line 4", "lose digits");
+  }
+
+  @Test
+  void aDateOfSixDigitsIsRefused() throws IOException {
+    addVertices("A", "id,due:date\n1,20240105\n2,240105");
+    assertRefused("line 3", "several ways");
+  }
+
+  @Test
+  void aWildcardThatWouldLeaveFilesOutIsRefused() throws IOException {
+    Files.writeString(folder.resolve("trucks.csv"), "");
+    Files.writeString(folder.resolve("trucks2.csv"), "");
+    assertThat(FileList.expand(folder + "/trucks.*")).hasSize(2);
+    assertThatThrownBy(() -> FileList.expand(folder + "/trucks*.csv"))
+        .hasMessageContaining("trucks2.csv");
+  }
+
+  @Test
+  void aGzipFileIsReadWholeOrNotAtAll() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (int i = 0; i < 2; i++) {
+      try (var out = new GZIPOutputStream(bytes)) {
+        out.write("{\"do\":[{\"put\":[\"A\",1]}]}\n".getBytes(UTF_8));
+      }
+    }
+    byte[] whole = bytes.toByteArray();
+    commits.add(Files.write(folder.resolve("a.GZ"), whole));
+    assertThat(check().changes()).isEqualTo(2);
+    Files.write(commits.getFirst(), Arrays.copyOf(whole, whole.length / 2 + 6));
+    assertThatThrownBy(this::check).isInstanceOf(IOException.class);
+    whole[whole.length / 2 + 1] ^= 4;
+    Files.write(commits.getFirst(), whole);
+    assertThatThrownBy(this::check).hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aZipFromWindowsIsRead() throws IOException {
+    Path archive = folder.resolve("CITIES.ZIP");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive), ISO_8859_1)) {
+      zip.putNextEntry(new ZipEntry("st\u00e4dte.csv"));
+      zip.write("id\n1".getBytes(UTF_8));
+    }
+    vertices.add(new Import.Csv("A", List.of(archive), List.of()));
+    assertThat(loaded()).contains("['A',1]");
+  }
+
+  @Test
+  void thePartsOfACompositeIdAreChecked() throws IOException {
+    addVertices("A", "name:ID,version:ID\nparser,2.0");
+    assertRefused("line 2", "--id-type string");
+    idType = IdType.STRING;
+    assertThat(loaded()).contains("'version':'2.0'");
+  }
+
+  @Test
+  void theBatchesOfAWideFileFitInARequest() throws IOException {
+    String names =
+        IntStream.range(0, 150).mapToObj(i -> ",q" + i + "x".repeat(200)).collect(joining());
+    addVertices("A", "id" + names + ("\n1" + ",5".repeat(150)).repeat(1000));
+    check()
+        .read(batch ->
+            assertThat(RequestJson.encodeCommit(batch.commit()).length)
+                .isLessThan(Limits.REQUEST_BYTES));
+  }
+
+  @Test
+  void aNumberedKeyTakesNoOtherRows() throws IOException {
+    addVertices("A", "id\n1");
+    addEdges("R", "from,to,id,n\n1,1,PO,5\n1,1,PO,6\n1,1,PO#2,7");
+    assertThat(loaded()).contains("'n':5", "'n':6", "'n':7");
+  }
+
+  @Test
+  void anEndIsNotFoundInAnotherIdSpace() throws IOException {
+    addVertices("Person", ":ID(Staff)\n1\n3");
+    addVertices("Person", ":ID(Customer)\n2");
+    addEdges("R", ":START_ID(Staff),:END_ID(Customer)\n3,2\n3,1");
+    assertRefused("line 3", "not in :ID(Customer)");
+    skipDangling = true;
+    assertThat(loaded()).endsWith("{'do':[{'link':[['Person',3],'R',['Person',2]]}]}\n");
   }
 
   private void headerless(String header, String rows) throws IOException {
