@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  *       ElectionTest.aPreVoteThatArrivesAfterALeaderHasSpokenStartsNoElection}.
  *   <li>Of every append of a slow leader that cannot hand over, so that the others elect another.
  *       Test: {@code SlowLinkTest.aLeaderThatCannotHandOverFallsSilent}.
+ *   <li>Of any vote that reaches a voter which started as the only one. Test: {@code
+ *       LoneVoterTest.itBacksNoCandidate}.
+ *   <li>Of a leader's offer of its checkpoint while it writes a newer one for a voter that it has
+ *       outvoted. Test: {@code VoterTest.aLeaderThatRenewsItsCheckpointOffersNoOlderOne}.
  *   <li>Of a second offer of a checkpoint, on which JRaft would throw. Test: {@code
  *       DownloadTest.anOfferThatIsRepeatedDuringTheLoadIsRefused}.
  * </ul>

@@ -230,4 +230,23 @@ class VoterTest extends VotersTestBase {
     voters.awaitAll(revision);
     assertThat(voters.commit(early)).isEqualTo(first);
   }
+
+  @Test
+  void aLeaderThatRenewsItsCheckpointOffersNoOlderOne() throws IOException {
+    voters.checkpointLogBytes = 200_000;
+    voters.start(3);
+    Node leader = voters.leader();
+    Node emptied = voters.followers().getFirst();
+    while (leader.voter.stats().raft().checkpoints() < 3) {
+      voters.commit(1, 20_000);
+    }
+    long revision = voters.commit(3, 10);
+    emptied.stop();
+    emptied.wipe();
+
+    voters.leader().voter.renewCheckpoint();
+    emptied.start().awaitRevision(revision);
+
+    assertThat(emptied.firstRevision).isEqualTo(revision);
+  }
 }

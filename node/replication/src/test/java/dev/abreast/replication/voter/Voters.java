@@ -65,6 +65,10 @@ final class Voters implements AutoCloseable {
     volatile long blockMillis;
 
     volatile Graph graph;
+
+    /** The revision at which its present graph was loaded. */
+    volatile long firstRevision;
+
     volatile Throwable fatal;
     volatile Voter voter;
     private volatile CompletableFuture<Void> mayApply = CompletableFuture.completedFuture(null);
@@ -159,6 +163,7 @@ final class Voters implements AutoCloseable {
 
     @Override
     public void onGraph(Graph published) {
+      firstRevision = published.revision();
       graph = published;
     }
 
