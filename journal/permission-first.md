@@ -15,6 +15,7 @@ the brim with rows of its own learns of a single step more. So even a cheap filt
 - Ordering the conditions is not enough in a view. A lookup decodes, keeps and computes all that later steps want, `RETURN` included. So `Clearance` keeps
   a vertex that is not yet accepted as a plain value, and a later visit reads it.
 - The test found a wrong guess: two branches that wait for each other had one rank, so the load's filters ran beside the role's. A branch that only rejects now goes first.
+- Tracing the way to each of 900 variables took 6 to 10 s on a busy machine, which the log can't afford. Past 32 variables in a clause, every condition waits for all of them.
 
 ## What remains, and why
 

@@ -139,17 +139,22 @@ public final class Permission {
     if (kind == Kind.KEY) {
       return new Test(kind, reads, Set.of(), 0);
     }
-    Set<Variable> waitsFor = new HashSet<>();
-    int distance = 0;
-    for (Variable variable : reads) {
-      // A costly one waits for every branch off its path.
-      waitsFor.addAll(isCostly ? ties.before(variable) : ties.between(variable));
-      distance = Math.max(distance, ties.between(variable).size());
-    }
+    int distance = reads.stream().mapToInt(each -> ties.between(each).size()).max().orElse(0);
     // Of two branches that wait for each other, the one that is there to reject rows goes first.
     boolean rejects = namesById(condition) || reads.stream().allMatch(Variable::isUnnamed);
     int nearness = 3 * distance + (rejects ? 0 : reads.size() > 1 ? 1 : 2);
-    return new Test(kind, reads, waitsFor, kind.ordinal() * RANKS_PER_KIND + nearness);
+    return new Test(
+        kind, reads, awaited(reads, isCostly), kind.ordinal() * RANKS_PER_KIND + nearness);
+  }
+
+  /** A costly condition waits for every branch off its path too. */
+  private Set<Variable> awaited(Set<Variable> reads, boolean isCostly) {
+    if (ties.isCoarse()) {
+      return reads.isEmpty() ? Set.of() : ties.variables();
+    }
+    Set<Variable> all = new HashSet<>();
+    reads.forEach(each -> all.addAll(isCostly ? ties.before(each) : ties.between(each)));
+    return all;
   }
 
   private Kind kind(Expr condition, Set<Variable> reads, boolean readsOnlyOwn, boolean isCostly) {

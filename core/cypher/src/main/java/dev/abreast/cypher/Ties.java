@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the hops and the conditions of one clause join its variables to one another, and to the
@@ -18,6 +19,9 @@ import java.util.stream.Collectors;
  * trusted. Add everything before asking.
  */
 final class Ties {
+  /** Tracing takes a walk for each variable, and the log waits while it plans. */
+  private static final int MOST_TRACED = 32;
+
   private final Object claims = new Object();
   private final Set<Expr> trusted;
   private final Map<Object, Set<Object>> neighbours = new HashMap<>();
@@ -26,6 +30,7 @@ final class Ties {
 
   private final Map<Variable, Set<Variable>> before = new HashMap<>();
   private final Map<Variable, Set<Variable>> between = new HashMap<>();
+  private @Nullable Set<Variable> all;
 
   Ties(Set<Expr> trusted) {
     this.trusted = trusted;
@@ -58,18 +63,30 @@ final class Ties {
   }
 
   Set<Variable> variables() {
-    return variables(neighbours.keySet());
+    if (all == null) {
+      all = variables(neighbours.keySet());
+    }
+    return all;
+  }
+
+  /** Whether every variable is taken to be on the way to every other, which is always safe. */
+  boolean isCoarse() {
+    return variables().size() > MOST_TRACED;
   }
 
   /** The variables that the claims lead to without passing this one. */
   Set<Variable> before(Variable variable) {
-    return before.computeIfAbsent(variable, _ -> variables(reachedWithout(variable)));
+    return isCoarse()
+        ? variables()
+        : before.computeIfAbsent(variable, _ -> variables(reachedWithout(variable)));
   }
 
   /** The same, without the branches that lead nowhere. */
   Set<Variable> between(Variable variable) {
-    return between.computeIfAbsent(
-        variable, _ -> variables(pruned(reachedWithout(variable), variable)));
+    return isCoarse()
+        ? variables()
+        : between.computeIfAbsent(
+            variable, _ -> variables(pruned(reachedWithout(variable), variable)));
   }
 
   private Set<Object> reachedWithout(Variable variable) {

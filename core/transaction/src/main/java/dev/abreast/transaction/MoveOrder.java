@@ -69,7 +69,7 @@ final class MoveOrder {
     List<Expr> ready = new ArrayList<>();
     conditions.removeIf(condition ->
         isKnown(condition)
-            && Collections.disjoint(pending, permission.waitsFor(condition))
+            && Collections.disjoint(permission.waitsFor(condition), pending)
             && ready.add(condition));
     ready.sort(Comparator.comparingInt(permission::rank));
     ready.forEach(condition -> moves.add(new Move.Test(condition)));

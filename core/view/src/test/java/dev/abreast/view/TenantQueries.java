@@ -35,6 +35,9 @@ final class TenantQueries {
           new Form(
               "MATCH ANY SHORTEST (:Yard {id: 1}) (()<-[:IN]-(l:Load) TESTS)+ (z) WITH z AS l",
               "l.carrier = $auth.carrier"),
+          new Form(
+              "MATCH " + ME + "-[:MAY_SEE]->(:Depot)<-[:AT]-LOAD" + ", (:Yard {id: 1})".repeat(32),
+              ""),
           new Form("MATCH LOAD", "l.carrier = $auth.carrier"),
           new Form("MATCH LOAD", "l.carrier IN $auth.carriers"),
           new Form("MATCH LOAD", "toLower(l.carrier) STARTS WITH $auth['carrier']"),
