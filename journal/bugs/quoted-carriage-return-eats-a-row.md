@@ -22,4 +22,4 @@ The import always uses FastCSV's other parser, which the library's system proper
 
 ## Cost
 
-The library calls that parser the slower one; not measured.
+The check of a file of 2 million rows took 7.4 and 8.2 s of CPU time in two runs, against 4.4 and 4.8 s before, with the other fixes of misreads, on a busy machine. Its wall time was 5.2 and 5.3 s, against 4.6 and 5.7 s.
