@@ -250,13 +250,14 @@ final class RunningNode implements Replication {
     host.close();
     try (folder) {
       if (host.diverged().isDone()) {
-        if (backing.voter() != null) {
-          new Strikes(folder).add(host.diverged().join().why());
-        }
         LOG.error(
             "This node's data is not the cluster's: {}. It is kept in {}, and the node will copy the graph afresh.",
             host.diverged().join().why(),
             folder.setAside());
+        // After the move, or a crash would have the same data counted again.
+        if (backing.voter() != null) {
+          new Strikes(folder).add(host.diverged().join().why());
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -211,6 +211,18 @@ class ReplicationTest {
     awaitSameHistory();
   }
 
+  /** The next start finds the same data wrong, and would count it a second time. */
+  @Test
+  void aVoterThatDoesNotGetToMoveItsFilesHasNoStrike() throws Exception {
+    Address wrong = startVotersOfWhichOneHasOtherRows();
+    nodes.get(wrong).mustRestart().get();
+    Files.createSymbolicLink(data(wrong).resolve("set-aside-1"), folder.resolve("nothing"));
+
+    assertThatThrownBy(() -> stop(wrong)).hasMessageContaining("set-aside-1");
+
+    assertThat(data(wrong).resolve("outvoted-once")).doesNotExist();
+  }
+
   @Test
   void nodesLeftFromAClusterThatAnotherHasReplacedAnswerNothing() throws Exception {
     startVoters(2);
