@@ -2,6 +2,7 @@
 /** @import { Session } from "./session.js" */
 /** @import { ErrorListener, FeedListener, Revision } from "./types.js" */
 import { AbreastError, ProtocolViolation } from "./error.js";
+import { HistorySearch } from "./history-search.js";
 import { encode } from "./json.js";
 import { CLOSED } from "./session.js";
 
@@ -33,10 +34,10 @@ export class Feed {
    */
   #error;
   /**
-   * The nodes that have been asked for history since the last revision came.
-   * @type {Set<string>}
+   * The search for a node that has the next revision, once one has lacked it.
+   * @type {HistorySearch | undefined}
    */
-  #asked = new Set();
+  #search;
 
   /**
    * @param {Session} session
@@ -86,8 +87,11 @@ export class Feed {
    * Nodes keep histories of different lengths, so each one is asked before the feed ends.
    * @param {Failure} failure
    */
-  elsewhere({ code }) {
-    return code === "compacted" ? this.#asked : undefined;
+  elsewhere(failure) {
+    if (failure.code !== "compacted") return undefined;
+    this.served = false;
+    this.#search ??= new HistorySearch(this.#session);
+    return this.#search.onRefusal(failure);
   }
 
   refused() {
@@ -121,7 +125,7 @@ export class Feed {
       throw new ProtocolViolation(`the change feed went from ${this.#last} to ${next.revision}`);
     }
     this.#last++;
-    this.#asked.clear();
+    this.#search = undefined;
     this.#weight += 1 + next.do.length;
     this.#waiting.push(Object.freeze({ ...next, place: `${this.#cluster}:${next.revision}` }));
   }

@@ -58,7 +58,12 @@ export class Link {
   #epoch = 0;
   #failures = 0;
   #silences = 0;
-  #rejections = 0;
+  #tokenRefusals = 0;
+  /**
+   * The nodes that have turned this client away since one last greeted it.
+   * @type {Set<string | undefined>}
+   */
+  #refusers = new Set();
   #lookout = new Lookout(
     () => this.#scout(),
     (to, reason) => this.#move(reason, { to }),
@@ -93,6 +98,16 @@ export class Link {
     return this.#current?.hello?.node ?? "";
   }
 
+  /** How many nodes are behind the address in use. */
+  get sharedBy() {
+    return this.#current?.hello?.shared_by ?? 1;
+  }
+
+  /** The addresses of all the nodes that it knows. */
+  get addresses() {
+    return this.#nodes.all;
+  }
+
   /**
    * Whether the node in use has an addition to the protocol.
    * @param {string} name
@@ -120,18 +135,20 @@ export class Link {
   }
 
   /**
-   * Leaves a node that has refused something for one that is not in `asked`, and adds both to it.
-   * Says whether there was one.
+   * Leaves a node that has refused something for a certain address.
+   * @param {string} to
    * @param {Failure} refusal
-   * @param {Set<string>} asked
    */
-  leaveForAnother(refusal, asked) {
-    if (this.node) asked.add(this.node);
-    const to = this.#nodes.all.find((node) => !asked.has(node));
-    if (to === undefined) return false;
-    asked.add(to);
+  leaveFor(to, refusal) {
     this.#move(describe(refusal), { to });
-    return true;
+  }
+
+  /**
+   * Shows a refusal as the last trouble, and stays.
+   * @param {Failure} refusal
+   */
+  report(refusal) {
+    if (this.node) this.#enter("connected", `${this.node} ${describe(refusal)}`);
   }
 
   close() {
@@ -249,7 +266,7 @@ export class Link {
    * @param {Message} message
    */
   #receive(connection, message) {
-    if (message.op === "error") this.#nodes.learn(message.nodes);
+    if (message.op === "error" || message.op === "alive") this.#nodes.learn(message.nodes);
     if (message.op === "error" && (message.id === undefined || message.code === "unauthorized")) {
       this.#refuse(message);
     } else if (connection.hello) {
@@ -272,15 +289,24 @@ export class Link {
       this.leave(failure);
       return;
     }
-    let attempts = this.#nodes.size;
-    if (failure.code === "unauthorized") attempts = isAboutToken ? 2 : 1;
-    const isRejection = this.#spare === undefined && ++this.#rejections >= attempts;
+    const isRejection = this.#spare === undefined && this.#noteRefusal(failure, isAboutToken);
     const leastWaitMs = isAboutToken && !this.node ? TOKEN_WAIT_MS : 0;
     this.#move(describe(failure), { leastWaitMs, isRejection });
     if (isAboutToken) this.#tokens?.renew();
     // A source that has given a good token before is likely to give one again.
     const mayPass = isAboutToken && this.#renewsTokens && this.#hasBeenGreeted;
     if (isRejection) this.#listener.onRejected(failure, mayPass);
+  }
+
+  /**
+   * Says whether nothing is left to try. One node speaks for all only about a token.
+   * @param {Failure} failure
+   * @param {boolean} isAboutToken
+   */
+  #noteRefusal({ code }, isAboutToken) {
+    if (code === "unauthorized") return ++this.#tokenRefusals >= (isAboutToken ? 2 : 1);
+    this.#refusers.add(this.#current?.node);
+    return this.#nodes.all.every((node) => this.#refusers.has(node));
   }
 
   /**
@@ -319,7 +345,8 @@ export class Link {
     }
     this.cluster = hello.cluster;
     this.#epoch = hello.epoch || this.#epoch;
-    this.#rejections = 0;
+    this.#tokenRefusals = 0;
+    this.#refusers.clear();
     connection.hello = hello;
     connection.watchSilence(SILENCE_MS);
     this.#nodes.reached(connection.node);

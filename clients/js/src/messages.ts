@@ -19,6 +19,7 @@ export interface Hello {
   revision: number;
   time?: number;
   epoch?: number;
+  shared_by?: number;
   features?: string[];
   nodes?: string[];
 }
@@ -49,7 +50,7 @@ export type Message =
   | { op: "lagging"; id: number; ms: number }
   | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
   | { op: "node_lag"; id?: never; ms: number }
-  | { op: "alive"; id?: never; epoch?: number }
+  | { op: "alive"; id?: never; epoch?: number; nodes?: string[] }
   | { op: "subscribed"; id: number; revision?: number }
   | { op: "unsubscribed"; id: number };
 
@@ -79,8 +80,8 @@ export interface Operation {
   review?(): void;
   /** Its owner is ending it, and needs no error. */
   stop?(): void;
-  /** If this refusal is final only for one node, the nodes that have been asked. */
-  elsewhere?(failure: Failure): Set<string> | undefined;
+  /** If this refusal is final only for one node, the wait before the next attempt. It may move. */
+  elsewhere?(failure: Failure): number | undefined;
   /** The attempt got a refusal that may pass. Returns whether another node should be tried. */
   refused(failure: Failure): boolean;
   disconnected(reason: string): void;

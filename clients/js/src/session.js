@@ -8,6 +8,10 @@ import { Link } from "./link.js";
 
 const MOST_OPERATIONS = 100_000;
 
+/** A group that finds no room takes its client elsewhere, but seldom: the others lose their places. */
+const REFUSALS_BEFORE_MOVE = 8;
+const REFUSALS_BETWEEN_MOVES = 128;
+
 /** @type {Failure} */
 export const CLOSED = { code: "unavailable", message: "the group, feed or client has been closed" };
 
@@ -230,12 +234,13 @@ export class Session {
   /**
    * A node that still serves a group is worth keeping, so the operation tries it again.
    * @param {Operation} operation
-   * @param {Failure} failure
+   * @param {Failure & { nodes?: string[] }} failure
    */
   #refuse(operation, failure) {
     if (!isTransient(failure)) {
-      const asked = operation.elsewhere?.(failure);
-      if (!asked || !this.link.leaveForAnother(failure, asked)) this.fail(operation, failure, true);
+      const waitMs = operation.elsewhere?.(failure);
+      if (waitMs === undefined) this.fail(operation, failure, true);
+      else if (waitMs > 0) this.#startIn(waitMs, operation);
       return;
     }
     if (operation.refused(failure) && ![...this.#subscriptions].some(({ served }) => served)) {
@@ -246,5 +251,10 @@ export class Session {
     if (!progress || failure.code === "out_of_order") return this.start(operation);
     const waitMs = (failure.retry_after_ms ?? 0) + backoffMs(25, 400, progress.failures++);
     this.#startIn(waitMs, operation);
+    if (!operation.lasts || failure.code !== "overloaded") return;
+    const hasOther = failure.nodes?.length && this.link.addresses.length > 1;
+    if (hasOther && progress.failures % REFUSALS_BETWEEN_MOVES === REFUSALS_BEFORE_MOVE)
+      this.link.leave(failure);
+    else this.link.report(failure);
   }
 }

@@ -6,10 +6,8 @@ import dev.abreast.model.Failure;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
-import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -27,8 +25,8 @@ final class FeedCursor extends Subscription {
   private final Function<Response.Revision, ? extends CompletionStage<?>> handler;
   private final ArrayDeque<Response.Revision> waiting = new ArrayDeque<>();
 
-  /** The nodes that have been asked for history since the last revision came. */
-  private final Set<URI> asked = new HashSet<>();
+  /** The search for a node that has the next revision, once one has lacked it. */
+  private @Nullable HistorySearch search;
 
   private @Nullable String cluster;
 
@@ -91,9 +89,17 @@ final class FeedCursor extends Subscription {
     }
   }
 
-  /** Nodes keep histories of different lengths, so each one is asked before the feed ends. */
-  boolean triesElsewhere(Failure refusal) {
-    return refusal.code() == ErrorCode.COMPACTED && session.link.moveToAnother(refusal, asked);
+  /**
+   * Nodes keep histories of different lengths, so each one is asked before the feed ends. Returns
+   * the wait before the next attempt, if there is to be one.
+   */
+  OptionalLong tryElsewhere(Failure refusal) {
+    if (refusal.code() != ErrorCode.COMPACTED) {
+      return OptionalLong.empty();
+    }
+    onRefused(refusal);
+    search = search == null ? new HistorySearch(session) : search;
+    return search.onRefusal(refusal);
   }
 
   private void keep(Response.Revision next) {
@@ -102,7 +108,7 @@ final class FeedCursor extends Subscription {
           "the change feed went from revision " + revision + " to " + next.revision());
     }
     revision++;
-    asked.clear();
+    search = null;
     weight += 1 + next.changes().size();
     String place = cluster + ":" + revision;
     waiting.add(new Response.Revision(revision, next.timeMillis(), next.changes(), place));

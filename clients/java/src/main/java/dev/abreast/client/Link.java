@@ -11,6 +11,8 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +71,11 @@ final class Link {
 
   private int failures;
   private int silences;
-  private int rejections;
+  private int tokenRefusals;
+
+  /** The nodes that have turned this client away since one last greeted it. */
+  private final Set<URI> refusers = new HashSet<>();
+
   private volatile ConnectionState state = new ConnectionState(Status.CONNECTING, null, null);
 
   Link(Environment environment, ClientOptions options, Listener listener) {
@@ -105,6 +111,16 @@ final class Link {
     return current == null || current.hello == null ? null : current.hello.node();
   }
 
+  /** The greeting of the node in use, or null between connections. */
+  Response.@Nullable Hello hello() {
+    return current == null ? null : current.hello;
+  }
+
+  /** The addresses of all the nodes that it knows. */
+  List<URI> addresses() {
+    return nodes.all().toList();
+  }
+
   /** Whether the node in use has an addition to the protocol. */
   boolean hasFeature(String name) {
     return current != null && current.hello != null && current.hello.features().contains(name);
@@ -138,20 +154,18 @@ final class Link {
     move(describe(refusal), refusal.retryAfterMillis(), null, null, false);
   }
 
-  /**
-   * Leaves a node that has refused something for one that is not in {@code asked}, and adds both to
-   * it. Says whether there was one.
-   */
-  boolean moveToAnother(Failure refusal, Set<URI> asked) {
-    if (current != null) {
-      asked.add(current.node);
+  /** Shows a refusal as the last trouble, and stays. */
+  void report(Failure refusal) {
+    if (current != null && current.hello != null) {
+      enter(
+          new ConnectionState(
+              Status.CONNECTED, current.node, current.node + " " + describe(refusal)));
     }
-    URI to = nodes.all().filter(node -> !asked.contains(node)).findFirst().orElse(null);
-    if (to != null) {
-      asked.add(to);
-      move(describe(refusal), 0, to, null, false);
-    }
-    return to != null;
+  }
+
+  /** Leaves a node that has refused something for a certain address. */
+  void moveTo(URI node, Failure refusal) {
+    moveTo(node, describe(refusal));
   }
 
   /** Leaves a node that lags for one that a scout has found well. */
@@ -250,6 +264,7 @@ final class Link {
     if (connection.hello != null) {
       if (response instanceof Response.Alive alive) {
         epoch = Math.max(epoch, alive.epoch());
+        nodes.learn(alive.nodes());
       } else if (response instanceof Response.NodeLag lag) {
         scouting.onLag(lag.millis());
       }
@@ -267,8 +282,7 @@ final class Link {
       move(failure);
       return;
     }
-    int attempts = failure.code() != ErrorCode.UNAUTHORIZED ? nodes.size() : isAboutToken ? 2 : 1;
-    boolean isRejection = spare == null && ++rejections >= attempts;
+    boolean isRejection = spare == null && noteRefusal(connection.node, failure);
     long leastWaitMillis = isAboutToken && connection.hello == null ? TOKEN_WAIT_MILLIS : 0;
     move(describe(failure), leastWaitMillis, null, null, isRejection);
     if (isAboutToken && tokens != null) {
@@ -278,6 +292,15 @@ final class Link {
       // A source that has given a good token before is likely to give one again.
       listener.onRejected(failure, isAboutToken && renewsTokens && hasBeenGreeted);
     }
+  }
+
+  /** Says whether nothing is left to try. One node speaks for all only about a token. */
+  private boolean noteRefusal(URI node, Failure failure) {
+    if (failure.code() == ErrorCode.UNAUTHORIZED) {
+      return ++tokenRefusals >= (tokens != null ? 2 : 1);
+    }
+    refusers.add(node);
+    return nodes.all().allMatch(refusers::contains);
   }
 
   /** Why a node that greets like this is of no use, or null. */
@@ -315,7 +338,8 @@ final class Link {
     }
     epoch = Math.max(epoch, hello.epoch());
     cluster = hello.cluster();
-    rejections = 0;
+    tokenRefusals = 0;
+    refusers.clear();
     connection.hello = hello;
     connection.watchSilence(SILENCE_MILLIS);
     nodes.reached(connection.node);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -23,6 +24,14 @@ final class Session implements Link.Listener {
   static final int MOST_OPERATIONS = 100_000;
 
   static final Failure CLOSED = new Failure(ErrorCode.UNAVAILABLE, "the client is closed");
+
+  /**
+   * A group that finds no room takes its client elsewhere, but seldom: the others lose their
+   * places.
+   */
+  private static final int REFUSALS_BEFORE_MOVE = 8;
+
+  private static final int REFUSALS_BETWEEN_MOVES = 128;
 
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
 
@@ -237,7 +246,7 @@ final class Session implements Link.Listener {
     Operation operation = attempts.get(response.id());
     if (operation != null) {
       if (response instanceof Response.Refused refused && !refused.isModify()) {
-        refuse(operation, refused.failure());
+        refuse(operation, refused);
       } else {
         noteProgress(response);
         operation.receive(response);
@@ -268,9 +277,16 @@ final class Session implements Link.Listener {
   }
 
   /** A node that still serves a group is worth keeping, so the operation tries it again. */
-  private void refuse(Operation operation, Failure failure) {
+  private void refuse(Operation operation, Response.Refused refused) {
+    Failure failure = refused.failure();
     operation.markAnswered();
-    if (operation instanceof FeedCursor feed && feed.triesElsewhere(failure)) {
+    OptionalLong waitMillis =
+        operation instanceof FeedCursor feed ? feed.tryElsewhere(failure) : OptionalLong.empty();
+    if (waitMillis.isPresent()) {
+      attempts.remove(operation.id);
+      if (waitMillis.getAsLong() > 0) {
+        startIn(waitMillis.getAsLong(), operation);
+      }
       return;
     }
     if (!failure.code().isTransient()) {
@@ -294,6 +310,14 @@ final class Session implements Link.Listener {
     long backoffMillis = Backoff.RETRY.delayMillis(operation.failures++, environment.random());
     long delayMillis = Math.max(0, failure.retryAfterMillis()) + backoffMillis;
     startIn(delayMillis, operation);
+    if (operation instanceof Subscription && failure.code() == ErrorCode.OVERLOADED) {
+      boolean hasOther = !refused.nodes().isEmpty() && link.addresses().size() > 1;
+      if (hasOther && operation.failures % REFUSALS_BETWEEN_MOVES == REFUSALS_BEFORE_MOVE) {
+        link.move(failure);
+      } else {
+        link.report(failure);
+      }
+    }
   }
 
   @Override

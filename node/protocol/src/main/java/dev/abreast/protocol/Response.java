@@ -30,6 +30,7 @@ public sealed interface Response {
    * @param features additions to the protocol that the node has
    * @param timeMillis the node's clock, or {@link Protocol#NONE}
    * @param epoch rises when the cluster grows from one voter or shrinks to one; 0 if not known
+   * @param sharedBy how many nodes serve clients at this one's URL, as behind a load balancer
    */
   record Hello(
       int protocol,
@@ -39,10 +40,11 @@ public sealed interface Response {
       List<String> nodes,
       List<String> features,
       long timeMillis,
-      long epoch)
+      long epoch,
+      int sharedBy)
       implements Response {
     public Hello(int protocol, String cluster, String node, long revision, List<String> nodes) {
-      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE, 0);
+      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE, 0, 1);
     }
   }
 
@@ -50,10 +52,11 @@ public sealed interface Response {
    * Breaks a silence, to show that the connection works.
    *
    * @param epoch a later one than the client has been told of, or 0
+   * @param nodes as in the greeting, if that named none
    */
-  record Alive(long epoch) implements Response {
+  record Alive(long epoch, List<String> nodes) implements Response {
     public Alive() {
-      this(0);
+      this(0, List.of());
     }
   }
 

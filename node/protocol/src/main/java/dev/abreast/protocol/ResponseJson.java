@@ -120,6 +120,9 @@ public final class ResponseJson {
       JsonOutput.optional(out, "time", hello.timeMillis());
       hints(out, hello.nodes());
       epoch(out, hello.epoch());
+      if (hello.sharedBy() > 1) {
+        out.writeNumberProperty("shared_by", hello.sharedBy());
+      }
       if (!hello.features().isEmpty()) {
         JsonOutput.field(out, "features", hello.features());
       }
@@ -153,6 +156,7 @@ public final class ResponseJson {
       refusal(out, refused);
     } else if (response instanceof Response.Alive alive) {
       epoch(out, alive.epoch());
+      hints(out, alive.nodes());
     } else if (response instanceof Response.Push) {
       throw new IllegalArgumentException("a push has no HTTP form");
     }

@@ -43,6 +43,7 @@ final class ResponseReader {
   private List<String> nodes = List.of();
   private List<String> features = List.of();
   private long epoch;
+  private int sharedBy = 1;
   private long revision = Protocol.NONE;
   private long base = Protocol.NONE;
   private long first = Protocol.NONE;
@@ -88,6 +89,7 @@ final class ResponseReader {
       case "cluster" -> cluster = in.string();
       case "node" -> node = in.string();
       case "epoch" -> epoch = in.integer();
+      case "shared_by" -> sharedBy = MemberJson.position(in);
       case "features" -> features = in.list(JsonInput::string);
       case "nodes" -> nodes = in.list(JsonInput::string);
       case "revision" -> revision = in.natural();
@@ -129,8 +131,9 @@ final class ResponseReader {
               nodes,
               features,
               timeMillis,
-              epoch);
-      case "alive" -> new Response.Alive(epoch);
+              epoch,
+              sharedBy);
+      case "alive" -> new Response.Alive(epoch, nodes);
       case "committed" -> new Response.Committed(id, revision(), timeMillis, returned);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());
       case "subscribed" -> new Response.Subscribed(id, revision);

@@ -125,6 +125,16 @@ public interface Replication extends AutoCloseable {
   /** The whole cluster as of a second or two ago; or only this subtree, if there is no leader. */
   Summary summary();
 
+  /** How many nodes serve clients at this one's URL, as behind a load balancer. */
+  default int nodesAtOwnUrl() {
+    return 1;
+  }
+
+  /** Whether another cluster has taken the place of this node's, as after a restore. */
+  default boolean isLeftOver() {
+    return false;
+  }
+
   /** The URLs of a few other nodes that take consoles, drawn afresh, with the lighter first. */
   List<String> hints();
 

@@ -189,6 +189,16 @@ final class RunningNode implements Replication {
   }
 
   @Override
+  public int nodesAtOwnUrl() {
+    return feed.nodesAtOwnUrl();
+  }
+
+  @Override
+  public boolean isLeftOver() {
+    return feed.isLeftOver();
+  }
+
+  @Override
   public List<String> hints() {
     return feed.hints(ThreadLocalRandom.current());
   }

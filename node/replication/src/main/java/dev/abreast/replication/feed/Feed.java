@@ -51,6 +51,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   private @Nullable Upstream routeOfCommits;
   private boolean diverged;
   private volatile long leaderBusyNanos;
+  private volatile @Nullable String foreignWarning;
   private boolean leaving;
   private boolean stopped;
   private boolean emptyCommitOpen;
@@ -200,6 +201,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     return cluster != null ? cluster : Objects.requireNonNull(subtree);
   }
 
+  /** By the last summary, or 1 before the first. Any thread may ask. */
+  public int nodesAtOwnUrl() {
+    return subtree == null ? 1 : summary().nodesAt(options.url());
+  }
+
   /** Other nodes that take consoles. Any thread may ask. */
   public List<String> hints(RandomGenerator random) {
     return news.hints(random);
@@ -280,7 +286,14 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
       freshness.distrust(
           "The voter %s refuses this node: %s. If the cluster was restored or recovered, start this node on an empty folder"
               .formatted(node, reason));
+      foreignWarning = freshness.distrust();
     }
+  }
+
+  /** Whether {@link #onForeignNode} is why this node is not trusted. Any thread may ask. */
+  public boolean isLeftOver() {
+    String distrust = freshness.distrust();
+    return distrust != null && distrust.equals(foreignWarning);
   }
 
   /** Whether the leader is slow to answer only because it applies slow commits. */

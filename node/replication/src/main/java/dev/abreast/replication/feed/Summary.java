@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A set of nodes in a bounded number of bytes: a subtree on the way up, and the whole cluster on
@@ -82,5 +83,15 @@ public record Summary(
     all.addAll(others);
     all.sort(order);
     return List.copyOf(all.subList(0, Math.min(LISTED, all.size())));
+  }
+
+  /** How many nodes serve clients at a URL. If several do, the unlisted replicas are taken to. */
+  public int nodesAt(String url) {
+    int listed =
+        (int)
+            Stream.concat(voters.stream(), worstReplicas.stream())
+                .filter(node -> node.url().equals(url))
+                .count();
+    return listed > 1 ? listed + replicas - worstReplicas.size() : 1;
   }
 }

@@ -32,6 +32,10 @@ final class Session {
   private static final long MAX_OPEN_COMMIT_BYTES = 16 << 20;
   private static final long AUTH_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long CALM_MILLIS = 10_000;
+
+  /** How often a connection that has heard of no other node is checked for news of one. */
+  private static final long ALONE_MILLIS = 1000;
+
   private static final long FULL_RETRY_MILLIS = 1000;
   private static final Failure NO_TOKEN =
       new Failure(ErrorCode.UNAUTHORIZED, "send {\"op\":\"auth\",\"token\":\"...\"} first");
@@ -69,6 +73,7 @@ final class Session {
   private final long openedNanos;
   private volatile @Nullable Grant grant;
   private long toldEpoch;
+  private boolean hasNamedOthers;
   private long commitsSeen;
   private int openCommits;
   private long openCommitBytes;
@@ -203,6 +208,7 @@ final class Session {
     long revision = backend.replication().status().revision();
     toldEpoch = backend.replication().epoch();
     List<String> others = backend.replication().hints();
+    hasNamedOthers = !others.isEmpty();
     send(
         ResponseJson.encode(
             new Response.Hello(
@@ -213,7 +219,8 @@ final class Session {
                 others,
                 Protocol.FEATURES,
                 thread.unixMillis(),
-                toldEpoch)));
+                toldEpoch,
+                backend.replication().nodesAtOwnUrl())));
     PortCounters traffic = backend.traffic();
     if (traffic.isDraining()) {
       traffic.connectionRefused();
@@ -243,15 +250,19 @@ final class Session {
       if (thread.lane().isSweepLate()) {
         console.checkLag();
       }
-      if (backend.replication().epoch() > toldEpoch) {
+      // A client that came while this node knew of no other could never fail over.
+      List<String> others = hasNamedOthers ? List.of() : backend.replication().hints();
+      if (backend.replication().epoch() > toldEpoch || !others.isEmpty()) {
+        hasNamedOthers |= !others.isEmpty();
         toldEpoch = backend.replication().epoch();
-        send(ResponseJson.encode(new Response.Alive(toldEpoch)));
+        send(ResponseJson.encode(new Response.Alive(toldEpoch, others)));
       } else if (silent) {
         console.keepAlive();
       }
     }
     long leftMillis = grant == null ? 0 : grant.expiresMillis() - thread.unixMillis();
-    return TimeUnit.MILLISECONDS.toNanos(Math.min(leftMillis, CALM_MILLIS));
+    return TimeUnit.MILLISECONDS.toNanos(
+        Math.min(leftMillis, hasNamedOthers ? CALM_MILLIS : ALONE_MILLIS));
   }
 
   private boolean endIfExpired(long id) {

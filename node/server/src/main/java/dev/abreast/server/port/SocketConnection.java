@@ -85,7 +85,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       throw new WebSocketHandshakeException("another version");
     }
     String cluster = backend.replication().clusterId();
-    if (cluster == null) {
+    // A new client would keep for good to the cluster that a leftover node names.
+    if (cluster == null || backend.replication().isLeftOver()) {
       throw new AbreastException(backend.notReady(isTrusted(request, backend)));
     }
     boolean inParts = wantsParts(request);

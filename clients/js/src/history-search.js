@@ -1,0 +1,69 @@
+/** @import { Session } from "./session.js" */
+/** @import { Failure } from "./messages.js" */
+
+const FIRST_PAUSE_MS = 1000;
+
+/** A load balancer may pick the same node several times running. */
+const DIALS_FOR_EACH_NODE = 4;
+
+/**
+ * Takes a feed to every node in turn, since nodes keep histories of different lengths. A node has
+ * been asked only once it has answered. Those that don't are tried again in rounds, ever further
+ * apart since each disturbs the client's other work, until the client's timeout.
+ */
+export class HistorySearch {
+  #session;
+  #endsAt;
+  #pauseMs = FIRST_PAUSE_MS / 2;
+  /**
+   * For each address that has answered: the names of the nodes that did, and how many it has.
+   * @type {Map<string, { names: Set<string>, sharedBy: number }>}
+   */
+  #answers = new Map();
+  /**
+   * How often each address has been dialled in this round.
+   * @type {Map<string, number>}
+   */
+  #dials = new Map();
+
+  /** @param {Session} session */
+  constructor(session) {
+    this.#session = session;
+    this.#endsAt = performance.now() + session.timeoutMs;
+  }
+
+  /**
+   * Takes the refusal of the node in use, and may leave it for another.
+   * @param {Failure} refusal
+   * @returns {number | undefined} how long to wait before asking again, unless the search is over
+   */
+  onRefusal(refusal) {
+    const { link } = this.#session;
+    const { node = "", nodeName, sharedBy } = link;
+    const names = this.#answers.get(node)?.names ?? new Set();
+    this.#answers.set(node, { names: names.add(nodeName), sharedBy });
+    const unasked = link.addresses.filter((one) => !this.#isAsked(one));
+    if (unasked.length === 0 || performance.now() >= this.#endsAt) return undefined;
+    const to = unasked.find((one) => (this.#dials.get(one) ?? 0) < this.#mostDials(one));
+    if (to === undefined) {
+      this.#dials.clear();
+      this.#pauseMs *= 2;
+      return Math.min(this.#pauseMs, this.#endsAt - performance.now());
+    }
+    this.#dials.set(to, (this.#dials.get(to) ?? 0) + 1);
+    link.leaveFor(to, refusal);
+    return 0;
+  }
+
+  /** @param {string} address */
+  #isAsked(address) {
+    const answers = this.#answers.get(address);
+    return answers !== undefined && answers.names.size >= answers.sharedBy;
+  }
+
+  /** @param {string} address */
+  #mostDials(address) {
+    const answers = this.#answers.get(address);
+    return answers ? answers.sharedBy * DIALS_FOR_EACH_NODE : 1;
+  }
+}
