@@ -45,8 +45,25 @@ async function aMoveIsRefusedInPlainWords(page) {
   await page.click(reassign);
   await write(`MATCH (l:Load {id: 900002})-[on:ON]->(), (t:Truck {id: 900001})
     DELETE on CREATE (l)-[:ON]->(t)`);
+  await shows(page, "#choices button", "T900001 · 130 pallets");
   await page.click("#choices button:has-text('T900002')");
-  await shows(page, "#notice", "Refused: someone else has just moved L900002.");
+  await shows(page, "#notice", "Refused: L900002 is no longer on T900003.");
+}
+
+async function aDoubleTapChoosesNothing(open) {
+  const phone = await open(PHONE, (fresh) => fresh.clock.install());
+  await shows(phone, "#live", "live");
+  const reassign = phone.locator("#loads tr:has-text('L900003') button");
+  await reassign.scrollIntoViewIfNeeded();
+  // With the clock stopped, the second tap comes at once however busy the machine is.
+  await phone.clock.pauseAt(Date.now() + 60_000);
+  await reassign.dispatchEvent("click");
+  const { x, y } = await phone.locator("#choices button:enabled").first().boundingBox();
+  await phone.touchscreen.tap(x + 10, y + 10);
+  await phone.touchscreen.tap(x + 10, y + 10);
+  assert.ok(await phone.isVisible("#choice"));
+  assert.doesNotMatch(await phone.textContent("#notice"), /Waiting|L900003/);
+  await phone.close();
 }
 
 /** Notes each load and depot that has moved on the page between two updates. */
@@ -188,6 +205,7 @@ await withPage(pageUrl, async (page, open) => {
   await twoDesksCannotBookOneDriver(page, other);
   await other.close();
   await aMoveIsRefusedInPlainWords(page);
+  await aDoubleTapChoosesNothing(open);
   await write("MATCH (l:Load {id: 900001}) DETACH DELETE l");
   await shows(page, "#loads .gone", "L900001");
   await theRouteGoesRoundAClosedDepot(page);

@@ -6,7 +6,8 @@ import { assertFits, MARKUP, PHONE, shows, withPage } from "./page.js";
 
 const url = process.argv[2];
 const tokens = JSON.parse(process.argv[3]);
-const client = connect(url, { token: tokens.admin });
+// Costs lists only the views of the page's own node.
+const client = connect(url, { token: tokens.admin, followHints: false });
 
 async function signIn(page, token) {
   await page.fill("#token", token);
@@ -82,6 +83,42 @@ async function asAdmin(page) {
   await shows(page, "#sign-in", "needs a token");
 }
 
+async function aQueryFromCostsKeepsItsParametersAndSparesOthers(page) {
+  const query = "MATCH (l:Load {id: $id}) RETURN '$id of another', l.id / $k";
+  const other = client.watch({ m: { query, params: { id: 1n, k: 2 } } }, () => {});
+  await other.sync();
+  await signIn(page, tokens.admin);
+  await watch(page, "MATCH (l:Load {id: $id}) RETURN l.carrier, $own", '{"id": 2, "own": 7}');
+  await shows(page, "#results tbody tr", /^dash7$/);
+  await page.click("nav >> text=Costs");
+  await page.locator("#views tr", { hasText: "of another" }).locator("button").first().click();
+  await shows(page, "#results tbody tr", /^\$id of another0\.5$/);
+  await shows(page, "#results tbody tr", /^dash7$/);
+  other.close();
+}
+
+async function aSearchAdmitsThatNamesAreSampled(page) {
+  const crowd = Array.from({ length: 3000 }, (_, id) => ({ put: ["Parcel", id] }));
+  await client.commit({ do: crowd });
+  await signIn(page, tokens.read);
+  await shows(page, "#names button", ":Parcel");
+  await page.fill("#filter", "Fragile");
+  await shows(page, "#names .note", /No listed name matches.*sampled/);
+}
+
+async function aNodeThatHangsIsNotShownAsWell(page) {
+  await signIn(page, tokens.admin);
+  await page.click("nav >> text=Nodes");
+  await shows(page, "#cards li", /replica-1.*replica, ready/);
+  // The request neither ends nor times out, so only the page's own timer can give the warning.
+  await page.evaluate(() => {
+    globalThis.fetch = () => new Promise(() => {});
+  });
+  await shows(page, "#cards li", /voter-1.*does not answer/);
+  assert.equal(await page.locator("#cards [data-health=well]").count(), 0);
+  await page.click("#cards a:has-text('replica-1')", { trial: true });
+}
+
 async function asReaderOnAPhone(page) {
   await signIn(page, tokens.read);
   await page.tap("nav >> text=Schema");
@@ -120,6 +157,9 @@ await withPage(url, async (page, open) => {
   await asAdmin(page);
   await asReaderOnAPhone(await open(PHONE));
   await asConsole(await open());
+  await aQueryFromCostsKeepsItsParametersAndSparesOthers(await open());
+  await aSearchAdmitsThatNamesAreSampled(await open());
+  await aNodeThatHangsIsNotShownAsWell(await open());
   await shows(expiring, "#refusal", "expired");
   assert.doesNotMatch(await expiring.content(), /Load/);
   assert.deepEqual(strangers, []);

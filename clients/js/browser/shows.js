@@ -7,5 +7,6 @@ await withPage(url, async (page) => {
   for (const text of texts) {
     if (text.startsWith("press ")) await page.getByText(text.slice("press ".length)).click();
     else await page.getByText(text).waitFor();
+    console.log(`done: ${text}`);
   }
 });

@@ -1,4 +1,5 @@
 import { AbreastError, connect } from "./abreast/index.js";
+import { parseExactly } from "./script.js";
 
 const TIMEOUT_MS = 10_000;
 
@@ -32,7 +33,7 @@ export function nodeApi(token) {
         signal: AbortSignal.timeout(TIMEOUT_MS),
         ...(body && { method: "POST", body: JSON.stringify(body) }),
       })
-        .then(async (response) => [response.ok, await response.json()])
+        .then(async (response) => [response.ok, parseExactly(await response.text())])
         .catch(() => [false, { code: "unavailable", message: "this node does not answer" }]);
       if (!ok) throw new AbreastError(answer);
       return answer;

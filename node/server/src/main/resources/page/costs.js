@@ -23,7 +23,7 @@ const SHOWN = 25;
  * Ranks shapes and views, and returns the function that loads them. Ranking takes the node a pass
  * over all its views, so it is done only on request.
  * @param {Api} api
- * @param {(query: string, params: string) => void} watch
+ * @param {(query: string, params: Record<string, unknown>) => void} watch
  */
 export function startCosts(api, watch) {
   let mostWork = 1;
@@ -92,5 +92,5 @@ const describe = ({ part, query }) =>
  */
 function ownParams({ params }) {
   const own = Object.entries(params).filter(([name]) => !/^auth($|\.)/.test(name));
-  return own.length > 0 ? JSON.stringify(Object.fromEntries(own)) : "";
+  return Object.fromEntries(own);
 }

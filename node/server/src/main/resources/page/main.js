@@ -14,6 +14,10 @@ const TABS = ["queries", "schema", "costs", "nodes"];
 const STATUS_MS = 1000;
 const SCHEMA_MS = 5000;
 
+/** After this long without an answer, the last status no longer passes for the present one. */
+const LATE_MS = 1500;
+const LATE = new AbreastError({ code: "unavailable", message: "this node does not answer" });
+
 /** @type {(failure: unknown, code: string) => boolean} */
 const hasCode = (failure, code) => failure instanceof AbreastError && failure.code === code;
 
@@ -49,7 +53,6 @@ function askForToken(refusal) {
 /** @param {Status | AbreastError} status */
 function showNode(status) {
   const isHidden = hasCode(status, "forbidden");
-  byId("nodes-tab").inert = status instanceof AbreastError && !isHidden;
   if (status instanceof AbreastError) {
     byId("node").dataset.health = "down";
     byId(isHidden ? "nodes-note" : "trouble").textContent = sentence(status);
@@ -87,14 +90,18 @@ async function run(api, first) {
   const loadSchema = startSchema(api, queries.add);
   const loadCosts = startCosts(api, queries.add);
   const showNodes = startNodes();
+  /** @param {Status | AbreastError} status */
+  function show(status) {
+    showNode(status);
+    showNodes(status instanceof AbreastError ? undefined : status);
+  }
   window.onhashchange = () => showTab(loadCosts);
   showTab(loadCosts);
   byId("tabs").hidden = false;
   let surveyed = { revision: -1, atMs: -Infinity };
   let status = first;
   while (!hasCode(status, "unauthorized")) {
-    showNode(status);
-    if (!(status instanceof AbreastError)) showNodes(status);
+    show(status);
     const revision = status instanceof AbreastError ? -2 : status.revision;
     if (revision !== surveyed.revision && performance.now() - surveyed.atMs > SCHEMA_MS) {
       surveyed = { revision, atMs: performance.now() };
@@ -103,7 +110,9 @@ async function run(api, first) {
     }
     do await new Promise((wake) => setTimeout(wake, STATUS_MS));
     while (document.hidden);
+    const warning = setTimeout(show, LATE_MS, LATE);
     status = await askStatus(api);
+    clearTimeout(warning);
   }
   window.onhashchange = null;
   api.close();

@@ -32,7 +32,10 @@ const LAGGING_MS = 1500;
 /** @param {Peer} peer */
 export const healthOf = ({ ready, lag_ms }) => (ready && lag_ms < LAGGING_MS ? "well" : "unwell");
 
-/** Returns the function that shows the cluster's health, as one node's status tells it. */
+/**
+ * Returns the function that shows the cluster's health, as one node's status tells it. Without a
+ * status, it shows that the node does not answer.
+ */
 export function startNodes() {
   const showFigures = keyedList(
     byId("figures"),
@@ -71,7 +74,18 @@ export function startNodes() {
   /** @type {{ revision: number, atMs: number } | undefined} */
   let last;
 
-  return (/** @type {Status} */ status) => {
+  const lostReplicas = replicaMemory();
+  /** @type {Card[]} */
+  let cards = [];
+  let ownName = "";
+
+  return (/** @type {Status | undefined} */ status) => {
+    byId("figures").inert = !status;
+    if (!status) {
+      last = undefined;
+      showCards(cards.map((card) => withoutNews(card, card.name === ownName)));
+      return;
+    }
     const { summary, revision } = status;
     const now = { revision, atMs: performance.now() };
     const rate = last && ((revision - last.revision) * 1000) / (now.atMs - last.atMs);
@@ -85,10 +99,46 @@ export function startNodes() {
       ["Feature level", String(status.feature_level)],
       ["Cluster", status.cluster ?? "none yet"],
     ]);
-    showCards(cardsOf(status));
+    ownName = status.node;
+    cards = [...lostReplicas(status), ...cardsOf(status)];
+    showCards(cards);
     const unlisted = summary.replicas - summary.worst_replicas.length;
     byId("nodes-note").textContent =
       unlisted > 0 ? `Not shown: ${several(unlisted, "replica")} that are doing better.` : "";
+  };
+}
+
+/**
+ * @param {Card} card
+ * @param {boolean} isOwn
+ * @returns {Card}
+ */
+function withoutNews(card, isOwn) {
+  return isOwn
+    ? { ...card, health: "down", lines: ["does not answer (this node)"] }
+    : { ...card, health: "unknown", lines: ["no news through this node"] };
+}
+
+/**
+ * A cluster keeps no list of its replicas, so the page remembers those that it has seen. It returns
+ * a card for each that has gone, unless there are too many replicas to tell.
+ * @returns {(status: Status) => Card[]}
+ */
+function replicaMemory() {
+  /** @type {Map<string, string | undefined>} */
+  const urls = new Map();
+  return ({ node: own, summary: { replicas, voters, worst_replicas } }) => {
+    if (replicas > worst_replicas.length) urls.clear();
+    for (const { node, url } of worst_replicas) urls.set(node, url);
+    const heard = new Set([own, ...[...voters, ...worst_replicas].map(({ node }) => node)]);
+    return [...urls]
+      .filter(([name]) => !heard.has(name))
+      .map(([name, url]) => ({
+        name,
+        url,
+        health: "down",
+        lines: ["replica, no longer heard from"],
+      }));
   };
 }
 

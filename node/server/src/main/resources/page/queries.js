@@ -2,7 +2,7 @@
 /** @import { Api } from "./api.js" */
 import { byId, element, showStatus } from "./dom.js";
 import { resultPanel } from "./results.js";
-import { pointAt, toMembers, toParams } from "./script.js";
+import { pointAt, toMembers, toParams, withParams } from "./script.js";
 import { count, sentence } from "./text.js";
 
 /** @typedef {{ member: string, message: string }} Notice */
@@ -101,10 +101,17 @@ export function startQueries(api) {
     /**
      * Adds a query to those in the editor, and watches them all.
      * @param {string} query
-     * @param {string} [json] parameters, in place of those given
+     * @param {Record<string, unknown>} [own] its parameters
      */
-    add(query, json) {
-      if (json) params.value = json;
+    add(query, own = {}) {
+      location.hash = "queries";
+      try {
+        if (Object.keys(own).length > 0)
+          [params.value, query] = withParams(params.value, query, own);
+      } catch (fault) {
+        stop(/** @type {Error} */ (fault).message);
+        return;
+      }
       const before = script.value.trimEnd();
       if (!before.includes(query)) {
         // On a line of its own, a semicolon can't fall into a comment.
@@ -113,7 +120,6 @@ export function startQueries(api) {
         script.scrollTop = script.scrollHeight;
       }
       save();
-      location.hash = "queries";
       watch();
     },
   };

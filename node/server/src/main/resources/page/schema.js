@@ -34,8 +34,10 @@ export function startSchema(api, watch) {
     const types = schema.types.map(typeEntry).filter(matches);
     showLabels(labels);
     showTypes(types);
-    const hasNone = wanted ? "No label or type matches." : "The graph is empty.";
-    note.textContent = labels.length + types.length > 0 ? footnote(schema) : hasNone;
+    const caveat = footnote(schema, wanted);
+    const noMatch = caveat ? `No listed name matches. ${caveat}` : "No label or type matches.";
+    const hasNone = wanted ? noMatch : "The graph is empty.";
+    note.textContent = labels.length + types.length > 0 ? caveat : hasNone;
   }
 
   filter.oninput = show;
@@ -49,14 +51,20 @@ export function startSchema(api, watch) {
   };
 }
 
-/** @param {Schema} schema */
-function footnote({ labels, types, properties, truncated }) {
+/**
+ * What the lists may lack.
+ * @param {Schema} schema
+ * @param {string} wanted the filter, in lower case
+ */
+function footnote({ labels, types, properties, truncated }, wanted) {
   if (truncated) return "The graph has more names than are listed.";
   if (!labels.some(({ sampled }) => sampled)) return "";
   const seen = new Set([...labels, ...types].flatMap((entry) => entry.properties));
-  const unseen = properties.filter((name) => !seen.has(name));
+  const unseen = properties.filter(
+    (name) => !seen.has(name) && name.toLowerCase().includes(wanted),
+  );
   const others = unseen.length > 0 ? ` Rare, or no longer in use: ${unseen.join(", ")}.` : "";
-  return `Large labels are sampled for their properties and edges.${others}`;
+  return `Large labels are sampled, so a rare property, edge or further label may not be listed.${others}`;
 }
 
 /**

@@ -1,16 +1,54 @@
-import { byId, element } from "../page/dom.js";
+import { byId, element, keyedList } from "../page/dom.js";
+
+/** @typedef {{ text: string, onPick: () => void, disabled?: boolean }} Choice */
+
+/** Longer than the gap in a double tap. */
+const SETTLE_MS = 500;
+
+const dialog = /** @type {HTMLDialogElement} */ (byId("choice"));
+
+const showChoices = keyedList(
+  byId("choices"),
+  (/** @type {Choice} */ _, position) => position,
+  () => {
+    const button = element("button");
+    return [
+      button,
+      ({ text, onPick, disabled = false }) => {
+        Object.assign(button, { onclick: onPick, disabled });
+        if (button.textContent !== text) button.textContent = text;
+      },
+    ];
+  },
+);
+
+/** @type {() => Choice[]} */
+let currentChoices = () => [];
+let settling = 0;
+
+/** The second half of a double tap would press whatever has just come under the finger. */
+function ignoreTapsBriefly() {
+  clearTimeout(settling);
+  document.body.toggleAttribute("data-settling", true);
+  settling = setTimeout(() => document.body.removeAttribute("data-settling"), SETTLE_MS);
+}
+
+dialog.addEventListener("submit", ignoreTapsBriefly);
 
 /**
  * Lets the visitor pick one of some actions, or none.
  * @param {string} title
- * @param {{ text: string, onPick: () => void, disabled?: boolean }[]} choices
+ * @param {() => Choice[]} choices gives them as they are now, each always in the same place
  */
 export function choose(title, choices) {
   byId("choice-title").textContent = title;
-  byId("choices").replaceChildren(
-    ...choices.map(({ text, onPick, disabled = false }) =>
-      Object.assign(element("button", text), { onclick: onPick, disabled }),
-    ),
-  );
-  /** @type {HTMLDialogElement} */ (byId("choice")).showModal();
+  currentChoices = choices;
+  showChoices(choices());
+  ignoreTapsBriefly();
+  dialog.showModal();
+}
+
+/** Brings the choices on offer up to date. */
+export function renewChoices() {
+  if (dialog.open) showChoices(currentChoices());
 }

@@ -56,8 +56,7 @@ export function driversPanel(client, myDesk) {
   /** @param {Driver} driver */
   function offer(driver) {
     // Taken hours are offered too: no screen can know what another desk is booking just now.
-    choose(
-      `Book ${driver.name} for ${deskName(myDesk())}`,
+    choose(`Book ${driver.name} for ${deskName(myDesk())}`, () =>
       STARTS.map((start) => ({
         text: hours({ start, end: start + SHIFT_HOURS }),
         onPick: () => book(driver, start),

@@ -1,7 +1,7 @@
 /** @import { Client } from "../page/abreast/index.js" */
 import { byId } from "../page/dom.js";
 import { table } from "../page/table.js";
-import { choose } from "./choose.js";
+import { choose, renewChoices } from "./choose.js";
 import { act } from "./notice.js";
 
 /**
@@ -56,20 +56,24 @@ export function loadsPanel(client) {
       `${name} moved to ${truck.plate}`,
       ({ index }) =>
         index === 0
-          ? `someone else has just moved ${name}`
-          : `${truck.plate} has no room for ${name}, as it takes ${TRUCK_PALLETS} pallets`,
+          ? `${name} is no longer on ${load.plate}`
+          : `${truck.plate} has no room for ${name}, as a desk may load it only up to ${TRUCK_PALLETS} pallets`,
     );
   }
 
   /** @param {Line} load */
   function offer(load) {
-    choose(
-      `Move ${loadName(load.id)} from ${load.plate} to`,
-      trucks.map((truck) => ({
-        text: `${truck.plate} · ${truck.pallets} pallets`,
-        disabled: truck.id === load.truck,
-        onPick: () => move(load, truck),
-      })),
+    // No truck moves from under a finger, even if the fleet changes.
+    const offered = trucks;
+    choose(`Move ${loadName(load.id)} from ${load.plate} to`, () =>
+      offered.map((truck) => {
+        const now = trucks.find(({ id }) => id === truck.id);
+        return {
+          text: `${truck.plate} · ${now ? `${now.pallets} pallets` : "gone"}`,
+          disabled: !now || truck.id === load.truck,
+          onPick: () => move(load, truck),
+        };
+      }),
     );
   }
 
@@ -101,6 +105,7 @@ export function loadsPanel(client) {
       trucks = fleet;
       lines = keepPlaces(lines, loads, performance.now());
       showLines(lines);
+      renewChoices();
     },
     clear() {
       lines = [];

@@ -40,6 +40,18 @@ class NodePageTest extends WithTenants {
   }
 
   @Test
+  void aReplicaThatDiesIsShown() throws Exception {
+    InstalledTest.requireJavaScriptTools();
+    shell.cluster(port, "--voters", 1, "--replicas", 1);
+    String page = "http://127.0.0.1:" + port + "/#nodes";
+    var browser =
+        shell.start("node", BROWSER.resolve("shows.js"), page, "replica, ready", "no longer heard");
+    browser.awaitOutput("done: replica, ready");
+    shell.killClusterNode(1);
+    browser.result();
+  }
+
+  @Test
   void onlyThePagesOwnFilesAreServed() throws Exception {
     shell.cluster(port, "--voters", 1);
     assertThat(Wire.http(port, "/", null).headers().firstValue("content-security-policy"))
