@@ -16,7 +16,7 @@ The only test was whether the log is shorter than the bookmark, which ends once 
 
 The bookmark keeps the last transaction's position, id and commit time, and the slot is confirmed only up to that transaction. Each new stream must begin with it.
 A copy has no transaction, so there the slot must be exactly at the copy. Comparing timelines was rejected, since a snapshot of a disk keeps its timeline.
-A stop that needs a new copy is also kept in the bookmark.
+A stop whose cause may vanish is also kept in the bookmark. The first attempt kept every stop, [which was wrong](stray-follower-stops-the-real-one.md).
 
 ## Test
 

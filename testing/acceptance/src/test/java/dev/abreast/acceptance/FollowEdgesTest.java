@@ -90,6 +90,7 @@ class FollowEdgesTest extends WithDatabase {
   void anInterruptedCopyGivesNoRightToOtherLabelsAndLeavesNothingBehind() throws Exception {
     database.execute(FLEET);
     write("CREATE (:Own {id: 9})");
+    expectStop(follow("--mapping", depotsAs("Own")), "already has vertices labelled Own");
     // A slot can't be made while a transaction is open, so the copy waits after its claim.
     try (Connection open = database.connect();
         Statement statement = open.createStatement()) {
@@ -123,6 +124,39 @@ class FollowEdgesTest extends WithDatabase {
     expectStop(follow("--name", "second", "--recopy"), "the follower abreast has the label");
     database.execute("UPDATE trucks SET km = 1");
     awaitRows(first, "MATCH (t:trucks) RETURN sum(t.km)", "[[2]]");
+  }
+
+  @Test
+  void anUpdatedJoinRowStillRefersToAParentThatIsReloaded() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    database.execute("SET session_replication_role = replica; DELETE FROM depots WHERE id = 2");
+    database.execute("INSERT INTO depots VALUES (2); UPDATE visits SET depot_id = 2");
+    expectStop(follow(), "a foreign key does not hold");
+  }
+
+  @Test
+  void aStopThatEachStartCanJudgeIsNotKept() throws Exception {
+    Program follower = followFleet();
+    write(
+        "MATCH (d:depots {id: 2}), (t:trucks {id: 7}) CREATE (t)-[:DEPOT]->(d), (:Van:trucks {id: 9})-[:DEPOT]->(d)");
+    database.execute("DELETE FROM depots WHERE id = 2");
+    expectStop(follower, "an edge of your own");
+
+    write("MATCH (:trucks {id: 7})-[e:DEPOT]->(:depots {id: 2}) DELETE e");
+
+    awaitRows(follow(), EDGES, "[[7, DEPOT, 1]]");
+  }
+
+  @Test
+  void aFollowerCanGiveUpALabelThatItShares() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    write(
+        "MATCH (b:AbreastFollower) CREATE (:AbreastFollower {id: 'old', lsn: 1, mapping: b.mapping, edited: false, facts: []})");
+    expectStop(follow(), "the follower old has the label");
+
+    Program follower = follow("--recopy", "--mapping", depotsAs("Depot"));
+
+    awaitRows(follower, "MATCH (d:Depot|depots) RETURN count(d)", "[[4]]");
   }
 
   private void interruptAfterClaim(Object... options) throws Exception {

@@ -4,25 +4,32 @@ package dev.abreast.follow;
 public final class CannotFollow extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** Whether the graph has missed something for good, even if the cause goes away. */
-  final boolean needsNewCopy;
+  /** Whether the next start might not see the cause, though the graph has missed something. */
+  final boolean mustBeKept;
 
   CannotFollow(String message) {
     this(message, false);
   }
 
-  private CannotFollow(String message, boolean needsNewCopy) {
+  private CannotFollow(String message, boolean mustBeKept) {
     super(message);
-    this.needsNewCopy = needsNewCopy;
+    this.mustBeKept = mustBeKept;
   }
 
   /** For a cause after which only a new copy brings the graph back in step. */
   static CannotFollow withoutNewCopy(String cause) {
-    return new CannotFollow(cause + ". Run again with --recopy to copy the database anew", true);
+    return new CannotFollow(cause + ". Run again with --recopy to copy the database anew");
   }
 
-  static CannotFollow otherHistory() {
-    return withoutNewCopy(
-        "the graph is past the database, which has been restored or has lost transactions in a failover");
+  /** Only a place with no proof needs this kept, since the other log will grow past it. */
+  static CannotFollow otherHistory(Place place) {
+    CannotFollow stop =
+        withoutNewCopy(
+            "the graph is past the database, which has been restored or has lost transactions in a failover");
+    return place.last() == null && !place.isCopy() ? stop.kept() : stop;
+  }
+
+  CannotFollow kept() {
+    return new CannotFollow(String.valueOf(getMessage()), true);
   }
 }

@@ -124,8 +124,13 @@ final class CatalogWatch {
     unchecked.clear();
     if (!stamp.digest().equals(digest)) {
       List<CatalogAssumption> found = CatalogAssumption.read(connection, publication, mapping);
-      requireNoneLost(found);
-      requireHarmless(found);
+      requireSameDatabase(found);
+      try {
+        requireNoneLost(found);
+        requireHarmless(found);
+      } catch (CannotFollow stop) {
+        throw stop.kept(); // The catalog may be changed back, but the rows stay changed.
+      }
       relyOn(found);
       digest = stamp.digest();
     }
@@ -184,6 +189,14 @@ final class CatalogWatch {
     }
   }
 
+  private void requireSameDatabase(List<CatalogAssumption> found) {
+    if (found.stream()
+        .anyMatch(fact -> fact.kind() == Kind.DATABASE && !relied.contains(fact.line()))) {
+      throw new CannotFollow(
+          "the graph has a copy of another database: choose another --name, or replace it with --recopy");
+    }
+  }
+
   private void requireNoneLost(List<CatalogAssumption> found) {
     Set<String> holding = new HashSet<>(CatalogAssumption.lines(found));
     List<String> lost =
@@ -193,10 +206,6 @@ final class CatalogWatch {
             // A table's loss explains that of its columns.
             .sorted(Comparator.comparing(line -> !Kind.TABLE.starts(line)))
             .toList();
-    if (lost.stream().anyMatch(Kind.DATABASE::starts)) {
-      throw new CannotFollow(
-          "the graph has a copy of another database: choose another --name, or replace it with --recopy");
-    }
     if (!lost.isEmpty()) {
       String article = Kind.PARTITION.starts(lost.getFirst()) ? "a " : "the ";
       throw CannotFollow.withoutNewCopy(

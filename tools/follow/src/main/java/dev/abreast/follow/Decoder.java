@@ -89,7 +89,7 @@ final class Decoder {
     int id = in.getInt();
     open = new Place.Transaction(commitLsn, commitMicros, Integer.toUnsignedLong(id));
     if (isRepeating && !open.equals(place.last())) {
-      throw CannotFollow.otherHistory();
+      throw CannotFollow.otherHistory(place);
     }
     watch.hasRead(id);
   }

@@ -8,6 +8,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -145,18 +146,25 @@ public final class Follower {
       throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
     }
     requireUnshared(bookmark.labels(), Bookmark::labels);
+    Sender sender = new Sender(client, slot.name, bookmark.place(), false);
     try {
-      follow(connection, slot, bookmark);
+      follow(connection, slot, bookmark, sender);
     } catch (CannotFollow stop) {
-      if (stop.needsNewCopy) {
+      if (stop.mustBeKept) {
         remember(stop);
+        throw stop;
       }
-      throw stop;
+      // What it saw of the slot or the graph means nothing if another follower has gone on since.
+      sender.awaitAll();
+      Bookmark now = graph.bookmark(slot.name);
+      if (now != null && now.place().lsn() == sender.acknowledged().lsn()) {
+        throw stop;
+      }
     }
   }
 
   /** Ends only by throwing. */
-  private void follow(Connection connection, Slot slot, Bookmark bookmark)
+  private void follow(Connection connection, Slot slot, Bookmark bookmark, Sender sender)
       throws SQLException, InterruptedException {
     CatalogWatch watch = new CatalogWatch(connection, slot.name, bookmark);
     MappingResolver schema =
@@ -170,15 +178,12 @@ public final class Follower {
       // The slot is ours now. PostgreSQL would skip what it no longer has without a word.
       long confirmed = Objects.requireNonNullElse(slot.confirmedLsn(), place.resumeLsn());
       if (confirmed > place.resumeLsn()) {
-        // The follower before this one may have gone on until it lost the slot.
-        client.commit(new Commit(List.of(Bookmark.isAt(slot.name, place)), List.of())).join();
         throw CannotFollow.withoutNewCopy(
             "the slot is past the graph, which has been restored or shares the name " + slot.name);
       }
       if (slot.endOfLog() < place.lsn() || (place.isCopy() && confirmed < place.lsn())) {
-        throw CannotFollow.otherHistory();
+        throw CannotFollow.otherHistory(place);
       }
-      Sender sender = new Sender(client, slot.name, place, false);
       Decoder decoder = new Decoder(schema, watch, place, notes);
       var forwarder =
           new SlotForwarder(slot, stream, decoder, watch, sender, graph, schema.tables.values());
@@ -224,7 +229,9 @@ public final class Follower {
             ? options.mapping()
             : DefaultMapping.of(connection, catalog, notes);
     MappingResolver schema = new MappingResolver(mapping, catalog, notes);
-    List<String> owned = old == null ? List.of() : old.labels();
+    // Under release 0.3.0, another follower may have come to share a label. It then keeps it.
+    List<String> owned = new ArrayList<>(old == null ? List.of() : old.labels());
+    graph.bookmarksBesides(slot.name).values().forEach(other -> owned.removeAll(other.labels()));
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     if (!options.recopy()) {
       if (old == null) {
@@ -247,7 +254,8 @@ public final class Follower {
     sender.finish(claim.write(slot.name), attempt);
     sender.awaitAll();
     mustRecopy = false; // The claim says so from here on.
-    requireUnshared(replaced, Bookmark::wantedLabels); // Another may have claimed one meanwhile.
+    // Another may have claimed one meanwhile.
+    requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     slot.dropSlot();
     try (Connection replication = postgres.connectForReplication();
         Connection reading = postgres.connect()) {

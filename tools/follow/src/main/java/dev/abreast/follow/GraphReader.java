@@ -89,8 +89,7 @@ final class GraphReader {
   /** The edges of a type that lead from these vertices, all of one label, to a label. */
   List<EdgeId> edgesFrom(List<VertexId> vertices, String type, String label) {
     List<EdgeId> edges = new ArrayList<>();
-    String rest = "-[:%s]->(other:%s) RETURN id, other.id".formatted(quoted(type), quoted(label));
-    for (List<@Nullable Object> row : rowsAt(vertices, rest)) {
+    for (List<@Nullable Object> row : rowsAt(vertices, true, type, label, "id, other.id")) {
       VertexId from = new VertexId(vertices.getFirst().label(), requireNonNull(row.getFirst()));
       edges.add(new EdgeId(from, type, new VertexId(label, requireNonNull(row.getLast()))));
     }
@@ -99,20 +98,27 @@ final class GraphReader {
 
   /** How many edges of a type lead from these vertices to a label, or else the other way. */
   long countEdges(List<VertexId> vertices, boolean isOutward, String type, String label) {
-    String edge = (isOutward ? "-[:%s]->" : "<-[:%s]-").formatted(quoted(type));
-    return rowsAt(vertices, edge + "(:" + quoted(label) + ") RETURN count(*)").stream()
+    return rowsAt(vertices, isOutward, type, label, "count(*)").stream()
         .mapToLong(row -> (Long) requireNonNull(row.getFirst()))
         .sum();
   }
 
-  /** The rows of a query whose pattern starts at each vertex, which it knows by {@code id}. */
-  private List<List<@Nullable Object>> rowsAt(List<VertexId> vertices, String rest) {
+  /**
+   * Returns columns about the edges between each vertex, known by {@code id}, and an {@code other}.
+   * A vertex that has one of the labels only as a second one is the user's own.
+   */
+  private List<List<@Nullable Object>> rowsAt(
+      List<VertexId> vertices, boolean isOutward, String type, String label, String columns) {
+    String own = vertices.getFirst().label();
+    String query =
+        "UNWIND $ids AS id MATCH (v:%s {id: id})%s[:%s]%s(other) WHERE labels(v)[0] = $own AND labels(other)[0] = $label RETURN %s"
+            .formatted(
+                quoted(own), isOutward ? "-" : "<-", quoted(type), isOutward ? "->" : "-", columns);
     List<List<@Nullable Object>> found = new ArrayList<>();
     for (int from = 0; from < vertices.size(); from += PAGE_IDS) {
       List<VertexId> page = vertices.subList(from, Math.min(from + PAGE_IDS, vertices.size()));
-      String start =
-          "UNWIND $ids AS id MATCH (:%s {id: id})".formatted(quoted(page.getFirst().label()));
-      found.addAll(rows(start + rest, Map.of("ids", page.stream().map(VertexId::id).toList())));
+      List<Object> ids = page.stream().map(VertexId::id).toList();
+      found.addAll(rows(query, Map.of("ids", ids, "own", own, "label", label)));
     }
     return found;
   }

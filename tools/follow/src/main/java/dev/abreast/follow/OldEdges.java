@@ -72,9 +72,10 @@ final class OldEdges {
         }
       }
       if (table.link != null) {
-        List<EdgeId> rewritten = oldKeysOf(table).stream().map(EdgeId.class::cast).toList();
-        requireOnly(rewritten, table, table.link, false);
-        requireOnly(rewritten, table, table.link, true);
+        List<EdgeId> removed =
+            oldKeysOf(table).stream().filter(deleted::contains).map(EdgeId.class::cast).toList();
+        requireOnly(removed, table, table.link, false);
+        requireOnly(removed, table, table.link, true);
       }
     }
     return unlinks;
@@ -116,8 +117,8 @@ final class OldEdges {
             .count();
     if (before.get().countEdges(ends, isAtStart, reference.type(), other) > released) {
       throw CannotFollow.withoutNewCopy(
-          "a foreign key does not hold, or spells its key otherwise: %s still refers to a row under %s that is gone"
-              .formatted(table.relation.name(), label));
+          "a foreign key does not hold, or spells its key otherwise: a row of %s, or an edge of your own with the type %s, still refers to a row under %s that is gone"
+              .formatted(table.relation.name(), reference.type(), label));
     }
   }
 

@@ -26,7 +26,8 @@ final class Slot {
         AND NOT p.pubviaroot AND to_jsonb(r) ->> 'prqual' IS NULL
         AND to_jsonb(r) ->> 'prattrs' IS NULL
         AND (to_jsonb(p) ->> 'pubgencols' IS DISTINCT FROM 'n' OR NOT EXISTS (
-          SELECT FROM pg_attribute WHERE attrelid = r.prrelid AND attgenerated = 's'))\
+          SELECT FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attgenerated = 's'
+          WHERE relreplident = 'f' AND coalesce(pg_partition_root(c.oid), c.oid) = r.prrelid))\
       """;
 
   final String name;
@@ -47,6 +48,10 @@ final class Slot {
     if (!texts(connection, "SHOW wal_level").contains("logical")) {
       throw new CannotFollow(
           "PostgreSQL needs wal_level = logical: run ALTER SYSTEM SET wal_level = logical, and restart it");
+    }
+    if (texts(connection, "SELECT pg_is_in_recovery()").contains("t")) {
+      throw new SQLException(
+          "the server is a standby, and the follower needs the primary", "57P03");
     }
     return texts(connection, "SELECT pg_try_advisory_lock(hashtext(?))", name).contains("t");
   }
