@@ -27,6 +27,12 @@ public interface Query {
   /** One more than the highest slot of any variable. */
   int slots();
 
+  /**
+   * Whether the text shows that it compares vertices, edges, paths or maps with {@code <} or its
+   * kin, which the first edition takes to be null.
+   */
+  boolean ordersElements();
+
   /** The parameters that the text names. */
   List<String> parameterNames();
 

@@ -97,7 +97,7 @@ public record Verdicts(long revision, List<@Nullable Failure> objections, boolea
   /** Only some codes can be stored as an outcome. */
   private static ErrorCode remembered(ErrorCode code) {
     return switch (code) {
-      case GUARD_FAILED, QUERY_FAILED, TOO_MANY_ROWS, TOO_LARGE, INTERNAL -> code;
+      case BAD_QUERY, GUARD_FAILED, QUERY_FAILED, TOO_MANY_ROWS, TOO_LARGE, INTERNAL -> code;
       default -> ErrorCode.TOO_EXPENSIVE;
     };
   }

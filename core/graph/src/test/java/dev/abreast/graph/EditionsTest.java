@@ -2,7 +2,6 @@ package dev.abreast.graph;
 
 import static dev.abreast.graph.FeatureLevel.THREE;
 import static dev.abreast.graph.FeatureLevel.TWO;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Change;
@@ -46,7 +45,13 @@ final class EditionsTest {
           MATCH (t:Truck) CREATE (x:Old {id: 1}) SET x = t RETURN x.a @ [[Ada]] @ [[Ada]]
           MATCH (t:Truck) CREATE (x:Old) SET x = t RETURN x.a @ [[Ada]] @ QUERY_FAILED
           MATCH (t:Truck)-->(v) RETURN t < v, v < t, {a: 1} <= {a: 1} @ [[null, null, null]] @ [[true, false, true]]
-          MATCH (t:Truck {id: 9}) RETURN stDev(t.n) @ [[0.0]] @ [[null]]
+          MATCH (t:Truck) SET t['a'] = t['b'], t['c d'] = 1, t.b = t.a RETURN t.a, t.b @ [[Bo, Bo]] @ [[Bo, Ada]]
+          MATCH (t:Truck) WITH t, t AS u SET t.a = 7, u.b = t.a RETURN t.b @ [[7]] @ [[7]]
+          MATCH (t:Truck) SET t.a = 1 / 0, t.a = 1 RETURN t.a @ QUERY_FAILED @ QUERY_FAILED
+          MATCH (t:Truck) SET t.a = 1, t.b = 2, t.a = null RETURN t.a @ [[null]] @ [[null]]
+          MATCH (t)-[old]->(v) DELETE old CREATE (t)-[new:ON]->(v) RETURN COUNT { UNWIND [old, new] AS e RETURN DISTINCT e } @ [[2]] @ [[2]]
+          CALL () { MATCH (t:Truck {id: 1}) RETURN range(1, 3000) AS ids } UNWIND ids AS i WITH i LIMIT 2 RETURN i @ [[1], [2]] @ [[1], [2]]
+          MATCH (t:Truck {id: 1}) WITH coalesce(range(1, 3000)) AS ids, t LIMIT 1 UNWIND ids AS i RETURN i LIMIT 2 @ [[1], [2]] @ [[1], [2]]
           MATCH (c:Cooled {id: 1}) UNWIND [1, 2] AS i RETURN i @ [[1], [1], [2], [2]] @ [[1], [2], [1], [2]]
           MATCH (t:Truck) RETURN datetime({datetime: t.due, timezone: 'Z'}).epochSeconds - t.due.epochSeconds @ [[-7200]] @ [[0]]
           MATCH (t:Truck) RETURN datetime.truncate('minute', t.due).epochSeconds - t.due.epochSeconds @ [[-7200]] @ [[0]]
@@ -65,14 +70,11 @@ final class EditionsTest {
         .containsExactly(atTwo, atThree, atTwo);
   }
 
-  /** No node of this release encodes it, but the log may hold it from an older one. */
+  /** The node that takes it leaves the refusal to the log, as it may be a retry. */
   @ParameterizedTest
   @CsvSource({"TWO, [[1]]", "THREE, BAD_QUERY"})
   void aStatementThatIsNowRefusedStillReplays(FeatureLevel level, String expected) {
-    String legal = "MATCH (c:Van) RETURN count(*) * COUNT { (x)-->() }";
-    byte[] commit = encode(new Member(legal));
-    String bytes = new String(commit, ISO_8859_1);
-    commit[bytes.indexOf("(x)") + 1] = 'c';
+    byte[] commit = encode(new Member("MATCH (c:Van) RETURN count(*) * COUNT { (c)-->() }"));
     assertThat(answer(commit, level)).isEqualTo(expected);
   }
 

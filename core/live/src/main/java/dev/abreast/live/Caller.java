@@ -39,12 +39,16 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
    * @throws AbreastException if this caller may not use it, or its text is faulty
    */
   public Member resolve(Member asked, Definitions definitions) {
+    return resolve(asked, definitions, Cypher::parse);
+  }
+
+  public Member resolve(Member asked, Definitions definitions, Function<String, Query> parser) {
     String name = asked.name();
     if (name == null) {
-      return bindText(asked, Cypher::parse);
+      return bindText(asked, parser);
     }
     Member defined = find(name, Definition.Query.class, definitions).member();
-    return bind(defined, Cypher.parse(defined.query()), asked.params());
+    return bind(defined, parser.apply(defined.query()), asked.params());
   }
 
   /** The definition of this name and kind, if this caller may use it. */

@@ -11,12 +11,14 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,18 +55,38 @@ public final class Program {
   }
 
   /**
-   * Checks a guard's query or a statement, with its parameters, by the newest edition.
+   * Checks a guard's query or a statement, with its parameters, for the node that takes a commit.
    *
-   * @throws dev.abreast.model.AbreastException {@code bad_query}, {@code unsupported} or {@code
-   *     too_large}
+   * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public static void check(Member member, boolean mayWrite) {
-    parse(member.query(), mayWrite).arguments(member.params());
+    byAnyEdition(edition -> of(member.query(), mayWrite, edition).query.arguments(member.params()));
   }
 
   /** The checked text of a guard's query or a statement. It throws as {@link #check} does. */
   public static Query parse(String text, boolean mayWrite) {
+    return byAnyEdition(edition -> of(text, mayWrite, edition).query);
+  }
+
+  /** The same, for a text that is to be used from now on. */
+  public static Query parseNewest(String text, boolean mayWrite) {
     return of(text, mayWrite, Edition.NEWEST).query;
+  }
+
+  /**
+   * What only the newest edition refuses is left to the log to refuse. The log may still be at an
+   * older level, or have applied an earlier attempt there.
+   */
+  private static <T> T byAnyEdition(Function<Edition, T> check) {
+    try {
+      return check.apply(Edition.NEWEST);
+    } catch (AbreastException refused) {
+      try {
+        return check.apply(Edition.FIRST);
+      } catch (AbreastException _) {
+        throw refused;
+      }
+    }
   }
 
   static Program of(String text, boolean mayWrite, Edition edition) {

@@ -109,7 +109,7 @@ record DefinitionEndpoints(Backend backend, Function<byte[], CompletableFuture<R
   }
 
   private static void check(Member member, boolean mayWrite) {
-    var _ = Program.parse(textOf(member), mayWrite);
+    var _ = Program.parseNewest(textOf(member), mayWrite);
   }
 
   private static String textOf(Member member) {

@@ -205,6 +205,7 @@ final class Branch {
     RowSequence own =
         (isOrderSeen ? body.sequence() : body.sequence().unordered()).within(firstSlot);
     own.keys().forEach(key -> columns.add(key.variable()));
+    columns.addAll(own.named());
     Block block = Body.of(inner, columns.stream().distinct().toList()).unordered(firstSlot);
     clauses.add(new Clause.Apply(checker.stage(syntax), block, syntax.OPTIONAL() != null));
     sequence = sequence.nesting(own);

@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A query, and where each of its parameters comes from. */
 record CheckedQuery(
-    Block shape, List<String> columns, int slots, List<Parameters.Source> sources, Edition edition)
+    Block shape,
+    List<String> columns,
+    int slots,
+    List<Parameters.Source> sources,
+    Edition edition,
+    boolean ordersElements)
     implements Query {
 
   @Override

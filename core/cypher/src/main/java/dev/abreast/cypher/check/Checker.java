@@ -68,7 +68,8 @@ public final class Checker {
         body.names(),
         slots,
         parameters.sources(),
-        edition);
+        edition,
+        typing.ordersElements);
   }
 
   /** Variables made from now on have this slot or a higher one. */

@@ -96,13 +96,13 @@ final class Projection {
         throw Position.of(syntax).bad(Literals.quote(name) + " is already defined outside");
       }
     });
-    arrange(visible, where);
+    arrange(visible, where, true);
     return new Scope(columns, before.globals(), Map.of());
   }
 
   /** Checks it as a RETURN. */
   Body result(boolean needsNames) {
-    arrange(project(needsNames), null);
+    arrange(project(needsNames), null, needsNames);
     if (columns.isEmpty()) {
       throw Position.of(syntax).bad("RETURN * needs a variable to return");
     }
@@ -244,7 +244,8 @@ final class Projection {
     sequence = sequence.group(clause, clauses, like -> checker.variableLike(like, syntax));
   }
 
-  private void arrange(Scope visible, @Nullable WhereContext where) {
+  /** {@code goesOn} says whether later clauses take its rows. */
+  private void arrange(Scope visible, @Nullable WhereContext where, boolean goesOn) {
     List<SortKey> keys = new ArrayList<>();
     for (SortItemContext item : syntax.sortItem()) {
       Variable key = hold(checker.expressions.value(item.expression(), visible), null, item);
@@ -266,6 +267,7 @@ final class Projection {
     if (slices(syntax)) {
       // WHERE may read what is not projected, so that must break ties too.
       List<Variable> read = RowSequence.concat(values, Body.reads(conditions, firstSlot));
+      read = goesOn ? RowSequence.concat(read, sequence.named()) : read;
       clauses.add(new Clause.Slice(sliceStage, Body.order(sequence, read), skip, limit));
     }
     if (!conditions.isEmpty()) {

@@ -102,18 +102,20 @@ record RowSequence(
 
   /**
    * With its identity among these columns, which break a sort's ties from left to right. A list
-   * that the others decide is left out, since each of its elements might come to carry it.
+   * that the others decide is left out, since each of its elements might come to carry it. For the
+   * same reason, what is {@link #named} stays in the identity even if it is no column.
    */
   RowSequence knownBy(List<Variable> columns, Typing typing) {
-    List<Variable> deciding = columns;
-    if (columns.containsAll(identity)) {
-      int end = identity.stream().mapToInt(columns::indexOf).max().orElse(-1) + 1;
-      deciding =
-          columns.subList(0, end).stream()
-              .filter(each -> identity.contains(each) || !typing.of(each).equals(Types.LIST))
-              .toList();
+    List<Variable> rest = identity.stream().filter(each -> !named.contains(each)).toList();
+    if (!columns.containsAll(rest)) {
+      return new RowSequence(keys, columns, true, isPartial);
     }
-    return new RowSequence(keys, deciding, isLikeOneRow() ? deciding : List.of(), true, isPartial);
+    int end = rest.stream().mapToInt(columns::indexOf).max().orElse(-1) + 1;
+    List<Variable> deciding =
+        columns.subList(0, end).stream()
+            .filter(each -> identity.contains(each) || !typing.of(each).equals(Types.LIST))
+            .toList();
+    return new RowSequence(keys, concat(deciding, named), named, true, isPartial);
   }
 
   /** Without the keys that are the same for every row of a subquery, since it imports them. */

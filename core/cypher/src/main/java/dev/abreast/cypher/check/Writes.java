@@ -1,5 +1,7 @@
 package dev.abreast.cypher.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -271,37 +274,70 @@ final class Writes {
   private Write.Assign assign(List<SetContext> sets) {
     List<Write.Assignment> all = new ArrayList<>();
     for (SetContext set : sets) {
-      List<Write.Assignment> items = set.assignment().stream().map(this::assignment).toList();
-      all.addAll(checker.edition.atLeast(Edition.SECOND) ? joinRuns(items) : items);
+      List<Item> run = new ArrayList<>();
+      for (AssignmentContext syntax : set.assignment()) {
+        Item item = item(syntax);
+        if (!run.isEmpty() && !run.getLast().joins(item)) {
+          all.add(joined(run));
+          run.clear();
+        }
+        run.add(item);
+      }
+      all.add(joined(run));
     }
     return new Write.Assign(List.copyOf(all));
+  }
+
+  /**
+   * One item of a SET.
+   *
+   * @param subject as it is written, so that an alias is another
+   * @param name the property, if the text spells it out and the item may be joined with others
+   */
+  private record Item(Write.Assignment assignment, Phrase subject, @Nullable String name) {
+    boolean joins(Item next) {
+      return name != null && next.name != null && subject.equals(next.subject);
+    }
+  }
+
+  private Item item(AssignmentContext syntax) {
+    Write.Assignment assignment = assignment(syntax);
+    List<ParseTree> target = syntax.signed().children;
+    Phrase subject = Phrase.of(target.subList(0, Math.max(1, target.size() - 1)));
+    Expr name = assignment.name();
+    return checker.edition.atLeast(Edition.SECOND)
+            && name != null
+            && checker.parameters.isConstant(name)
+            && checker.parameters.valueOf(name) instanceof String text
+        ? new Item(assignment, subject, text)
+        : new Item(assignment, subject, null);
   }
 
   /**
    * Neighbouring items that set named properties of one subject become one {@code +=}. So all their
    * values are computed before any is written, and two properties can be swapped.
    */
-  private static List<Write.Assignment> joinRuns(List<Write.Assignment> items) {
-    List<Write.Assignment> joined = new ArrayList<>();
-    for (int start = 0, end; start < items.size(); start = end) {
-      Expr subject = items.get(start).subject();
-      Map<String, Expr> run = new LinkedHashMap<>();
-      for (end = start;
-          end < items.size()
-              && items.get(end).subject().equals(subject)
-              && items.get(end).name() instanceof Expr.Literal(String name);
-          end++) {
-        run.put(name, items.get(end).value());
-      }
-      if (end - start > 1) {
-        Expr map = new Expr.MapOf(List.copyOf(run.keySet()), List.copyOf(run.values()));
-        joined.add(new Write.Assignment(subject, null, map, false));
-      } else {
-        joined.add(items.get(start));
-        end = start + 1;
-      }
+  private static Write.Assignment joined(List<Item> run) {
+    if (run.size() == 1) {
+      return run.getFirst().assignment;
     }
-    return joined;
+    Map<String, List<Expr>> byName = new LinkedHashMap<>();
+    for (Item item : run) {
+      byName
+          .computeIfAbsent(requireNonNull(item.name), _ -> new ArrayList<>())
+          .add(item.assignment.value());
+    }
+    // The last value for a name is kept, but the others may fail.
+    List<Expr> values =
+        byName.values().stream()
+            .map(all ->
+                all.size() == 1
+                    ? all.getFirst()
+                    : new Expr.Call(
+                        ScalarFunction.LAST, List.of(new Expr.ListOf(List.copyOf(all)))))
+            .toList();
+    Expr map = new Expr.MapOf(List.copyOf(byName.keySet()), values);
+    return new Write.Assignment(run.getFirst().assignment.subject(), null, map, false);
   }
 
   private Write.Assignment assignment(AssignmentContext syntax) {

@@ -9,4 +9,9 @@ public non-sealed interface EdgeHandle extends Entity {
   VertexHandle from();
 
   VertexHandle to();
+
+  /** Tells an edge from one with the same id that its statement deleted before creating it. */
+  default int life() {
+    return 0;
+  }
 }

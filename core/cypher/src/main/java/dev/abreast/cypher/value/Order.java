@@ -94,7 +94,7 @@ public enum Order implements Comparator<@Nullable Object> {
       case Boolean x when b instanceof Boolean y -> Boolean.compare(x, y);
       case VertexHandle x when b instanceof VertexHandle y ->
           x.equals(y) ? 0 : vertices(x.id(), y.id());
-      case EdgeHandle x when b instanceof EdgeHandle y -> x.equals(y) ? 0 : edges(x.id(), y.id());
+      case EdgeHandle x when b instanceof EdgeHandle y -> x.equals(y) ? 0 : edges(x, y);
       case List<?> x when b instanceof List<?> y -> lists(x, y, breakTies);
       case Map<?, ?> x when b instanceof Map<?, ?> y -> maps(x, y, breakTies);
       case PathValue x when b instanceof PathValue y -> lists(steps(x), steps(y), false);
@@ -118,6 +118,11 @@ public enum Order implements Comparator<@Nullable Object> {
   private static int vertices(VertexId a, VertexId b) {
     int order = strings(a.label(), b.label());
     return order != 0 ? order : ASCENDING.compare(a.id(), b.id());
+  }
+
+  private static int edges(EdgeHandle a, EdgeHandle b) {
+    int order = edges(a.id(), b.id());
+    return order != 0 ? order : Integer.compare(a.life(), b.life());
   }
 
   private static int edges(EdgeId a, EdgeId b) {

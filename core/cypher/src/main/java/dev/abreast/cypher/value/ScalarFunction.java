@@ -302,8 +302,8 @@ public enum ScalarFunction {
           Lists.slice(in.list(0), in.integer(1), in.has(2) ? in.integer(2) : Long.MAX_VALUE);
       case MERGE -> Maps.merge(in.entries(0), in.entries(1));
       case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
-      case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true, in.edition());
-      case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false, in.edition());
+      case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
+      case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);
       case CONTINUOUS_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), true);
       case DISCRETE_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), false);
     };

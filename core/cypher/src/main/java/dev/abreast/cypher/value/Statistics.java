@@ -8,11 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class Statistics {
   private Statistics() {}
 
-  static @Nullable Double deviation(List<?> values, boolean ofSample, Edition edition) {
+  static double deviation(List<?> values, boolean ofSample) {
     List<Number> numbers = sorted("stDev()", values);
-    if (numbers.isEmpty() && edition.atLeast(Edition.SECOND)) {
-      return null;
-    }
     if (numbers.size() < 2) {
       return 0.0;
     }

@@ -128,7 +128,7 @@ final class AnswersTest {
           MATCH ()-[x]->(:Boat {id: 1})<-[y]-() WHERE x >= y RETURN count(*) @ [3]
           MATCH p = (:Crew {id: 1})-[r]->(b) RETURN [p <= p, [b, 1] < [b, 2], [b] < [startNode(r)], b < r] @ [[true, true, true, null]]
           RETURN [{a: 1} >= {a: 1}, {a: 1} < {a: 2}, {a: 9} < {b: 1}, {a: null} <= {a: null}, {a: 1} < {a: 'x'}] @ [[true, true, true, null, null]]
-          MATCH (c:Crew {id: 9}) RETURN [stDev(c.score), stDevP(c.score)] @ [[null, null]]
+          MATCH (c:Crew {id: 9}) RETURN [stDev(c.score), stDevP(c.score)] @ [[0.0, 0.0]]
           MATCH (c:Crew {id: 1}) RETURN [stDev(c.score), stDevP(c.score)] @ [[0.0, 0.0]]
           MATCH (c:Crew)-->(b) RETURN [b IN collect(b) WHERE (b)<--({id: 1}) | b.id], c @ [[1], [1], [1]]
           MATCH (c:Crew)-->(b) RETURN count(b) + COUNT { (c)-->() }, c @ [2, 4, 4]
@@ -194,6 +194,10 @@ final class AnswersTest {
     String match = "MATCH (v:Insured {id: 2}) UNWIND [2, 1] AS i ";
     check(match + "RETURN coalesce(v.knots, v.score) + i", "[11, 10, 52, 51]", commits);
     check(match + "RETURN i LIMIT 2", "[2, 1]", commits);
+    String lists = "MATCH (v:Insured {id: 2}) %s [coalesce(v.knots, v.score), 0] AS list LIMIT 2";
+    String unwind = " UNWIND list AS i RETURN i";
+    check(lists.formatted("WITH") + unwind, "[9, 0, 50, 0]", commits);
+    check("CALL () { " + lists.formatted("RETURN") + " }" + unwind, "[9, 0, 50, 0]", commits);
   }
 
   private static void check(String query, String firstColumn) {

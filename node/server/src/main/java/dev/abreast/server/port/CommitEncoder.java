@@ -43,6 +43,8 @@ public final class CommitEncoder {
   /** The names that the client libraries draw, which no other client can guess. */
   private static final Pattern RANDOM_WRITER = Pattern.compile("w-[0-9a-f]{24,}");
 
+  private static final long LEVEL_WAIT_MILLIS = 1000;
+
   private final CommitCodec codec;
   private final Grant grant;
   private final Caller caller;
@@ -169,7 +171,9 @@ public final class CommitEncoder {
               "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards on named queries");
         }
         usesNames |= named > 0;
-        guards.add(byQuery.on(noteClaims(caller.resolve(byQuery.query(), definitions))));
+        Member bound =
+            caller.resolve(byQuery.query(), definitions, text -> Program.parse(text, false));
+        guards.add(byQuery.on(noteClaims(bound)));
       } else {
         grant.require(Role.WRITE);
         guards.add(guard);
@@ -178,6 +182,7 @@ public final class CommitEncoder {
     if (call != null) {
       expand(call, guards);
     }
+    guards.forEach(this::requireDecidable);
     if (usesNames) {
       codec.expandedBy(definitions, call == null ? null : identity(call, rest.guards()));
     }
@@ -186,6 +191,23 @@ public final class CommitEncoder {
     return codec.finish(
         new Commit(
             guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis(), rest.stage()));
+  }
+
+  /**
+   * Below level 3 the log would find no rows where this node's reads do. The refusal is not final,
+   * since an earlier attempt through an older node may have applied.
+   */
+  private void requireDecidable(Guard guard) {
+    if (level == FeatureLevel.TWO
+        && guard instanceof Guard.ByQuery byQuery
+        && Program.parse(byQuery.query().query(), false).ordersElements()) {
+      throw new AbreastException(
+          new Failure(
+                  ErrorCode.OVERLOADED,
+                  "a guard that compares vertices, edges, paths or maps by their order must wait"
+                      + " for feature level 3; finish the upgrade")
+              .retryAfter(LEVEL_WAIT_MILLIS));
+    }
   }
 
   /** A write's own guards come after the caller's, so that an error's index fits the request. */

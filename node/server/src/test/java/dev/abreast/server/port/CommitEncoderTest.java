@@ -1,11 +1,13 @@
 package dev.abreast.server.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -71,6 +73,25 @@ class CommitEncoderTest {
       assertThat(send(graph, 3, "a", "b")).isEqualTo(Definitions.OUTDATED);
       assertThat(graph.stats().vertices()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void aGuardThatTheLogWouldMisjudgeWaitsForItsLevel() {
+    for (String test : List.of("a < b", "[a, 1] >= [b, 1]")) {
+      assertThatThrownBy(() -> encodeGuard(test, FeatureLevel.TWO))
+          .isInstanceOfSatisfying(
+              AbreastException.class,
+              refused -> assertThat(refused.code()).isEqualTo(ErrorCode.OVERLOADED));
+      assertThat(encodeGuard(test, FeatureLevel.THREE)).isNotEmpty();
+    }
+    assertThat(encodeGuard("a <> b AND a.n < b.n", FeatureLevel.TWO)).isNotEmpty();
+  }
+
+  private static byte[] encodeGuard(String test, FeatureLevel level) {
+    Guard guard = new Guard.None(new Member("MATCH (a)-->(b) WHERE " + test + " RETURN a"));
+    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES, level)
+        .finish(new Commit(List.of(guard), List.of()))
+        .bytes();
   }
 
   private static void define(Graph graph, String write, String query) {
