@@ -14,7 +14,7 @@ The matcher recurses for each vertex of a pattern, and the thread that applies t
 
 ## Fix
 
-The graph decides any entry that has a query on a thread with a stack of 64 MiB. The limits on a query's text keep it to a few. That covers a voter, `recover` and anything else that applies a log, whatever its JVM's options. Catching the error would have made voters differ.
+The state machine has the graph decide any entry that has a query on a thread with a stack of 64 MiB. The limits on a query's text keep it to a few. That covers a voter and `recover`, whatever their JVM's options. The thread is not the graph's own, since the core owns none. Catching the error would have made voters differ.
 
 ## Test
 

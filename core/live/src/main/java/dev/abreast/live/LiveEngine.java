@@ -1,5 +1,6 @@
 package dev.abreast.live;
 
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.read.IndexBuilder;
@@ -9,6 +10,7 @@ import dev.abreast.live.upkeep.Coordinator;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import dev.abreast.view.plan.Plans;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -84,6 +86,11 @@ public final class LiveEngine {
   /** Lists the views that have done the most work. {@code answer} must return at once. */
   public void mostExpensive(int count, Consumer<ViewCost.Ranking> answer) {
     coordinator.mostExpensive(count, answer);
+  }
+
+  /** Whether time alone can change a query's rows. */
+  public static boolean readsClock(Block query) {
+    return Plans.readsClock(query);
   }
 
   public LiveStats stats() {

@@ -6,6 +6,7 @@ import dev.abreast.graph.Verdicts;
 import dev.abreast.live.Caller;
 import dev.abreast.live.Console;
 import dev.abreast.live.Lane;
+import dev.abreast.live.LiveEngine;
 import dev.abreast.live.Outlet;
 import dev.abreast.live.Refusals;
 import dev.abreast.model.ErrorCode;
@@ -21,7 +22,6 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.transaction.Program;
-import dev.abreast.view.plan.Plans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -87,8 +87,8 @@ final class GuardConsole implements GuardViews, Outlet {
     }
     readClock =
         all.stream()
-            .anyMatch(
-                guard -> Plans.readsClock(Program.parse(guard.query().query(), false).shape()));
+            .anyMatch(guard ->
+                LiveEngine.readsClock(Program.parse(guard.query().query(), false).shape()));
     console = lane.open(this);
     console.setCaller(Caller.BOUND);
     console.handle(

@@ -3,7 +3,6 @@ package dev.abreast.graph.apply;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
@@ -134,11 +133,7 @@ public final class Writer {
     }
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
-    if (commits.stream().anyMatch(CommitFormat::hasQueries)) {
-      DeepStack.run(() -> answerAll(commits, outcomes));
-    } else {
-      answerAll(commits, outcomes);
-    }
+    answerAll(commits, outcomes);
     beforePublishing.run();
     if (revision == before.revision()) {
       publish(before);

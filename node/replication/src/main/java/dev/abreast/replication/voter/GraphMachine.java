@@ -2,6 +2,7 @@ package dev.abreast.replication.voter;
 
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
@@ -14,6 +15,7 @@ import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,7 +122,9 @@ final class GraphMachine implements StateMachine {
 
   private Applied apply(Entry entry, Runnable beforeShowing, Runnable beforeAnswering) {
     FeatureLevel level = graph().level();
-    Applied applied = graph().apply(entry.stamp(), entry.commits(), beforeShowing);
+    Supplier<Applied> work = () -> graph().apply(entry.stamp(), entry.commits(), beforeShowing);
+    boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::hasQueries);
+    Applied applied = hasQueries ? DeepStack.get(work) : work.get();
     beforeAnswering.run();
     if (graph().level() != level) {
       LOG.info("The cluster is at feature level {}.", graph().level().number());

@@ -1,9 +1,10 @@
-package dev.abreast.graph.apply;
+package dev.abreast.replication.voter;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * Runs the log's queries on a stack that the deepest legal one can't fill. How much a query needs
@@ -20,9 +21,9 @@ final class DeepStack {
   private DeepStack() {}
 
   /** Returns or throws once the work has, even if this thread is interrupted. */
-  static void run(Runnable work) {
+  static <T> T get(Supplier<T> work) {
     try {
-      CompletableFuture.runAsync(work, THREADS).join();
+      return CompletableFuture.supplyAsync(work, THREADS).join();
     } catch (CompletionException wrapped) {
       if (wrapped.getCause() instanceof Error error) {
         throw error;

@@ -1,0 +1,39 @@
+package dev.abreast.replication.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Stamp;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class LogStackTest {
+  @Test
+  void theDeepestStatementNeedsNoStackOfWhoeverAppliesTheLog() {
+    String deep =
+        "MATCH " + "(:A), ".repeat(990) + "(z:A) WHERE z.note =~ '.{0,1000}' SET z.seen = true";
+    List<byte[]> commits =
+        Stream.of("CREATE (:A {id: 1, note: 'fine'})", deep)
+            .map(text -> CommitCodec.encode(Commit.of(new Change.Cypher(new Member(text)))))
+            .toList();
+    var stamp = new Stamp(FeatureLevel.NEWEST, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);
+    ByteBuffer entry = new Entry(stamp, commits).encode();
+    GraphMachine machine = GraphMachine.offline();
+    try {
+      CompletableFuture.runAsync(
+              () -> machine.apply(entry, null, () -> {}, () -> {}),
+              Thread.ofPlatform().stackSize(160 << 10)::start)
+          .join();
+      assertThat(machine.head().revision()).isEqualTo(2);
+    } finally {
+      machine.close();
+    }
+  }
+}
