@@ -56,11 +56,12 @@ final class RecoverCommand implements Callable<Integer> {
             "abreast: %s has the files from before a recovery that left something out.%n", kept);
       }
       System.out.printf(
-          "%s now starts cluster %s, at revision %d. Its last confirmed commit is %s.%n"
+          "%s now starts cluster %s, at revision %d. Its last term was %d, and its last"
+              + " confirmed commit is %s.%n"
               + "Start a voter on it, even if it was a"
               + " replica's (for 'abreast cluster', rename it to voter-1), and every other node on"
               + " an empty folder.%n",
-          data, cluster.clusterId(), cluster.revision(), cluster.confirmed());
+          data, cluster.clusterId(), cluster.revision(), cluster.term(), cluster.confirmed());
       return Exit.OK;
     }
   }

@@ -64,6 +64,18 @@ final class AppliedMark implements Closeable {
     return index;
   }
 
+  /** The file is out of date, so nothing is known. */
+  synchronized void distrust() {
+    index = UNKNOWN;
+  }
+
+  /** Durably removes a file that proves nothing, before the signs of that are gone. */
+  synchronized void dropIfUnknown() throws IOException {
+    if (index == UNKNOWN && Files.deleteIfExists(file)) {
+      Disk.syncFolder(file.resolveSibling("."));
+    }
+  }
+
   /**
    * Gets ready for entries to be applied.
    *

@@ -229,7 +229,7 @@ final class Applier extends StateMachineAdapter {
       LOG.error(
           "Cannot apply log entry {}. If it halts every voter, see `abreast set-aside --help`.",
           position.index());
-      disk.appliedMark().seal();
+      disk.sealAppliedMark();
       throw e;
     }
   }

@@ -13,7 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new cluster from a stopped node's folder. The folder ends up with a new cluster id, no
@@ -36,17 +37,45 @@ public final class Founding {
   }
 
   /**
+   * What a replay found.
+   *
+   * @param leftOut what the folder holds or held, and the machine may lack
+   * @param term that of the last entry that the machine holds, or 0 for a replica's checkpoint
+   * @param witnessed a revision that the node had reached as a voter, or 0
+   * @param isFounding whether the folder starts a cluster, and has logged nothing in it
+   * @param isLogMissing whether a voter's checkpoint has no trace of the log that went on from it
+   */
+  public record Replayed(
+      List<String> leftOut, long term, long witnessed, boolean isFounding, boolean isLogMissing) {}
+
+  /** An entry that the operator has set aside has failed again, and left the machine unusable. */
+  public static final class HaltedException extends IOException {
+    private static final long serialVersionUID = 1;
+    private final long index;
+
+    HaltedException(long index, Throwable cause) {
+      super("log entry " + index + " can't be applied", cause);
+      this.index = index;
+    }
+
+    public long index() {
+      return index;
+    }
+  }
+
+  /**
    * Gives the machine the folder's newest intact checkpoint, and every entry after it that can be
-   * read and has not been set aside.
+   * read. That includes those which this voter has set aside, since another may have acknowledged
+   * them.
    *
    * @param checked whether to throw a {@link ReplayDiffersException} if the entries lead elsewhere
    *     than they did when the voter applied them
-   * @return what the folder holds or held, and the machine may lack
+   * @param halting the index that a {@link HaltedException} has named, or {@code Long.MAX_VALUE}
    */
-  public static List<String> replay(
-      DataFolder folder, StateMachine machine, boolean checked, Observer observer)
+  public static Replayed replay(
+      DataFolder folder, StateMachine machine, boolean checked, long halting, Observer observer)
       throws IOException {
-    AtomicBoolean isLogOutdated = new AtomicBoolean();
+    AtomicReference<@Nullable LogPosition> loaded = new AtomicReference<>();
     DamagedFileException damage =
         folder
             .checkpoints()
@@ -55,47 +84,69 @@ public final class Founding {
                 folder.reassign(checkpoint.clusterId());
               }
               // Any log here is from before: a voter's time, or an interrupted founding.
-              if (RaftDisk.labelOf(checkpoint) == null
-                  || !checkpoint.clusterId().equals(folder.clusterId())) {
+              SnapshotMeta label = RaftDisk.labelOf(checkpoint);
+              if (label == null || !checkpoint.clusterId().equals(folder.clusterId())) {
                 machine.load(checkpoint);
-                isLogOutdated.set(true);
+                loaded.set(label == null ? LogPosition.NONE : LogPosition.of(label));
               }
             });
     List<String> leftOut = new ArrayList<>();
     boolean isMadeUpFor = false;
-    if (isLogOutdated.get()) {
+    boolean isLogMissing = false;
+    LogPosition end = loaded.get();
+    if (end != null) {
       var _ = observer.onState(true);
     } else {
       long firstDamaged = damage == null ? Long.MAX_VALUE : Checkpoints.numberOf(damage.file());
       try (RaftDisk disk = new RaftDisk(folder, machine, machine::onFatal, firstDamaged)) {
-        leftOut.addAll(replayLog(disk, machine, checked, observer));
+        end = replayLog(disk, machine, checked, halting, observer, leftOut);
         isMadeUpFor = disk.damage() == null && !disk.log().last().equals(LogPosition.NONE);
+        isLogMissing = isLogMissing(disk);
       }
     }
     if (damage != null && !isMadeUpFor) {
       leftOut.addFirst(String.valueOf(damage.getMessage()));
     }
-    return leftOut;
+    try (Witness witness = new Witness(RaftDisk.filesOf(folder))) {
+      return new Replayed(
+          leftOut, end.term(), witness.revision(), end.equals(LogPosition.FOUNDING), isLogMissing);
+    }
   }
 
-  private static List<String> replayLog(
-      RaftDisk disk, StateMachine machine, boolean checked, Observer observer) throws IOException {
+  /** Returns how far it got. */
+  private static LogPosition replayLog(
+      RaftDisk disk,
+      StateMachine machine,
+      boolean checked,
+      long halting,
+      Observer observer,
+      List<String> leftOut)
+      throws IOException {
     SetAsideMark mark = SetAsideMark.read(disk.folder());
-    List<String> leftOut = new ArrayList<>();
-    long first = disk.checkpointPosition().index() + 1;
-    long committed = Math.max(first - 1, disk.witness().entry().index());
-    for (long i = first;
-        observer.onState(i - 1 <= committed) && i <= disk.position().index();
-        i++) {
-      if (mark != null && i == mark.index()) {
-        leftOut.add("log entry " + i + " was set aside, with all that follow it");
+    LogPosition end = disk.checkpointPosition();
+    long committed = Math.max(end.index(), disk.witness().entry().index());
+    while (observer.onState(end.index() <= committed) && end.index() < disk.position().index()) {
+      long i = end.index() + 1;
+      if (i == halting) {
+        leftOut.add(
+            "log entry "
+                + i
+                + ", which was set aside and can't be applied, and all that follow it");
         break;
       }
       LogEntry entry = Objects.requireNonNull(disk.log().read(i));
+      end = LogPosition.of(entry);
       if (!LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData())) {
-        machine.apply(entry.getData().slice(), null, () -> {}, () -> {});
         try {
-          disk.witness().check(LogPosition.of(entry), machine.head());
+          machine.apply(entry.getData().slice(), null, () -> {}, () -> {});
+        } catch (RuntimeException | Error e) {
+          if (mark == null || i < mark.index()) {
+            throw e;
+          }
+          throw new HaltedException(i, e);
+        }
+        try {
+          disk.witness().check(end, machine.head());
         } catch (ReplayDiffersException e) {
           if (checked) {
             throw e;
@@ -108,7 +159,18 @@ public final class Founding {
     if (damage != null) {
       leftOut.add(damage);
     }
-    return leftOut;
+    return end;
+  }
+
+  /** A log may be empty after a checkpoint, but then the vote and the log's end are there. */
+  private static boolean isLogMissing(RaftDisk disk) throws IOException {
+    LogPosition checkpoint = disk.checkpointPosition();
+    if (checkpoint.equals(LogPosition.NONE) || !disk.log().last().equals(LogPosition.NONE)) {
+      return false;
+    }
+    boolean hasRun =
+        LogPosition.FOUNDING.isBelow(checkpoint) || disk.vote().term() > checkpoint.term();
+    return !disk.vote().isWhole() || (hasRun && LogEnd.read(RaftDisk.filesOf(disk.folder())) == 0);
   }
 
   /** Makes this state the start of a new cluster, and returns that cluster's id. */

@@ -25,6 +25,7 @@ final class LogEnd implements Closeable {
   private static final String NAME = "end";
 
   private final FileChannel channel;
+  private volatile boolean isKeptFlushed;
 
   /** Durably records that the log goes up to this index, which it does not include. */
   LogEnd(Path folder, long flushedBelow) throws IOException {
@@ -47,6 +48,15 @@ final class LogEnd implements Closeable {
   void raise(long flushedBelow) throws IOException {
     byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(flushedBelow).array();
     Disk.write(channel, FORMAT.header(fields), 0);
+    if (isKeptFlushed) {
+      channel.force(false);
+    }
+  }
+
+  /** Flushes the file, now and whenever it is raised. Any thread may call it. */
+  void keepFlushed() throws IOException {
+    isKeptFlushed = true;
+    channel.force(false);
   }
 
   /** To be called before the entries from this index on are dropped. */
@@ -57,6 +67,10 @@ final class LogEnd implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      if (channel.isOpen()) {
+        channel.force(false);
+      }
+    }
   }
 }

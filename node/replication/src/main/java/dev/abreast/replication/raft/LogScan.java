@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param kept the longest unbroken run of segments that goes on from the checkpoint
  * @param dropped the other segments
  * @param damage which flushed entries are missing from that run, or null if none are
+ * @param isPastEnd whether the records go further than the {@link LogEnd}. Then the machine lost
+ *     power, or release 0.2.0 wrote them, which keeps neither that nor the {@link AppliedMark}
  */
 record LogScan(
-    List<Segment> kept, List<Segment> dropped, long nextNumber, @Nullable String damage) {
+    List<Segment> kept,
+    List<Segment> dropped,
+    long nextNumber,
+    @Nullable String damage,
+    boolean isPastEnd) {
   /** Reads and checks every record, and changes nothing. */
   static LogScan of(Path folder, LogPosition checkpoint) throws IOException {
     List<Path> files = Disk.list(folder, Segment.NAMES);
@@ -26,8 +32,8 @@ record LogScan(
     }
     List<Segment> kept = runAfter(checkpoint.index(), all);
     long next = kept.isEmpty() ? checkpoint.index() + 1 : kept.getLast().nextIndex();
-    long flushedBelow =
-        all.stream().mapToLong(Segment::flushedBelow).reduce(LogEnd.read(folder), Math::max);
+    long end = LogEnd.read(folder);
+    long flushedBelow = all.stream().mapToLong(Segment::flushedBelow).reduce(end, Math::max);
     String damage =
         flushedBelow <= next
             ? null
@@ -39,7 +45,11 @@ record LogScan(
     }
     all.removeAll(kept);
     return new LogScan(
-        kept, all, files.isEmpty() ? 1 : Segment.numberOf(files.getLast()) + 1, damage);
+        kept,
+        all,
+        files.isEmpty() ? 1 : Segment.numberOf(files.getLast()) + 1,
+        damage,
+        flushedBelow > end);
   }
 
   private static List<Segment> runAfter(long checkpointIndex, List<Segment> segments) {

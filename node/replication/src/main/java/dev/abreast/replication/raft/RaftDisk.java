@@ -50,6 +50,9 @@ final class RaftDisk implements Closeable {
     log = new SegmentLog(files, scan, onFatal);
     vote = openVote(folder);
     appliedMark = new AppliedMark(files);
+    if (scan.isPastEnd()) {
+      appliedMark.distrust();
+    }
     witness = new Witness(files);
     if (checkpointDamage != null && scan.damage() == null && !scan.kept().isEmpty()) {
       LOG.warn("{}. The files before it and the log hold all that it did.", checkpointDamage);
@@ -132,8 +135,15 @@ final class RaftDisk implements Closeable {
   void repair() throws IOException {
     vote.setWhole(isWhole());
     folder.checkpoints().deleteFrom(checkpoint == null ? 0 : firstDamagedCheckpoint);
+    appliedMark.dropIfUnknown();
     log.repair();
     repaired = true;
+  }
+
+  /** Makes the proof of what this voter has applied outlast the machine. It is about to halt. */
+  void sealAppliedMark() throws IOException {
+    appliedMark.seal();
+    log.keepEndFlushed();
   }
 
   /** A newer checkpoint is durable. */

@@ -156,6 +156,10 @@ final class Segment implements Closeable {
       }
       offsets.addElements(offsets.size(), ends);
     }
+  }
+
+  /** Writes after the last entry that it is durable. */
+  void seal() throws IOException {
     Disk.write(channel, LogRecord.seal(nextIndex()), bytes());
   }
 

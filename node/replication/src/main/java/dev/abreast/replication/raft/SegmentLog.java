@@ -56,7 +56,7 @@ final class SegmentLog implements LogStorage {
   private long nextNumber;
   private long firstIndex = 1;
   private LogPosition last = LogPosition.NONE;
-  private @Nullable LogEnd end;
+  private volatile @Nullable LogEnd end;
   private @Nullable Segment open;
   private @Nullable CompletableFuture<Segment> spare;
   private volatile @Nullable Long flushingSinceNanos;
@@ -90,6 +90,11 @@ final class SegmentLog implements LogStorage {
       segments.lastEntry().getValue().truncate(last().index() + 1);
     }
     prepareSpare();
+  }
+
+  /** As {@link LogEnd#keepFlushed}. */
+  void keepEndFlushed() throws IOException {
+    Objects.requireNonNull(end).keepFlushed();
   }
 
   /** The last entry that is durable. */
@@ -259,6 +264,8 @@ final class SegmentLog implements LogStorage {
     }
     segment.append(entries, scratch);
     Objects.requireNonNull(end).raise(segment.nextIndex());
+    // In this order, a kill never leaves the records ahead of the log's end.
+    segment.seal();
     flushingSinceNanos = null;
     synchronized (this) {
       segments.put(segment.firstIndex(), segment);

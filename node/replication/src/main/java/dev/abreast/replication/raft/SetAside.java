@@ -93,18 +93,28 @@ public final class SetAside implements Closeable {
       Disk.replace(copy, entry);
       voters = votersFrom(index);
     }
+    disk.appliedMark().dropIfUnknown();
     new SetAsideMark(index, disk.appliedMark().index(), voters).write(disk.folder());
     return copy;
   }
 
-  /** Ends the log before this index, unless it does already, or the checkpoint is past it. */
-  void dropFrom(long index) throws IOException {
+  /**
+   * Ends the log before the mark's entry, unless it does already, or the checkpoint is past it.
+   *
+   * @return false if the entry stays, since the proof that the mark was made on is gone
+   */
+  boolean dropFrom(SetAsideMark mark) throws IOException {
+    if (disk.appliedMark().index() != mark.applied()) {
+      return false;
+    }
+    long index = mark.index();
     if (index > disk.checkpointPosition().index() && index <= lastIndex()) {
       disk.repair();
       if (!disk.log().truncateSuffix(index - 1)) {
         throw new IOException(Objects.requireNonNull(failure.get()).getMessage(), failure.get());
       }
     }
+    return true;
   }
 
   /** The voters at this index, and those that later entries name. */

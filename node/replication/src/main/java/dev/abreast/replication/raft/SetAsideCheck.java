@@ -76,7 +76,12 @@ final class SetAsideCheck {
     }
     reason = null;
     try (SetAside log = new SetAside(config.folder(), machine)) {
-      log.dropFrom(own.index());
+      if (!log.dropFrom(mark)) {
+        LOG.warn(
+            "Log entry {} stays, because this voter may have applied it since it was set aside.",
+            own.index());
+        return true;
+      }
     }
     LOG.warn("Every voter has set log entry {} aside, so the log now ends before it.", own.index());
     return true;

@@ -71,6 +71,11 @@ final class Witness implements Closeable {
     return last.entry();
   }
 
+  /** The revision that it led to. */
+  long revision() {
+    return last.revision();
+  }
+
   /** Notes what an entry led to, unless it is being replayed. For the apply thread. */
   void note(LogPosition entry, Head head) {
     MappedByteBuffer slots = mapped;

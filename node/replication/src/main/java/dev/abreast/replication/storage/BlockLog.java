@@ -63,6 +63,11 @@ public final class BlockLog {
 
   /** Applies every stored block that continues the graph. */
   public Replayed replayInto(Graph graph) throws IOException {
+    return replayInto(graph, () -> {});
+  }
+
+  /** The same, with a call after each block that it applies. */
+  public Replayed replayInto(Graph graph, Runnable onApplied) throws IOException {
     long[] bytes = {0};
     long reached = reached();
     End torn = null;
@@ -74,6 +79,7 @@ public final class BlockLog {
                 if (block.follows(graph.head())) {
                   graph.replay(block);
                   bytes[0] += block.bytes().length;
+                  onApplied.run();
                 }
               });
       reached = Math.max(reached, Math.max(end.revision(), firstRevisionOf(file)));
@@ -94,6 +100,11 @@ public final class BlockLog {
         "this node had reached revision %d as a replica, but %s"
             .formatted(
                 reached, damage != null ? damage : "no intact file holds revision " + (kept + 1)));
+  }
+
+  /** Whether there is neither a segment nor a record of how far the replica had got. */
+  public boolean isMissing() throws IOException {
+    return reached() == 0 && Disk.list(folder, SEGMENTS).isEmpty();
   }
 
   /** Gives every block that can be read, whether or not it follows the one before. */

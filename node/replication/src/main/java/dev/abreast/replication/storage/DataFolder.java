@@ -28,13 +28,14 @@ public final class DataFolder implements Closeable {
   /** An only voter has nobody to get its epoch back from, and with a lower one passes for old. */
   private static final List<String> EPOCH_FILES = List.of("epoch", "epoch-copy");
 
+  private static final String LINEAGE = "lineage";
   private static final String RESTORING = "restoring";
   private static final String SET_ASIDE = "set-aside-";
   private static final String BEFORE_RECOVERY = "before-recovery-";
 
   /** The vote goes first: without it, whatever a crash leaves here does not count as whole. */
   private static final List<String> HISTORY =
-      List.of("raft", "blocks", BlockLog.REACHED_FILE, "checkpoints");
+      List.of("raft", "blocks", BlockLog.REACHED_FILE, "checkpoints", LINEAGE);
 
   private final Path path;
   private final FileChannel lock;
@@ -135,6 +136,11 @@ public final class DataFolder implements Closeable {
 
   public Checkpoints checkpoints() {
     return checkpoints;
+  }
+
+  /** Where a recovery notes what it knew of the history that it has put into one checkpoint. */
+  public Path lineageFile() {
+    return path.resolve(LINEAGE);
   }
 
   /** The cluster that the data belongs to, or null before the node has joined one. */

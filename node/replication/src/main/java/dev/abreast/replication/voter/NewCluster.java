@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the revision that the new cluster goes on from
  * @param confirmed the last revision that is known to have committed in the old cluster
+ * @param term the old cluster's term in which the log ended, or 0 if no log came last
  * @param leftOut what the folder holds, or once held, that the new cluster may lack
  */
 public record NewCluster(
-    String clusterId, long revision, Milestone confirmed, List<String> leftOut) {
+    String clusterId, long revision, Milestone confirmed, long term, List<String> leftOut) {
   /**
    * Founds a cluster on {@linkplain Salvage all that a stopped node holds}. If anything is left
    * out, the old files are {@linkplain DataFolder#keepBeforeRecovery kept}.
@@ -36,13 +37,15 @@ public record NewCluster(
   public static NewCluster recover(
       DataFolder folder, boolean acceptsReplay, @Nullable Milestone required) throws IOException {
     try (Salvage salvage = new Salvage(folder, acceptsReplay)) {
-      List<String> leftOut = salvage.read();
+      Salvage.Found found = salvage.read();
+      List<String> leftOut = found.leftOut();
+      Lineage lineage = found.lineage();
       if (salvage.graph().revision() == 0) {
         throw new IOException(
             (leftOut.isEmpty() ? folder.path() + " holds no data" : String.join("; ", leftOut))
                 + ". Recover from another node's folder, or restore a backup");
       }
-      if (required != null && !salvage.holds(required)) {
+      if (required != null && !lineage.holds(required)) {
         throw new IOException(
             "%s reaches revision %d, but lacks the confirmed commit %s, so it would lose acknowledged commits. Recover from another node's folder"
                 .formatted(folder.path(), salvage.graph().revision(), required));
@@ -50,7 +53,10 @@ public record NewCluster(
       if (!leftOut.isEmpty()) {
         folder.keepBeforeRecovery();
       }
-      return found(folder, salvage.graph(), salvage.confirmed(), leftOut);
+      lineage.write(folder);
+      String clusterId = found(folder, salvage.graph());
+      return new NewCluster(
+          clusterId, salvage.graph().revision(), lineage.confirmed(), lineage.term(), leftOut);
     }
   }
 
@@ -61,15 +67,14 @@ public record NewCluster(
    */
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
     folder.requireNoCluster();
-    return found(folder, graph, Milestone.of(graph.head()), List.of());
+    String clusterId = found(folder, graph);
+    return new NewCluster(
+        clusterId, graph.revision(), Milestone.of(graph.head(), clusterId), 0, List.of());
   }
 
-  private static NewCluster found(
-      DataFolder folder, Graph graph, Milestone confirmed, List<String> leftOut)
-      throws IOException {
+  private static String found(DataFolder folder, Graph graph) throws IOException {
     try (var state = graph.checkpoint(true)) {
-      return new NewCluster(
-          Founding.found(folder, state::writeTo), graph.revision(), confirmed, leftOut);
+      return Founding.found(folder, state::writeTo);
     }
   }
 }

@@ -5,8 +5,8 @@ import dev.abreast.graph.Head;
 import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,26 +21,33 @@ final class Salvage implements AutoCloseable {
   private final DataFolder folder;
   private final boolean acceptsReplay;
 
-  /** The digest at each revision that the log passes through. */
-  private final Long2LongMap logged = new Long2LongOpenHashMap();
+  /** The digest at each revision that the graph has passed through. */
+  private final Long2LongSortedMap digests = new Long2LongAVLTreeMap();
 
   private GraphMachine machine = GraphMachine.offline();
   private Head confirmed = Head.EMPTY;
+  private long halting = Long.MAX_VALUE;
+
+  /**
+   * What a folder turned out to hold.
+   *
+   * @param leftOut what the graph may lack
+   */
+  record Found(Lineage lineage, List<String> leftOut) {}
 
   Salvage(DataFolder folder, boolean acceptsReplay) {
     this.acceptsReplay = acceptsReplay;
     this.folder = folder;
   }
 
-  /** Builds the graph, and returns what it may lack. */
-  List<String> read() throws IOException {
+  /** Builds the graph. */
+  Found read() throws IOException {
     BlockLog blocks = new BlockLog(folder);
-    List<String> leftOut = new ArrayList<>(replayLog(Long.MAX_VALUE));
-    long logEnd = graph().revision();
+    Founding.Replayed log = replayLog(Long.MAX_VALUE);
+    List<String> leftOut = new ArrayList<>(log.leftOut());
     long fork = firstFork(blocks);
-    if (fork < logEnd) {
-      machine.close();
-      machine = GraphMachine.offline();
+    if (fork < graph().revision()) {
+      startAgain();
       replayLog(fork);
       leftOut.add(
           ("the log from this node's time as a voter goes on past revision %d with commits that"
@@ -48,30 +55,31 @@ final class Salvage implements AutoCloseable {
               .formatted(fork));
     }
     long withoutBlocks = graph().revision();
-    String gap = blocks.replayInto(graph()).gap();
-    if (graph().revision() > withoutBlocks) {
-      confirmed = graph().head();
-    }
+    String gap = blocks.replayInto(graph(), () -> note(true)).gap();
     if (gap != null) {
       leftOut.add(gap);
     }
-    return leftOut;
+    long revision = graph().revision();
+    long term = revision > withoutBlocks ? 0 : log.term();
+    if (leftOut.isEmpty() && revision < log.witnessed()) {
+      leftOut.add(
+          "this node had reached revision %d as a voter, but no intact file holds revision %d"
+              .formatted(log.witnessed(), revision + 1));
+    }
+    if (leftOut.isEmpty()
+        && revision > 0
+        && (term == 0 ? blocks.isMissing() : log.isLogMissing())) {
+      leftOut.add(
+          "any commits after revision %d, since the log that goes on from the checkpoint is missing"
+              .formatted(revision));
+    }
+    Lineage saved = log.isFounding() ? Lineage.read(folder, graph().head()) : null;
+    Milestone last = Milestone.of(confirmed, folder.clusterId());
+    return new Found(saved != null ? saved : new Lineage(last, term, digests), leftOut);
   }
 
   Graph graph() {
     return machine.graph();
-  }
-
-  /** The last revision that is known to have committed. */
-  Milestone confirmed() {
-    return Milestone.of(confirmed);
-  }
-
-  /** Whether the graph holds a revision that has committed in this cluster. */
-  boolean holds(Milestone committed) {
-    return committed.revision() <= confirmed.revision()
-        || (committed.revision() <= graph().revision()
-            && isLogged(committed.revision(), committed.digest()));
   }
 
   @Override
@@ -79,17 +87,34 @@ final class Salvage implements AutoCloseable {
     machine.close();
   }
 
-  private List<String> replayLog(long lastRevision) throws IOException {
-    return Founding.replay(
-        folder,
-        machine,
-        !acceptsReplay,
-        isCommitted -> {
-          Head head = graph().head();
-          logged.put(head.revision(), head.digest());
-          confirmed = isCommitted ? head : confirmed;
-          return head.revision() < lastRevision;
-        });
+  private Founding.Replayed replayLog(long lastRevision) throws IOException {
+    try {
+      return Founding.replay(
+          folder,
+          machine,
+          !acceptsReplay,
+          halting,
+          isCommitted -> {
+            note(isCommitted);
+            return graph().revision() < lastRevision;
+          });
+    } catch (Founding.HaltedException e) {
+      halting = e.index();
+      startAgain();
+      return replayLog(lastRevision);
+    }
+  }
+
+  private void note(boolean isCommitted) {
+    Head head = graph().head();
+    digests.put(head.revision(), head.digest());
+    confirmed = isCommitted ? head : confirmed;
+  }
+
+  private void startAgain() {
+    machine.close();
+    machine = GraphMachine.offline();
+    digests.clear();
   }
 
   /** The first revision of the log that a block goes on from, to one that the log lacks. */
@@ -106,6 +131,6 @@ final class Salvage implements AutoCloseable {
   }
 
   private boolean isLogged(long revision, long digest) {
-    return logged.containsKey(revision) && logged.get(revision) == digest;
+    return digests.containsKey(revision) && digests.get(revision) == digest;
   }
 }

@@ -76,10 +76,10 @@ class RecoveryTest extends VotersTestBase {
     List.copyOf(node.blocks).forEach(replica.graph()::replay);
     voters.awaitAll(voters.commit(20, 10));
     node.stop();
-    Milestone ownEnd = Milestone.of(node.blocks.getLast().head());
+    Milestone ownEnd = milestone(node.blocks.getLast());
     assertThat(recover(node.saveDisk()).confirmed()).isEqualTo(ownEnd);
     Files.delete(node.path.resolve("raft/witness"));
-    Milestone elsewhere = Milestone.parse(Milestone.of(follow(5).getLast().head()).toString());
+    Milestone elsewhere = Milestone.parse(milestone(follow(5).getLast()).toString());
 
     try (DataFolder folder = DataFolder.open(node.path)) {
       assertThatIOException()
@@ -89,6 +89,97 @@ class RecoveryTest extends VotersTestBase {
       assertThat(recovered.revision()).isEqualTo(23);
       assertThat(recovered.confirmed().revision()).isZero();
     }
+  }
+
+  @Test
+  void aFolderThatWasRecoveredIsJudgedAsItWasBefore() throws IOException {
+    node.start();
+    voters.awaitAll(voters.commit(3, 10));
+    List.copyOf(node.blocks).forEach(replica.graph()::replay);
+    voters.awaitAll(voters.commit(20, 10));
+    node.stop();
+    Files.delete(node.path.resolve("raft/witness"));
+    Milestone inTail = milestone(node.blocks.get(node.blocks.size() - 2));
+    Milestone elsewhere = milestone(follow(5).getLast());
+    NewCluster first = recover(node.path);
+
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThatIOException()
+          .isThrownBy(() -> NewCluster.recover(folder, false, elsewhere))
+          .withMessageContaining("lacks the confirmed commit 8-");
+      assertThat(NewCluster.recover(folder, false, inTail))
+          .usingRecursiveComparison()
+          .ignoringFields("clusterId")
+          .isEqualTo(first);
+    }
+  }
+
+  @Test
+  void aCommitOfOneClusterIsNotTakenToBeInTheCheckpointOfAnother() throws IOException {
+    node.start();
+    voters.awaitAll(voters.commit(10, 10));
+    node.stop();
+    Milestone elsewhere = milestone(follow(5).getLast());
+    recover(node.path);
+    node.start();
+    voters.commit(1, 10);
+    node.stop();
+
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThatIOException()
+          .isThrownBy(() -> NewCluster.recover(folder, false, elsewhere))
+          .withMessageContaining("lacks the confirmed commit 5-");
+      assertThat(NewCluster.recover(folder).confirmed().revision()).isEqualTo(11);
+    }
+  }
+
+  @Test
+  void aLaterLeadersLogHasAHigherTermAndAReplicaHasNone() throws IOException {
+    node.start();
+    voters.awaitAll(voters.commit(3, 10));
+    List.copyOf(node.blocks).forEach(replica.graph()::replay);
+    node.stop();
+    Path earlier = node.saveDisk();
+    node.start();
+    voters.commit(1, 10);
+    node.stop();
+    Path later = node.saveDisk();
+    node.restoreDisk(earlier);
+    store(follow(5));
+
+    assertThat(recover(earlier).term()).isPositive().isLessThan(recover(later).term());
+    assertThat(recover(node.path).term()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".*segment|end", ".*segment|end|witness|applied", ".*"})
+  void aVotersLogThatIsGoneIsNamed(String deleted) throws IOException {
+    store(follow(5));
+    recover(node.path);
+    node.start();
+    voters.commit(10, 10);
+    node.stop();
+    for (Path file : Disk.list(node.path.resolve("raft"), deleted)) {
+      Files.delete(file);
+    }
+
+    assertLogIsNamed(5);
+  }
+
+  @Test
+  void aReplicasLogThatIsGoneIsNamed() throws IOException {
+    follow(5);
+    try (DataFolder folder = DataFolder.open(node.path);
+        Capture state = replica.capture(false)) {
+      folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
+    }
+    Path intact = node.saveDisk();
+    try (DataFolder folder = DataFolder.open(intact)) {
+      new BlockLog(folder).flush(5);
+    }
+
+    assertThat(recover(intact).leftOut()).isEmpty();
+    assertLogIsNamed(5);
   }
 
   @Test
@@ -173,6 +264,19 @@ class RecoveryTest extends VotersTestBase {
     assertThat(recovered.confirmed().revision()).isEqualTo(revision);
     assertThat(recovered.leftOut()).isEmpty();
     assertThat(node.path.resolve("before-recovery-1")).doesNotExist();
+  }
+
+  private void assertLogIsNamed(long revision) throws IOException {
+    NewCluster recovered = recover(node.path);
+    assertThat(recovered.revision()).isEqualTo(revision);
+    assertThat(recovered.leftOut()).singleElement().asString().contains("revision");
+    assertThat(node.path.resolve("before-recovery-1")).exists();
+  }
+
+  private Milestone milestone(Block block) throws IOException {
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      return Milestone.of(block.head(), folder.clusterId());
+    }
   }
 
   private List<Block> follow(int commits) {
