@@ -22,4 +22,4 @@ A new copy leaves alone an old label that another follower has.
 
 ## Cost
 
-The follower that keeps the label needs `--recopy` to lose the other's rows.
+None.

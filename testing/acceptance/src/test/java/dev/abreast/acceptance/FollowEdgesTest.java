@@ -157,6 +157,7 @@ class FollowEdgesTest extends WithDatabase {
     Program follower = follow("--recopy", "--mapping", depotsAs("Depot"));
 
     awaitRows(follower, "MATCH (d:Depot|depots) RETURN count(d)", "[[4]]");
+    expectStop(follow("--name", "old"), "shared a label with the follower abreast");
   }
 
   private void interruptAfterClaim(Object... options) throws Exception {

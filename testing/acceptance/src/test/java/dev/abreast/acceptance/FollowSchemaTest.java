@@ -73,6 +73,15 @@ class FollowSchemaTest extends WithDatabase {
   }
 
   @Test
+  void aDatabaseWithoutTheSlotIsNotTheOneThatAStopIsKeptFor() throws Exception {
+    followAnew().process().destroyForcibly().waitFor();
+    Shell.await(() -> database.value("SELECT active FROM pg_replication_slots").equals("f"));
+    database.execute("SELECT pg_drop_replication_slot('abreast'); DROP TABLE trucks");
+    expectStop(follow(), "the table public.trucks");
+    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.stop").toString()).isEqualTo("[[null]]");
+  }
+
+  @Test
   void aChangeThatWasUndoneWhileTheFollowerWasAwayStopsIt() throws Exception {
     expectStopAfter("public.late is a partition", MAKE_LATE, FILL_LATE, "DROP TABLE late");
     expectStopAfter(
@@ -84,6 +93,8 @@ class FollowSchemaTest extends WithDatabase {
         "ALTER TYPE mood ADD VALUE 'sad'",
         "UPDATE trucks SET moods = '{calm,sad}'",
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+    database.execute("ALTER TYPE mood ADD VALUE 'sad'");
+    expectStop(follow(), "an earlier run stopped");
   }
 
   @Test

@@ -72,7 +72,8 @@ record Bookmark(
     return new Change.Put(new VertexId(LABEL, name), Update.setting(place.properties()));
   }
 
-  static Change stop(String name, String cause) {
+  static Change stop(String name, CannotFollow stop) {
+    String cause = String.valueOf(stop.getMessage());
     return new Change.Put(
         new VertexId(LABEL, name), new Update(Map.of("stop", cause), Map.of(), false, true));
   }

@@ -155,8 +155,9 @@ final class CatalogWatch {
       check();
       if (!enumValues.contains(value)) {
         throw CannotFollow.withoutNewCopy(
-            "the enum value '%s' of %s.%s has been renamed"
-                .formatted(label, value.table(), value.column()));
+                "the enum value '%s' of %s.%s has been renamed"
+                    .formatted(label, value.table(), value.column()))
+            .kept();
       }
     }
   }

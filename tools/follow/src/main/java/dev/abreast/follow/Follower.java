@@ -9,6 +9,7 @@ import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -150,7 +151,8 @@ public final class Follower {
     try {
       follow(connection, slot, bookmark, sender);
     } catch (CannotFollow stop) {
-      if (stop.mustBeKept) {
+      // A database without the slot may be a clone, which says nothing of the real one.
+      if (stop.mustBeKept && slot.confirmedLsn() != null) {
         remember(stop);
         throw stop;
       }
@@ -199,7 +201,7 @@ public final class Follower {
 
   /** Keeps a stop in the bookmark, since its cause may leave no trace for the next start. */
   private void remember(CannotFollow stop) throws InterruptedException {
-    Commit note = Commit.of(Bookmark.stop(options.name(), String.valueOf(stop.getMessage())));
+    Commit note = Commit.of(Bookmark.stop(options.name(), stop));
     while (true) {
       try {
         client.commit(note).join();
@@ -229,10 +231,8 @@ public final class Follower {
             ? options.mapping()
             : DefaultMapping.of(connection, catalog, notes);
     MappingResolver schema = new MappingResolver(mapping, catalog, notes);
-    // Under release 0.3.0, another follower may have come to share a label. It then keeps it.
-    List<String> owned = new ArrayList<>(old == null ? List.of() : old.labels());
-    graph.bookmarksBesides(slot.name).values().forEach(other -> owned.removeAll(other.labels()));
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
+    List<String> owned = old == null ? List.of() : giveUpShared(old.labels());
     if (!options.recopy()) {
       if (old == null) {
         requireUnused(slot);
@@ -304,6 +304,26 @@ public final class Follower {
           "the slot %s belongs to another graph: choose another --name, or take it over with --recopy"
               .formatted(slot.name));
     }
+  }
+
+  /**
+   * Returns the labels that are this follower's alone. Release 0.3.0 let another share one, which
+   * then keeps it, and needs a new copy to lose this one's rows.
+   */
+  private List<String> giveUpShared(List<String> labels) {
+    List<String> own = new ArrayList<>(labels);
+    graph
+        .bookmarksBesides(options.name())
+        .forEach((name, other) -> {
+          if (!Collections.disjoint(labels, other.labels())) {
+            own.removeAll(other.labels());
+            var stop =
+                CannotFollow.withoutNewCopy(
+                    "it shared a label with the follower " + options.name());
+            client.commit(Commit.of(Bookmark.stop(name.toString(), stop))).join();
+          }
+        });
+    return own;
   }
 
   /** Two followers under one label would overwrite and delete each other's rows. */

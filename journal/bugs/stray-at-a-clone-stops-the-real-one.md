@@ -1,0 +1,25 @@
+# A follower started against a migrated clone stopped the real one
+
+## Who found it
+
+The second tester of the follower's fixes, a model.
+
+## How it showed
+
+It found a dropped column there, and kept that stop in the bookmark.
+
+## Cause
+
+The catalog is checked before the slot. No release had this.
+
+## Fix
+
+A stop is kept only if the database has the follower's slot. A clone that has the slot too can't be told from a failover, and still stops it.
+
+## Test
+
+`FollowSchemaTest.aDatabaseWithoutTheSlotIsNotTheOneThatAStopIsKeptFor`.
+
+## Cost
+
+None.
