@@ -113,3 +113,24 @@ The second load got worse. Merging gains nothing there, so the first pass is was
 | Start every view over past some count of changes | not built. A stage would then cost all consoles a fresh evaluation, though routing it is linear |
 | Cut a relay's walk short | not built. Only the walk tells which views it concerns, and once merged it is at most the graph's edges |
 | Flood a key at its first costly event | not built. A commit that writes many popular vertices once each costs only as much as their watches |
+
+## What the first bounds broke
+
+A tester found that the second step above made plain use worse than 0.3.0. We had guessed that starting over is the cheap way out. It is not: a view whose sieve holds a change back
+reads that same element when it starts over, and every other one of its label too. We had also counted a watch that a region turns away, in a nanosecond, like one that wakes a view.
+That step was replaced, and the table above is of the old one.
+
+- A view that the changes do concern starts over when its inbox is full, as in 0.3.0. What is new is that routing then stops paying for it: the key's events go to a copy of its watches without those views.
+- A view that holds the changes back starts over only past an excess of 17 million, and only if that costs at most twice what has been spent on it. The estimate is its last evaluation and all advances since, so it errs towards going on.
+- If more than 65,536 watches are left to copy, most of the work is for lost views, and the excess is past 17 million, all watchers of the key start over as before.
+- A scan of history gives up by the same comparison, for its views together.
+
+So the time of routing is bounded by the cost of starting over, and not by a constant. Sifting for views that are dear to start over still holds up every group, as in 0.3.0.
+Bounding that without harm takes routing off the coordinator.
+
+| Option | Verdict |
+| --- | --- |
+| Remove a lost view's watches from the index at once | not built. A view that is on another thread owns its watches, and under overload most are |
+| No limit of work for a view that starts over | not built. A commit that makes a thousand views run away would fill the slow lane for hours |
+| Always start over at the group's open cut | not built. A view that waited long in line would have all that time to catch up with |
+| Look at a key again each time its events double | tried. It wasted up to half the work, so the step is now a half more |

@@ -10,11 +10,11 @@ One commit changed 10,000 vertices, each of which concerned 16,000 views. The no
 The router listed each pair of a view and a change, for 8,192 changes at once. Nothing could be merged, since the vertices differed.
 
 ## Fix
-The pairs come in slices. Past about four million of them in a batch, the views that watch the written properties on the costly key start over, and the router skips the rest of those events.
+The pairs come in slices. A view that has no room for its changes starts over, and the router then leaves its watches out.
 
 ## Test
 `FloodTest.viewsThatABulkCommitFloodsStartOverAndOthersAreLeftAlone`, and `everyPushEqualsTheOracleWhateverIsMergedOrFlooded`.
 
 ## Cost
-A view on that key starts over even if its own conditions would have held every change back.
+The first fix started every view on the key over, which caused new bugs: see [routing.md](../routing.md#what-the-first-bounds-broke).
 Under a steady overload of this kind, an unrelated console waited longer than before: see [routing.md](../routing.md#bounds).

@@ -6,6 +6,7 @@ import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Tuning;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,13 +16,14 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routing never costs the product of the writes and of the views or edges that each reaches. */
 final class FloodTest {
   private static final int VIEWS = 300;
   private static final int WRITES = 1000;
 
-  /** A batch is merged past this excess, and views start over past sixteen times as much. */
+  /** A batch is merged past this excess, and it is a flood past 64 times as much. */
   private static final int INBOX = 2048;
 
   private static final int FEW = 30;
@@ -67,12 +69,7 @@ final class FloodTest {
 
   @Test
   void aVertexThatHasBecomeAHubIsNotWalkedForEachWrite() {
-    node.commit(
-        each(WRITES, i -> "{'put':['Load',%1$d]},{'put':['Bay',%1$d]},".formatted(i) + at(i, i)));
-    screen.subscribe(
-        1, Map.of("bay", new Member("MATCH (:Load {id: 7})-[:AT]->(b:Bay) RETURN b.loads")));
-    node.settle();
-    node.commit(each(WRITES, i -> "{'unlink':[['Load',%d],'AT',null]},".formatted(i) + at(i, 0)));
+    watchHub();
     long before = routing().relayedEdges();
 
     IntStream.range(0, WRITES).forEach(_ -> node.apply(count("Bay")));
@@ -80,6 +77,17 @@ final class FloodTest {
 
     assertThat(screen.rows(1, "bay")).containsExactly(List.of((long) WRITES));
     assertThat(routing().relayedEdges() - before).isBetween((long) WRITES, 50L * WRITES);
+  }
+
+  @Test
+  void aHubThatComesAgainInEachPieceOfACommitIsWalkedOnce() {
+    watchHub();
+    long before = routing().relayedEdges();
+
+    node.commit(each(4 * WRITES, i -> parcel(i, 0) + "," + count("Bay")));
+
+    assertThat(screen.rows(1, "bay")).containsExactly(List.of(4L * WRITES));
+    assertThat(routing().relayedEdges() - before).isEqualTo(WRITES);
   }
 
   @Test
@@ -100,6 +108,43 @@ final class FloodTest {
     assertThat(screen.rows(VIEWS, "m0")).containsExactly(List.of((long) parcels));
     assertThat(routing().candidates() - candidates).isLessThan(VIEWS * parcels / 4);
     assertThat(node.engine.stats().advances() - advances).isEqualTo(VIEWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p.grams + 0 = $i", "p.grams > 1000 + $i"})
+  void aBulkCommitThatConcernsNoViewStartsNoneOver(String condition) {
+    node.commit(each(5 * WRITES, i -> parcel(i, i < WRITES ? 5000 : 400)));
+    watch("MATCH (p:Parcel) WHERE " + condition + " RETURN count(*)");
+    long advances = node.engine.stats().advances();
+
+    node.commit(each(WRITES, i -> parcel(WRITES + i, 500)));
+
+    assertThat(node.engine.stats().advances()).isEqualTo(advances);
+  }
+
+  @Test
+  void viewsThatAreCheapToStartOverAreNotSiftedThroughAFlood() {
+    node.commit(parcel(0, 0));
+    watch("MATCH (p:Parcel) WHERE p.grams + 0 = $i RETURN count(*)");
+    long candidates = routing().candidates();
+
+    node.commit(each(4 * WRITES, i -> parcel(1 + i, i == 3 * WRITES ? 0 : -1)));
+
+    assertThat(screen.rows(1, "m0")).containsExactly(List.of(2L));
+    assertThat(routing().candidates() - candidates).isLessThan(VIEWS * WRITES);
+  }
+
+  @Test
+  void aViewThatAFloodPassesByFollowsItToTheEnd() {
+    node.commit(each(4 * WRITES, i -> parcel(i, -1)));
+    watch("MATCH (p:Parcel) WHERE p.grams > $i RETURN count(*)");
+    Screen other = node.connect();
+    other.subscribe(1, Map.of("m", new Member("MATCH (p:Parcel) WHERE p.grams < -1 RETURN p.id")));
+    node.settle();
+
+    node.commit(each(4 * WRITES, i -> parcel(i, i == 4 * WRITES - 1 ? -2 : VIEWS + i)));
+
+    assertThat(other.rows(1, "m")).containsExactly(List.of(4L * WRITES - 1));
   }
 
   /** Each view is concerned by few of the writes, so one that is not told of a flood goes wrong. */
@@ -136,6 +181,35 @@ final class FloodTest {
     }
   }
 
+  /** Members that lose track at different times start over at their group's cut, in the past. */
+  @ParameterizedTest
+  @MethodSource("dev.abreast.live.RandomSharingTest#seeds")
+  void everyPushEqualsTheOracleWhereverMembersStartOver(long seed) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var pacing =
+        new LiveOptions.Pacing(4, 64, 8, 1, 1 << random.nextInt(1, 5), 2, 50, Tuning.small(seed));
+    try (var small =
+        new TestNode(random, TestNode.OPTIONS.withPacing(pacing), GraphOptions.DEFAULT)) {
+      List<Screen> screens = new ArrayList<>();
+      for (int step = 0; step < 100; step++) {
+        small.apply(each(1 << random.nextInt(5), _ -> anyChange(random)));
+        if (step % 20 == 0) {
+          Map<String, Member> members = new HashMap<>();
+          for (String query : SELECTIVE) {
+            members.put("m" + members.size(), new Member(query, Map.of("i", random.nextLong(3))));
+          }
+          members.put("sum", new Member("MATCH (l:Load) RETURN sum(l.n)"));
+          members.put("bays", new Member("MATCH (:Load)-[:AT]->(b:Bay) RETURN sum(b.n)"));
+          screens.add(small.connect());
+          screens.getLast().subscribe(1, members);
+        }
+        small.threads.run(random.nextInt(32));
+      }
+      small.settle();
+      screens.forEach(each -> small.history.checkUnchangedAt(small.revision(), each.state(1)));
+    }
+  }
+
   private static String anyChange(Random random) {
     int load = random.nextInt(FEW);
     int bay = random.nextInt(random.nextBoolean() ? 2 : FEW);
@@ -147,6 +221,16 @@ final class FloodTest {
           "{'put':['Load',%d],'set':{'%s':%d}}"
               .formatted(load, random.nextBoolean() ? "n" : "m", random.nextInt(FEW));
     };
+  }
+
+  /** The view is planned while each load has a bay of its own. */
+  private void watchHub() {
+    node.commit(
+        each(WRITES, i -> "{'put':['Load',%1$d]},{'put':['Bay',%1$d]},".formatted(i) + at(i, i)));
+    screen.subscribe(
+        1, Map.of("bay", new Member("MATCH (:Load {id: 7})-[:AT]->(b:Bay) RETURN b.loads")));
+    node.settle();
+    node.commit(each(WRITES, i -> "{'unlink':[['Load',%d],'AT',null]},".formatted(i) + at(i, 0)));
   }
 
   private void watchDepot() {
@@ -163,6 +247,10 @@ final class FloodTest {
 
   private LiveStats.Routing routing() {
     return node.engine.stats().routing();
+  }
+
+  private static String parcel(int id, int grams) {
+    return "{'put':['Parcel',%d],'set':{'grams':%d}}".formatted(id, grams);
   }
 
   private static String count(String label) {

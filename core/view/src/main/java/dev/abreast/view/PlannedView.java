@@ -207,7 +207,9 @@ final class PlannedView implements View {
     close();
     earlierWork = work();
     planning = next;
+    Pipeline old = pipeline;
     pipeline = start();
+    pipeline.succeed(old);
   }
 
   @SuppressWarnings("unchecked") // There is only one kind of result.

@@ -146,16 +146,39 @@ public final class Cutter {
   }
 
   /**
+   * Notes that a view is evaluated from nothing at a revision. Other members that start over then
+   * do so there too: if each moved the cut, they could undo each other's work for ever.
+   */
+  public void fix(SharedView view, long revision) {
+    for (Group group : view.groups) {
+      group.isFixed |= group.awaits(view) && group.openRevision() == revision;
+    }
+  }
+
+  /**
+   * The revision of the oldest such cut from {@code least} on that awaits a view, or the node's.
+   */
+  public long oldestFixed(SharedView view, long least) {
+    long oldest = frontier.revision();
+    for (Group group : view.groups) {
+      if (group.isFixed && group.awaits(view) && group.openRevision() >= least) {
+        oldest = Math.min(oldest, group.openRevision());
+      }
+    }
+    return oldest;
+  }
+
+  /**
    * Tells a view's groups that its parts are others now.
    *
-   * @param hasMore whether any is new, so that no open cut can serve the view
+   * @param hasMore whether any is new, so that no cut that awaits the view can serve it
    */
   public void partsChanged(SharedView view, boolean hasMore) {
     for (Group group : List.copyOf(view.groups)) {
       group.hasOldParts = true;
       if (!group.hasOpenCut()) {
         enqueue(group);
-      } else if (hasMore) {
+      } else if (hasMore && group.awaits(view)) {
         reopen(group);
       }
     }

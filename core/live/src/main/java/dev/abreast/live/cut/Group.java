@@ -65,6 +65,9 @@ public final class Group {
   /** Whether the open cut has already been moved to a later revision. */
   boolean moved;
 
+  /** Whether a member has been evaluated from nothing for the open cut, or is being. */
+  boolean isFixed;
+
   /** A cut at this revision or later is sent even if nothing changed. */
   long wantedAt = NEVER;
 
@@ -174,6 +177,7 @@ public final class Group {
     openRevision = frontier.revision();
     openTimeMillis = frontier.newest.timeMillis();
     openedMillis = frontier.turnMillis;
+    isFixed = false;
     @Nullable Version[] slots = new Version[views.length];
     emptySlots = 0;
     for (int slot = 0; slot < views.length; slot++) {

@@ -11,7 +11,6 @@ import dev.abreast.view.watch.Events;
 import dev.abreast.view.watch.ReadAhead;
 import dev.abreast.view.watch.Router;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,8 +19,8 @@ import java.util.List;
  * Takes each change of a batch to the views that it concerns. A large batch is routed in stretches,
  * on as many threads as are free, and what they find is then handed out in order. Coordinator only.
  *
- * <p>A batch with too much {@link Excess} is routed again, merged. If that is still too much, the
- * keys that cost it are <b>flooded</b>: their views start over, and hear of no more changes.
+ * <p>A batch with too much {@link Excess} is routed again, merged. If that is still too much,
+ * {@link Floods} has fewer views hear of the keys that cost it.
  */
 public final class Dispatcher {
   /** Hears of the changes that concern views. */
@@ -70,9 +69,8 @@ public final class Dispatcher {
     private final Snapshot upTo;
     private final boolean isMerged;
     private final Excess excess = new Excess(pacing);
-
-    /** The aspects of each key that are flooded. It changes only while no router works. */
-    private final Long2LongOpenHashMap flooded = new Long2LongOpenHashMap(0);
+    private final Floods floods =
+        new Floods(context.watches, pacing.pieceChanges(), views, excess, listener::lose);
 
     Pass(Snapshot upTo, boolean isMerged) {
       this.upTo = upTo;
@@ -100,11 +98,11 @@ public final class Dispatcher {
     /** Empties the list. Unless the batch is merged, its routers' slices must come in order. */
     private boolean finish(List<Router> begun) {
       while (!begun.isEmpty()) {
-        context.parallelLoop.run(begun.size(), i -> begun.get(i).proceed(context.watches, flooded));
+        context.parallelLoop.run(begun.size(), i -> begun.get(i).proceed(floods.index, false));
         for (Router router : begun) {
           boolean goesOn = takeSlice(router);
-          while (goesOn && !isMerged && !router.isDone()) {
-            router.proceed(context.watches, flooded);
+          while (goesOn && (isMerged ? router.isHeldUp() : !router.isDone())) {
+            router.proceed(floods.index, true);
             goesOn = takeSlice(router);
           }
           if (!goesOn) {
@@ -120,27 +118,10 @@ public final class Dispatcher {
     private boolean takeSlice(Router router) {
       handOut(router);
       excess.add(router);
-      for (int i = 0; i < router.costlyEvents.size(); i++) {
-        int event = router.costlyEvents.getInt(i);
-        floodIfDue(router.events.key(event), router.events.mask(event));
+      if (isMerged) {
+        floods.add(router, upTo);
       }
       return !(isMerged ? excess.hasWalkedTooFar(upTo) : excess.callsForMerging());
-    }
-
-    private void floodIfDue(long key, long mask) {
-      long fresh = mask & ~flooded.get(key);
-      if (fresh != 0 && excess.floods(key)) {
-        flooded.put(key, flooded.get(key) | fresh);
-        context.watches.forEachWatcher(
-            key,
-            fresh,
-            id -> {
-              SharedView view = views.byId(id);
-              if (view != null) {
-                listener.lose(view);
-              }
-            });
-      }
     }
   }
 
@@ -168,6 +149,7 @@ public final class Dispatcher {
             events.before(event) + 1);
       }
     }
+    router.dropHits();
     context.counters.routed(router);
   }
 }

@@ -3,7 +3,6 @@ package dev.abreast.live.route;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.LiveOptions;
 import dev.abreast.view.watch.Router;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
  * The work of one pass over a batch, beyond what each of its changes is allowed. The rest grows
@@ -11,17 +10,16 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  * that each reaches, so it needs limits.
  */
 final class Excess {
-  /** Views start over only past this many times the excess at which a batch is merged. */
-  private static final int MERGES_A_FLOOD = 16;
+  /** Routing has views start over only past this many times the excess at which it merges. */
+  private static final int MERGES_A_FLOOD = 64;
 
-  /** A key is flooded only if it has had this many costly events. */
-  private static final int FLOODING_EVENTS = 8;
+  /** Even then, it must have cost at least one part in this many of what they would. */
+  private static final int DEARER = 2;
 
   /** Each way, for one label and for any. */
   private static final int RELAYS_AN_EDGE = 4;
 
   private final long enoughToMerge;
-  private final Long2IntOpenHashMap costlyEvents = new Long2IntOpenHashMap(0);
   private long probed;
   private long walked;
 
@@ -33,23 +31,25 @@ final class Excess {
   void add(Router router) {
     probed += router.excessProbes;
     walked += router.excessEdges;
-    for (int i = 0; i < router.costlyEvents.size(); i++) {
-      costlyEvents.addTo(router.events.key(router.costlyEvents.getInt(i)), 1);
-    }
   }
 
   boolean callsForMerging() {
     return probed + walked > enoughToMerge;
   }
 
-  /** Whether it is time to have some views start over. */
+  /** Whether it has held others up for so long that some views may have to start over. */
   boolean isFlood() {
     return probed + walked > MERGES_A_FLOOD * enoughToMerge;
   }
 
-  /** Whether those of a key should. */
-  boolean floods(long key) {
-    return isFlood() && costlyEvents.get(key) >= FLOODING_EVENTS;
+  /** Whether views should start over, if routing has spent so much on them and that would. */
+  boolean callsForStartingOver(long spent, long workToStartOver) {
+    return isFlood() && DEARER * spent >= workToStartOver;
+  }
+
+  /** The same for views on which it has all been spent. */
+  boolean callsForStartingOver(long workToStartOver) {
+    return callsForStartingOver(probed + walked, workToStartOver);
   }
 
   /** Whether relays have walked more than if each vertex of the graph had changed once. */

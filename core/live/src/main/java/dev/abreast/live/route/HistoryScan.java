@@ -28,17 +28,21 @@ final class HistoryScan {
   private final Excess excess;
   private long missed;
 
+  /** What it would cost if the advances that still keep track gave up. */
+  private long workToStartOver;
+
   private HistoryScan(WatchIndex live, List<Advance> ended, LiveOptions.Pacing pacing) {
     this.ended = ended;
     this.pacing = pacing;
     index = live.scratch();
     router = new Router(live.interest, pacing.freeReach());
     excess = new Excess(pacing);
+    workToStartOver = ended.stream().mapToLong(Advance::workToStartOver).sum();
   }
 
   /**
-   * Fills in what each advance missed, or has them all lose track if that is too much to route. The
-   * snapshot is no older than any of it.
+   * Fills in what each advance missed, or has them all lose track if that costs less than routing.
+   * The snapshot is no older than any of it.
    */
   static void run(
       WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
@@ -66,8 +70,8 @@ final class HistoryScan {
 
   private boolean routePiece(Batch piece) {
     router.begin(piece, 0, piece.size());
-    while (!router.isDone() && !excess.isFlood()) {
-      router.proceed(index, _ -> 0);
+    while (!router.isDone() && !excess.callsForStartingOver(workToStartOver)) {
+      router.proceed(index);
       handOut();
       excess.add(router);
     }
@@ -82,7 +86,9 @@ final class HistoryScan {
       long revision = router.events.after(event);
       if (revision > advance.checkedThrough && revision <= advance.lateThrough()) {
         boolean hasRoom = ++missed <= (long) FULL_INBOXES * limit;
+        boolean keptTrack = !advance.lostTrack;
         advance.miss(router.events, event, hasRoom ? limit : Math.min(limit, Inboxes.SMALL));
+        workToStartOver -= keptTrack && advance.lostTrack ? advance.workToStartOver() : 0;
       }
     }
   }

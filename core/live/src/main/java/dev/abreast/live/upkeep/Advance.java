@@ -52,6 +52,7 @@ public final class Advance {
 
   private final @Nullable Version before;
   private final boolean hasConsoles;
+  private final long earlierWork;
   private Step step = Step.NEW;
   private boolean sameData;
 
@@ -92,6 +93,12 @@ public final class Advance {
     wasWhole = shared.unwhole == 0;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
+    earlierWork = from == null ? 0 : shared.workToStartOver;
+  }
+
+  /** As {@link SharedView#workToStartOver}, once this has ended. */
+  public long workToStartOver() {
+    return earlierWork + work;
   }
 
   public int touchCount() {
@@ -151,7 +158,7 @@ public final class Advance {
         endStep(view);
       }
       work += view.work() - workBefore;
-      memoryBytes = runner.account(view);
+      memoryBytes = runner.account(view, step == Step.ENDED);
       return step == Step.ENDED;
     } catch (RuntimeException e) {
       failure = Refusals.of(e);

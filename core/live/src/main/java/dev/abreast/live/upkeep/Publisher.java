@@ -53,6 +53,7 @@ final class Publisher {
     SharedView view = advance.shared;
     view.lastWork = advance.from == null ? 0 : advance.work;
     view.totalWork += advance.work;
+    view.workToStartOver = advance.workToStartOver();
     if (advance.from != null && Backlog.isClientsOwn(view)) {
       view.client.addWork(advance.work + Scheduler.WORK_TO_START, frontier.turnMillis);
     }

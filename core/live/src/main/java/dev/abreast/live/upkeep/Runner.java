@@ -131,8 +131,11 @@ final class Runner implements Watches {
     indexed = 0;
   }
 
-  /** Reports the view's size to the node, which throws if it has no room for it. */
-  long account(View running) {
+  /**
+   * Reports the view's size to the node, which throws if it has no room for it. It gives no room
+   * back until its advance has ended, since one that starts over shrinks only to grow again.
+   */
+  long account(View running, boolean hasEnded) {
     countWatches();
     countPlan(running.plan());
     long bytes =
@@ -140,7 +143,9 @@ final class Runner implements Watches {
             + memberBytes
             + watches * BYTES_A_WATCH
             + (long) sieves * BYTES_A_SIEVE;
-    chargedBytes = context.memory.charge(client, chargedBytes, bytes);
+    chargedBytes =
+        context.memory.charge(
+            client, chargedBytes, hasEnded ? bytes : Math.max(bytes, chargedBytes));
     return bytes;
   }
 

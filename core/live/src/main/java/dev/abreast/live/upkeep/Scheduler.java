@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cheap view is advanced on the spot. One that was expensive last time, passes its budget, or
  * comes in a large batch goes to the workers. A view that must be evaluated from nothing waits in
- * line for the slow lane, and takes its revision only when its turn comes.
+ * line for the slow lane, and takes its revision only when its turn comes, unless another member
+ * has already started over for its group's cut.
  */
 final class Scheduler implements Dispatcher.Listener {
   /** What an advance costs besides the work that the view reports. */
@@ -74,6 +75,9 @@ final class Scheduler implements Dispatcher.Listener {
   private final AdmissionQueue line = new AdmissionQueue();
   private long workInTurn;
   private long labelsVersion;
+
+  /** No view starts over before this revision, where the graph, its labels or a plan changed. */
+  private long earliestStart;
 
   /**
    * Makes a scheduler.
@@ -123,6 +127,7 @@ final class Scheduler implements Dispatcher.Listener {
 
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
   void startOver() {
+    earliestStart = frontier.revision();
     reconciler.recent.skipTo(frontier.revision());
     labelsVersion = frontier.newest.otherLabelsInUse().version();
     views.all().forEach(this::lose);
@@ -133,6 +138,7 @@ final class Scheduler implements Dispatcher.Listener {
     long version = frontier.newest.otherLabelsInUse().version();
     if (version != labelsVersion) {
       labelsVersion = version;
+      earliestStart = frontier.revision();
       views.all().filter(view -> !view.runner.isRightFor(frontier.newest)).forEach(this::lose);
     }
   }
@@ -150,6 +156,7 @@ final class Scheduler implements Dispatcher.Listener {
 
   /** Has the views that have a better plan evaluated from nothing, with that. */
   void replan() {
+    earliestStart = frontier.revision();
     views
         .all()
         .filter(view -> view.runner.isOutdated() && view.state() == ViewState.FOLLOWING)
@@ -310,7 +317,10 @@ final class Scheduler implements Dispatcher.Listener {
         fail.accept(view, Refusals.outOfMemory());
       } else {
         view.moveTo(ViewState.ADMITTED);
-        view.admittedAt = frontier.revision();
+        view.admittedAt =
+            view.setbacks > 0
+                ? frontier.revision()
+                : cutter.oldestFixed(view, Math.max(earliestStart, view.advancedTo));
         backlog.putBehind(view, frontier.revision());
       }
     }
@@ -337,6 +347,7 @@ final class Scheduler implements Dispatcher.Listener {
       Inbox touches = backlog.inboxes.takeUpTo(view, target);
       if (view.state() == ViewState.ADMITTED) {
         view.moveTo(ViewState.FOLLOWING);
+        cutter.fix(view, target);
       }
       view.partsMoved = !view.areNewest(parts);
       return new Advance(view, from, to, from == null ? null : touches, parts);

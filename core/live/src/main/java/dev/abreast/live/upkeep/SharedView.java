@@ -80,7 +80,7 @@ public final class SharedView {
 
   private ViewState state = ViewState.UNEVALUATED;
 
-  /** No advance may aim before this revision, since the inbox starts there. */
+  /** No advance may aim before this revision, from which it was last to start over. */
   public long admittedAt;
 
   /** Whether another thread has the runner. */
@@ -97,6 +97,9 @@ public final class SharedView {
 
   /** How many advances in a row ended because their revision left history. */
   int setbacks;
+
+  /** The work of its last evaluation from nothing, and of the advances that may have grown it. */
+  public long workToStartOver;
 
   long lastWork;
   long totalWork;
@@ -118,6 +121,11 @@ public final class SharedView {
 
   ViewState state() {
     return state;
+  }
+
+  /** If not, it is going to be evaluated from nothing, and has no use for them. */
+  public boolean keepsChanges() {
+    return state.keepsChanges();
   }
 
   void moveTo(ViewState next) {

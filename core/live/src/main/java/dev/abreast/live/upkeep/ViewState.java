@@ -6,7 +6,7 @@ enum ViewState {
   UNEVALUATED,
   /** It is in {@link AdmissionQueue} for that. */
   IN_LINE,
-  /** Its turn has come, at {@link SharedView#admittedAt}, and changes are kept from there on. */
+  /** Its turn has come, for {@link SharedView#admittedAt} or later, and changes are kept. */
   ADMITTED,
   /** It has the state of its last advance, with every later change in its inbox. */
   FOLLOWING,

@@ -46,6 +46,10 @@ public final class Pipeline {
   private @Nullable Errors errors;
   private long work;
   private long fullWork;
+
+  /** The work of the advances by which the state has grown, which starting over may take again. */
+  private long growthWork;
+
   private long lastClockMillis;
   private long memoryBytes;
   private long mostMemoryBytes;
@@ -136,6 +140,11 @@ public final class Pipeline {
     return true;
   }
 
+  /** Takes the place of another plan's pipeline in one view. */
+  public void succeed(Pipeline other) {
+    growthWork = other.growthWork;
+  }
+
   /** Where an advance goes. */
   public record Target(Snapshot graph, long clockMillis) {}
 
@@ -187,6 +196,7 @@ public final class Pipeline {
     return run == null || run.work() <= FREE_WORK
         ? FREE_WORK
         : FREE_WORK
+            + (run.fromScratch ? growthWork : 0)
             + WORK_AN_ELEMENT * (graph.estimates().vertices(null) + graph.estimates().edges(null));
   }
 
@@ -323,6 +333,8 @@ public final class Pipeline {
     mayHaveChanged |= current.fromScratch || current.tasks[plan.last.stateIndex] != null;
     mostMemoryBytes = Math.max(mostMemoryBytes, memoryBytes);
     fullWork = current.fromScratch ? current.work() : fullWork;
+    growthWork =
+        current.fromScratch ? Math.min(growthWork, current.work()) : growthWork + current.work();
     work += current.work();
     run = null;
   }

@@ -5,6 +5,7 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,9 @@ public final class Batch {
     final @Nullable Name label;
     final long revision;
     long mask;
+
+    /** Whether routing it has walked many edges. */
+    boolean isOfHub;
 
     private Change(Kind kind, long subject, @Nullable Name label, long mask, long revision) {
       this.kind = kind;
@@ -95,9 +99,14 @@ public final class Batch {
     return change.kind == Kind.VERTEX ? ~change.subject : change.subject;
   }
 
+  private record Hub(long vertex, @Nullable Name label) {}
+
   private static final class Lister implements ChangeVisitor {
     private final int mostChanges;
     private final Predicate<Batch> taker;
+
+    /** For a merged batch, the aspects of each hub that earlier pieces have had routed. */
+    private final Object2LongOpenHashMap<Hub> routed = new Object2LongOpenHashMap<>(0);
 
     /** Null once the taker wants no more. */
     private @Nullable Batch piece;
@@ -110,7 +119,10 @@ public final class Batch {
 
     @Override
     public void vertex(int vertex, Name label, long mask, long revision) {
-      add(new Change(Kind.VERTEX, vertex, label, mask, revision));
+      long known = routed.isEmpty() ? 0 : routed.getLong(new Hub(vertex, label));
+      if (known == 0 || (mask & ~known) != 0) {
+        add(new Change(Kind.VERTEX, vertex, label, mask, revision));
+      }
     }
 
     @Override
@@ -129,12 +141,22 @@ public final class Batch {
         return;
       }
       if (open.size() >= mostChanges) {
-        open = taker.test(open) ? new Batch(open.upTo, open.after, open.isMerged) : null;
+        open = taker.test(open) ? follow(open) : null;
         piece = open;
       }
       if (open != null) {
         open.append(change);
       }
+    }
+
+    /** The piece after one that has been routed. */
+    private Batch follow(Batch taken) {
+      for (Change change : taken.changes) {
+        if (change.isOfHub && taken.isMerged) {
+          routed.mergeLong(new Hub(change.subject, change.label), change.mask, (a, b) -> a | b);
+        }
+      }
+      return new Batch(taken.upTo, taken.after, taken.isMerged);
     }
   }
 }

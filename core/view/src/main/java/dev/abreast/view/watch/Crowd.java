@@ -3,15 +3,12 @@ package dev.abreast.view.watch;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +37,9 @@ final class Crowd {
     final long mask;
     long neededNames;
     private final int number;
-    private @Nullable Sieve sieve;
-    private int[] views = ViewBag.empty();
-    private boolean hasOneBox;
+    @Nullable Sieve sieve;
+    int[] views = ViewBag.empty();
+    boolean hasOneBox;
 
     private Entry(long mask, int number) {
       this.mask = mask;
@@ -99,8 +96,6 @@ final class Crowd {
   }
 
   void collect(Probe probe) {
-    List<Entry> reached = probe.reached;
-    reached.clear();
     boolean asksForNames = grids.size() > FEW_GRIDS;
     for (int i = 0; i < grids.size(); i++) {
       long names = asksForNames ? gates[2 * i + 1] : 0;
@@ -108,25 +103,12 @@ final class Crowd {
         grids.get(i).search(probe);
       }
     }
-    Set<Entry> seen = null;
-    for (int i = 0; i < reached.size(); i++) {
-      Entry entry = reached.get(i);
-      if (!entry.hasOneBox) {
-        seen = seen == null ? new ObjectOpenHashSet<>(4) : seen;
-        if (!seen.add(entry)) {
-          continue;
-        }
-      }
-      if (probe.passes(entry.sieve, ViewBag.size(entry.views))) {
-        ViewBag.collect(entry.views, probe.views);
-      }
-    }
   }
 
-  void collectAll(long mask, IntArrayList views) {
+  void forEach(long mask, WatchIndex.Visitor visitor) {
     for (Entry entry : entries.keySet()) {
       if ((entry.mask & mask) != 0) {
-        ViewBag.collect(entry.views, views);
+        ViewBag.forEach(entry.views, view -> visitor.visit(entry.mask, entry.number, view));
       }
     }
   }

@@ -92,7 +92,7 @@ final class Grid {
                   || ((boxes[at + LOUD] & probe.mask) == 0
                       && isWellInside(at, point)
                       && isWellInside(at, requireNonNull(other))))) {
-            probe.reached.add(entries.get(i));
+            probe.reach(entries.get(i));
           }
         }
       }
@@ -158,7 +158,7 @@ final class Grid {
     return --size == 0;
   }
 
-  /** Adds the entries that an event may concern to those that the probe has reached. */
+  /** Takes the probe to the entries that its event may concern. */
   void search(Probe probe) {
     if (first == null) {
       few.search(probe, new Point(0, 0, false), null, false);

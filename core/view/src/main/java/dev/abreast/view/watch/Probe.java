@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One event on its way through the index, and the views that it has found. For one thread. */
@@ -19,15 +20,30 @@ public final class Probe {
   long key;
   long mask;
 
-  /** The entries of a crowd that this event has reached. */
-  final List<Crowd.Entry> reached = new ArrayList<>();
+  /** How many watches this event has got as far as, of which a sieve may still hold it back. */
+  int reached;
 
+  /** Whether it concerns more views than there was room for, so that some are missing. */
+  boolean overflows;
+
+  /** While not null, hears of what is reached, and no sieve is asked. */
+  Router.@Nullable Surveyor surveyor;
+
+  /** The entries with several boxes that this event has reached. */
+  private @Nullable Set<Crowd.Entry> seen;
+
+  private final IntConsumer addView = views::add;
+  private int mostViews;
   private @Nullable Events events;
   private @Nullable Snapshot newest;
   private int index;
   private @Nullable Event event;
 
-  Probe open(Events list, int at, Snapshot graph) {
+  Probe open(Events list, int at, Snapshot graph, int room) {
+    mostViews = room;
+    reached = 0;
+    overflows = false;
+    seen = null;
     events = list;
     index = at;
     newest = graph;
@@ -50,7 +66,47 @@ public final class Probe {
     return names == 0 || event().mayHave(names);
   }
 
-  boolean passes(@Nullable Sieve sieve, int watchers) {
+  /** The event has come to the watch of one view. */
+  void reach(@Nullable Sieve sieve, int view) {
+    reached++;
+    if (surveyor != null) {
+      surveyor.reaches(view, 1);
+    } else if (passes(sieve, 1)) {
+      views.add(view);
+    }
+  }
+
+  /** The event has come to one box of an entry. */
+  void reach(Crowd.Entry entry) {
+    if (overflows || !(entry.hasOneBox || isNew(entry))) {
+      return;
+    }
+    reached++;
+    int watchers = ViewBag.size(entry.views);
+    Router.Surveyor told = surveyor;
+    if (told != null) {
+      ViewBag.forEach(entry.views, view -> told.reaches(view, watchers));
+    } else if (passes(entry.sieve, watchers)) {
+      overflows = watchers > mostViews - views.size();
+      if (!overflows) {
+        ViewBag.forEach(entry.views, addView);
+      }
+    }
+  }
+
+  /** Lets go of what an event with many views has made it keep. */
+  void trim(int size) {
+    seen = null;
+    views.clear();
+    views.trim(size);
+  }
+
+  private boolean isNew(Crowd.Entry entry) {
+    seen = seen == null ? new ObjectOpenHashSet<>(4) : seen;
+    return seen.add(entry);
+  }
+
+  private boolean passes(@Nullable Sieve sieve, int watchers) {
     if (sieve == null || !sieve.test.isWorthAsking(mask, watchers)) {
       return true;
     }

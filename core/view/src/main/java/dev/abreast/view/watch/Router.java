@@ -11,7 +11,6 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * one thread at a time, and several may share a batch and an index.
  *
  * <p>One change can make millions of events, and one event can concern every view. So it works in
- * <b>slices</b> of a bounded size, each of which must be taken before the next is made.
+ * <b>slices</b> of a bounded size, each of which must be taken before the next is made. An event
+ * that concerns more views than a slice holds waits until its router works alone.
  *
  * <p>Nearly every probe of the index misses the processor's cache. So events are taken in runs, and
  * a first pass only reads what the second will need: the processor overlaps those loads.
@@ -42,7 +42,10 @@ public final class Router {
   /** The indexes of the slice's events that took more than the allowance. */
   public final IntArrayList costlyEvents = new IntArrayList();
 
-  /** What the slice took beyond the allowances: watches and views, and edges of relays. */
+  /**
+   * What the slice took beyond the allowances: sieves and views, and edges of relays. The watches
+   * that a region turns away don't count, since nothing could do that more cheaply.
+   */
   public long excessProbes;
 
   public long excessEdges;
@@ -74,6 +77,12 @@ public final class Router {
   private int nextRelay;
   private int walked;
 
+  /** Hears of the watches that an event gets as far as, whatever their sieves would say. */
+  public interface Surveyor {
+    /** So many views, with this one, share the watch. */
+    void reaches(int view, int sharers);
+  }
+
   /** An event may reach {@code allowance} watches and views for free, and a relay so many edges. */
   public Router(Interest interest, int allowance) {
     this.interest = interest;
@@ -101,23 +110,47 @@ public final class Router {
     return nextEvent == events.size();
   }
 
+  /** Whether the last slice ended before an event that needs the router to work alone. */
+  public boolean isHeldUp() {
+    return probe.overflows;
+  }
+
+  /** Lets go of the last slice's hits. */
+  public void dropHits() {
+    hits.clear();
+    hits.trim(4 * SLICE_PROBES);
+    probe.trim(SLICE_PROBES);
+  }
+
+  /** Shows how far one of the last slice's events gets. */
+  public void survey(ThinnedIndex index, int event, Snapshot newest, Surveyor surveyor) {
+    var scout = new Probe();
+    scout.surveyor = surveyor;
+    index.collect(scout.open(events, event, newest, 0));
+  }
+
+  /** Routes a slice alone, through all the watches of an index. */
+  public void proceed(WatchIndex index) {
+    proceed(new ThinnedIndex(index, 0), true);
+  }
+
   /**
    * Routes a slice.
    *
-   * @param ignored for each key, the aspects that no view needs to hear of any more
+   * @param isAlone whether the slice will be taken before another router makes one
    * @throws AbreastException {@code compacted} if the batch's start has left history
    */
-  public void proceed(WatchIndex index, LongUnaryOperator ignored) {
+  public void proceed(ThinnedIndex index, boolean isAlone) {
     Batch piece = requireNonNull(batch);
-    hits.clear();
-    hits.trim(4 * SLICE_PROBES);
+    dropHits();
+    probe.overflows = false;
     costlyEvents.clear();
     excessProbes = 0;
     excessEdges = 0;
     if (hasProbedAll()) {
       makeEvents(piece);
     }
-    probe(index, ignored, piece.upTo);
+    probe(index, piece.upTo, isAlone ? Integer.MAX_VALUE : SLICE_PROBES);
     // The handle of what was deleted may stand for something else once its revision has left
     // history.
     var _ = piece.upTo.at(piece.after);
@@ -149,14 +182,16 @@ public final class Router {
     }
   }
 
-  private void probe(WatchIndex index, LongUnaryOperator ignored, Snapshot newest) {
+  private void probe(ThinnedIndex index, Snapshot newest, int mostViews) {
     for (long work = 0; !hasProbedAll() && work < SLICE_PROBES; nextEvent++) {
       if (nextEvent % RUN == 0) {
-        readAhead(index);
+        readAhead(index.whole);
       }
-      if ((events.mask(nextEvent) & ~ignored.applyAsLong(events.key(nextEvent))) != 0) {
-        work += collect(index, newest);
+      index.collect(probe.open(events, nextEvent, newest, mostViews));
+      if (isHeldUp()) {
+        return;
       }
+      work += takeViews();
     }
   }
 
@@ -168,15 +203,13 @@ public final class Router {
     ReadAhead.keep(read);
   }
 
-  /** Finds the views of the next event, and returns the work. */
-  private long collect(WatchIndex index, Snapshot newest) {
-    long candidates = probe.candidates;
-    index.collect(probe.open(events, nextEvent, newest));
+  /** Takes the views of the next event from the probe, and returns the work. */
+  private long takeViews() {
     for (int i = 0; i < probe.views.size(); i++) {
       hits.add(probe.views.getInt(i));
       hits.add(nextEvent);
     }
-    long work = Math.max(probe.candidates - candidates, probe.views.size());
+    long work = Math.max(probe.reached, probe.views.size());
     if (work > allowance) {
       excessProbes += work - allowance;
       costlyEvents.add(nextEvent);
@@ -206,6 +239,7 @@ public final class Router {
           return false;
         }
         running.noteWalk(walked);
+        change.isOfHub |= walked > allowance;
         walked = 0;
       }
     }

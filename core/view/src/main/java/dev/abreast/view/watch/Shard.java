@@ -111,19 +111,18 @@ final class Shard extends StampedLock {
         crowd(slot).collect(probe);
       } else {
         probe.candidates++;
-        if (probe.passes(sieves.get((int) (owner >> Integer.SIZE)), 1)) {
-          probe.views.add((int) owner);
-        }
+        probe.reach(sieves.get((int) (owner >> Integer.SIZE)), (int) owner);
       }
     }
   }
 
-  void collectAll(long key, long mask, IntArrayList views) {
+  void forEach(long key, long mask, WatchIndex.Visitor visitor) {
     for (int slot = find(key, home(key)); slot >= 0; slot = find(key, slot + 1)) {
       if (owner(slot) < 0) {
-        crowd(slot).collectAll(mask, views);
+        crowd(slot).forEach(mask, visitor);
       } else if ((table[slot * STRIDE + 1] & mask) != 0) {
-        views.add((int) owner(slot));
+        visitor.visit(
+            table[slot * STRIDE + 1], (int) (owner(slot) >> Integer.SIZE), (int) owner(slot));
       }
     }
   }

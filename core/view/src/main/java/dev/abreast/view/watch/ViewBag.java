@@ -2,7 +2,7 @@ package dev.abreast.view.watch;
 
 import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
 
 /**
  * The views that share one watch, as a bag of positive ids in a bare array: a node has millions of
@@ -46,10 +46,10 @@ final class ViewBag {
     return size * 8 < last && last >= MIN_SLOTS ? resized(bag, slots(bag) / 2) : bag;
   }
 
-  static void collect(int[] bag, IntArrayList views) {
+  static void forEach(int[] bag, IntConsumer visitor) {
     for (int slot = 0; slot < slots(bag); slot++) {
       if (bag[slot] != 0) {
-        views.add(bag[slot]);
+        visitor.accept(bag[slot]);
       }
     }
   }

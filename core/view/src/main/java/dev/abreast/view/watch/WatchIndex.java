@@ -1,9 +1,7 @@
 package dev.abreast.view.watch;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 
 /**
  * Which views wait on which keys. Any thread may call it.
@@ -21,6 +19,11 @@ public final class WatchIndex {
   public final Sieves sieves;
   public final Interest interest;
   private final Shard[] shards;
+
+  /** Is shown watches. */
+  public interface Visitor {
+    void visit(long mask, int sieve, int view);
+  }
 
   public WatchIndex() {
     this(new Sieves(), new Interest(), 1 << 10);
@@ -88,19 +91,15 @@ public final class WatchIndex {
         || (sieve.region.mayHold(event) && sieve.test.passes(event, sieve));
   }
 
-  /**
-   * Visits each view that watches some aspects of a key, whatever its sieve, perhaps repeatedly.
-   */
-  public void forEachWatcher(long key, long mask, IntConsumer visitor) {
-    var views = new IntArrayList();
+  /** Visits the watches on some aspects of a key. The visitor must not change the index. */
+  public void forEachWatch(long key, long mask, Visitor visitor) {
     Shard shard = shardOf(key);
     long stamp = shard.lockToRead();
     try {
-      shard.collectAll(key, mask, views);
+      shard.forEach(key, mask, visitor);
     } finally {
       shard.unlockRead(stamp);
     }
-    views.forEach(visitor);
   }
 
   void collect(Probe probe) {

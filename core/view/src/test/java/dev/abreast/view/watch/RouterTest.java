@@ -65,6 +65,34 @@ final class RouterTest {
   }
 
   @Test
+  void anEventWithMoreViewsThanASliceHoldsWaitsUntilItsRouterIsAlone() {
+    int views = 100_000;
+    try (Graph graph = new Graph()) {
+      graph.apply(0, Commit.of(new Change.Put(DEPOT, Update.NONE)));
+      WatchIndex whole = WatchIndex.forOneView();
+      for (int view = 1; view <= views; view++) {
+        whole.add(
+            Keys.label(Name.of("Depot")), 1 + 2L * view | Keys.EXISTENCE, Watches.NO_SIEVE, view);
+      }
+      var index = new ThinnedIndex(whole, 0);
+      var router = new Router(whole.interest, 0);
+      List<Batch> pieces = new ArrayList<>();
+      Batch.inPieces(0, graph.pinNewest(), true, 10, pieces::add);
+      router.begin(pieces.getFirst(), 0, pieces.getFirst().size());
+
+      router.proceed(index, false);
+      assertThat(router.hits.size()).isZero();
+      assertThat(router.probe.views.size()).isLessThan(views / 4);
+      assertThat(router.isHeldUp()).isTrue();
+
+      router.proceed(index, true);
+      assertThat(router.hits.size()).isEqualTo(2 * views);
+      router.dropHits();
+      assertThat(router.hits.elements().length).isLessThan(views);
+    }
+  }
+
+  @Test
   void aBatchWhoseStartHasLeftHistoryIsNotRoutedByHandlesThatMayHaveBeenReused() {
     try (Graph graph = new Graph(new GraphOptions(100, 1 << 20))) {
       graph.apply(
@@ -82,7 +110,7 @@ final class RouterTest {
       assertThat(unlinked.isReadable()).isTrue();
       var router = new Router(index.interest, 0);
       router.begin(pieces.getFirst(), 0, pieces.getFirst().size());
-      assertThatThrownBy(() -> router.proceed(index, _ -> 0))
+      assertThatThrownBy(() -> router.proceed(index))
           .isInstanceOf(AbreastException.class)
           .hasMessageContaining("older than the history kept");
     }

@@ -22,7 +22,7 @@ public final class Routing {
         PIECE_CHANGES,
         piece -> {
           for (router.begin(piece, 0, piece.size()); !router.isDone(); ) {
-            router.proceed(index, _ -> 0);
+            router.proceed(index);
             for (int i = 0; i < router.hits.size(); i += 2) {
               hit.of(router.hits.getInt(i), router.hits.getInt(i + 1));
             }
