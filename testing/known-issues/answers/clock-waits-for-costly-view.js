@@ -3,6 +3,7 @@
 // stops the clock for all: another console's "which loads are late" turns seconds after it should, and is not told that it lags.
 // Good: each load is shown as late within 2.5 s of its time (a second is the documented pace).
 // CONTROL=1 has the same two consoles, but also one unrelated commit every 200 ms, so that no empty commit is needed.
+// Depends on timing.
 const { E, log, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   await cluster({ java: "-Xmx1g -XX:ActiveProcessorCount=4" });

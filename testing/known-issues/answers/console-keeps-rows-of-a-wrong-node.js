@@ -2,8 +2,9 @@
 // aside, and the client resumes on another node. That takes the revision's number for its own, and sends a delta. So the console
 // keeps wrong rows, marked live, at revisions of the right history, and a change feed goes on past a revision that never was.
 //   MODE=old-voter (default)  the node is a voter that was put back to when it was alone
-//   MODE=label                it is a follower that decides one guard otherwise, as in refused-commit-hides-a-label.js
+//   MODE=label                it is a follower that decides one guard otherwise, which takes the launcher of release 0.3.0
 // Good: the resume gets a snapshot, and the feed is right or ends. CONTROL=1: the node has no revision of its own.
+// Depends on timing.
 const { run, log, E, sleep, path, cleanups, PORT } = require("../lib/harness");
 const net = require("node:net");
 const { until, mustBeReady, commit, read } = require("../lib/nodes");

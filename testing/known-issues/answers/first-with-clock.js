@@ -2,6 +2,7 @@
 // as at base", but a read at first - 1 already has the change, and has had it for up to a second's worth of revisions.
 // Good: for every delta, a read at first - 1 equals the push before.
 // CONTROL=1 changes the member by writes, and not by the clock.
+// Depends on timing.
 const { E, log, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   await cluster({ java: "-Xmx512m -XX:ActiveProcessorCount=4" });

@@ -4,6 +4,7 @@
 //   MODE=dead-clock         the third was a day ahead when it was stopped, and still counts. A follower restarts a day ahead, and
 //                           is corrected after one commit. Time has jumped by a day, and stands still for as long
 // Good: `expired`, and `guard_failed`. CONTROL=1: the third voter is stopped last (unheard), or its clock was right. Needs libfaketime.
+// Depends on timing.
 const { run, log, E, sleep } = require("../lib/harness");
 const { start, mustBeReady, leader, commit } = require("../lib/nodes");
 run(async () => {

@@ -2,6 +2,7 @@
 // revision only when its own clock passes the threshold, so its console goes on showing no late load, as live and with no notice.
 // So does a fresh read there.
 // Good: the row appears within a few seconds, as on any node. CONTROL=1: the clock is right. Needs libfaketime.
+// Depends on timing.
 const { run, log, E, connect } = require("../lib/harness");
 const { start, mustBeReady, until, commit, read } = require("../lib/nodes");
 run(async () => {

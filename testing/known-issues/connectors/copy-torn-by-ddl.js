@@ -2,6 +2,7 @@
 // the copy's locks keep out neither ATTACH PARTITION nor RENAME VALUE. Such a migration, committed while the copy runs, is
 // half in it. The follower commits that copy, and only then checks and stops: the graph stays in a state that never was.
 // Good: the graph shows the state before the migration, the one after it, or nothing.
+// Depends on timing.
 const { run, setUp, follow, proxy, log, sleep, PORT, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, c } = await setUp(`CREATE TYPE mood AS ENUM ('calm');

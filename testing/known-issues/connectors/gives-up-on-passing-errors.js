@@ -3,6 +3,7 @@
 // 2. lock_timeout is set for the database, and the follower reconnects while a partition is locked, as by VACUUM FULL.
 // 3. An operator cancels long-running queries with pg_cancel_backend, which takes in the replication stream.
 // Good: the follower is still running, and up to date, after each. The control has a plain restart and terminations.
+// Depends on timing.
 const { run, setUp, follow, log, sleep, sh, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, drain } = await setUp(

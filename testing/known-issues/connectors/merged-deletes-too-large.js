@@ -2,6 +2,7 @@
 // weighs 200 bytes in a batch, so all go in one commit, which passes the limit of 256 MiB of removed properties. The
 // follower stops with "a transaction does not fit one revision", though each would, and stops again at each start.
 // Good: it applies them. In the control it keeps up with the same deletes.
+// Depends on timing.
 const { run, setUp, follow, log, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, c, drain } = await setUp(`CREATE TABLE docs (id int PRIMARY KEY, body text)`, {

@@ -3,6 +3,7 @@
 // removes over 1,000,000 edges. So `--recopy --in-steps`, the remedy for every stop, fails with the advice to run
 // `--recopy --in-steps`. It has dropped the slot by then, so every later start fails too, as after an interrupted first copy.
 // Good: the new copy ends. In the control the foreign keys are NULL.
+// Depends on timing.
 const { run, setUp, follow, log, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg } = await setUp(

@@ -1,6 +1,7 @@
 // One table of the first copy takes 63 s to give its first row, each time that it is read (a proxy holds the query, as a
 // slow scan would). The stage ends after 60 s without a part, so the copy starts again, and meets the same table.
 // Good: the copy ends after one such wait. The control waits 20 s.
+// Not in CI: it takes minutes.
 const { run, setUp, follow, proxy, log, until, PORT, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, c } =

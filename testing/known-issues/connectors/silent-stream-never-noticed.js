@@ -2,6 +2,7 @@
 // idle (the other one is never idle). PostgreSQL ends its sender after wal_sender_timeout. The follower has no timeout on the
 // stream, and sends nothing while it waits, so it goes on saying "The graph is ready", and applies nothing more.
 // Good: it reconnects within two minutes. The control closes the connection so that the follower hears of it.
+// Not in CI: it takes minutes.
 const {
   run,
   setUp,

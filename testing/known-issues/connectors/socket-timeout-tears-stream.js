@@ -2,6 +2,7 @@
 // interval, 1 s, and takes a timeout for "no message yet", even in the middle of one. So a stall of 1.6 s in the network
 // makes it read row data as protocol. The follower exits with a message that names no cause.
 // Good: the row arrives. The control has the same stall, without the option.
+// Depends on timing.
 const { run, setUp, follow, proxy, log, sleep, PORT, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, c, drain } = await setUp("CREATE TABLE notes (id int PRIMARY KEY, body text)");

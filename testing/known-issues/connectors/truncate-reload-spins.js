@@ -2,6 +2,7 @@
 // ship that). At the TRUNCATE the follower lists the label in the graph. Its reader fills up and blocks meanwhile, so nobody
 // answers PostgreSQL, which ends the stream. The follower reconnects, meets the same transaction, and so on without end.
 // Good: the transaction applies, with at most one reconnect. The control has no timeout.
+// Not in CI: it takes minutes.
 const { run, setUp, follow, log, now, E, CONTROL } = require("../lib/postgres");
 run(async () => {
   const load = (n) => `INSERT INTO t SELECT gen_random_uuid() FROM generate_series(1, ${n})`;

@@ -2,6 +2,7 @@
 // the TRUNCATE with the partitions of its newest look at the catalog, and stops with "only some partitions were truncated".
 // Each step alone is one that it follows, and the pair is not among those for which the manual says that it stops.
 // Good: it follows both. The control takes them in the other order.
+// Depends on timing.
 const { run, setUp, follow, log, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, judge } =

@@ -2,6 +2,7 @@
 // The session that holds the advisory lock is idle during the copy, so PostgreSQL ends it. The other follower takes the lock
 // and starts a copy, which voids the first one's; and so on, by turns. A proxy makes the copy take 8 s, against 3 s.
 // Good: the copy ends. The control has no timeout.
+// Depends on timing.
 const { run, setUp, follow, proxy, log, until, PORT, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, c } = await setUp(

@@ -3,6 +3,7 @@
 // lock, and only TCP's keepalive, after over two hours by default, would end it. So the follower, or its standby, says
 // "another follower is at work", though PostgreSQL has long since freed the slot.
 // Good: it follows again within two minutes. The control breaks the link so that both ends hear of it.
+// Not in CI: it takes minutes.
 const { run, setUp, follow, proxy, log, until, now, PORT, E, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, c, drain } = await setUp("");

@@ -4,6 +4,7 @@
 // had one voter takes no more commits; a node that is too small sets the graph's limit, and writes get `graph_full`.
 // With OLD_LAUNCHER set to the launcher of 0.2.0, the newcomer is of that release. Otherwise it is too small.
 // Good: it is never added. CONTROL=1 leaves out the stall.
+// Depends on timing.
 const {
   E,
   log,

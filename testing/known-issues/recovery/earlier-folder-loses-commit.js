@@ -1,7 +1,7 @@
-// Usage: EARLIER_LAUNCHER=<launcher of 0f39b6ac, which also calls itself 0.3.0> node k3-earlier-folder-loses-commit.js LAUNCHER PORT
 // That build acknowledges three commits, the second under an `unchanged` guard, and is stopped with SIGTERM. This build
 // opens its folder without a warning, decides the guard anew, drops the commit, and gives out revision 3 again.
 // Good: all three are there, or the node refuses the folder. CONTROL=1 guards the commit with `some`.
+// Not in CI: EARLIER_LAUNCHER must be the launcher of commit 0f39b6a, which also calls itself 0.3.0.
 const { E, log, ready, connect, run, cp, nodes, PORT } = require("../lib/harness");
 const { dir, at, node } = require("../lib/operator");
 run(async () => {

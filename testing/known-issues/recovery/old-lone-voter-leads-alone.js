@@ -2,6 +2,7 @@
 // starts while the others can't reach it. It is ready at once, gives a stale answer to a fresh read, and acknowledges a commit
 // under a revision that is taken. When the others reach it, that commit is set aside. docs/guarantees.md admits this.
 // Good: it acknowledges nothing, and answers no fresh read. CONTROL=1: it has the right --voters.
+// Depends on timing.
 const { run, log, E, sleep, fs } = require("../lib/harness");
 const { until, allReady, mustBeReady, cli, commit, read } = require("../lib/nodes");
 run(async () => {

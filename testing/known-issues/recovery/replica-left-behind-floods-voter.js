@@ -1,7 +1,7 @@
-// Usage: OLD_LAUNCHER=<launcher of 0.2.0> node replica-left-behind-floods-voter.js LAUNCHER PORT
 // A replica of 0.2.0 that an upgrade left behind is only to log that and stop serving. But the upgraded voter accepts it
 // again and again, with no rest, and each time sends it megabytes of blocks that it can't read. At 0.5 MB/s of commits the
 // voter sends hundreds of MB/s, and commits slow down. Good: under 20 MB/s. CONTROL=1 upgrades the replica too.
+// Not in CI: OLD_LAUNCHER must be the launcher of release 0.2.0.
 const { E, log, ready, connect, pump, run, sleep, fs, cp, nodes } = require("../lib/harness");
 const { dir, at, node } = require("../lib/operator");
 function old(i) {

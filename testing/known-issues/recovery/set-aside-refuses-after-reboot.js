@@ -1,9 +1,10 @@
-// Needs root. A commit runs every voter out of heap. The manual says that each then logs `Cannot apply log entry N`, and
+// Needs root. A commit at feature level 2 runs every voter out of heap, also once they are upgraded. The manual says that each then logs `Cannot apply log entry N`, and
 // that the proof which `set-aside` needs survives "a restart of the machine after the voter has halted". Neither holds:
 // the launcher's ExitOnOutOfMemoryError ends the process before it logs the entry or seals the proof. After a reboot,
 // every voter refuses, also once it has been started again, so the entry can never be set aside.
 // The reboot is a new boot id, seen only by these processes. Good: the entry is set aside, and the voters are ready
 // (or no voter dies). CONTROL=1 leaves out the reboot.
+// Not in CI: RELEASED_LAUNCHER must be the launcher of release 0.3.0.
 const {
   E,
   log,
@@ -22,7 +23,8 @@ run(async () => {
   const ns = await cluster({
     voters: 3,
     java: "-Xmx256m",
-    shell: `[ -f boot_id ] && exec unshare -m bash -c '${REBOOT}; exec "$@"' - "$@"`,
+    shell: `[ -f upgraded ] || set -- "$RELEASED_LAUNCHER" "\${@:2}"
+[ -f boot_id ] && exec unshare -m bash -c '${REBOOT}; exec "$@"' - "$@"`,
   });
   const c = await connect();
   await c.must([{ put: ["Truck", "first"] }]);
@@ -41,6 +43,9 @@ run(async () => {
     log("the commit did not halt every voter");
     return true;
   }
+  fs.writeFileSync(`${folder()}/upgraded`, "");
+  for (const n of ns) n.start();
+  await allDie();
   log(
     'voters that logged "Cannot apply log entry":',
     ns.filter((n) => /Cannot apply/.test(fs.readFileSync(n.log, "utf8"))).length,

@@ -1,8 +1,8 @@
-// Usage: OLD_LAUNCHER=<launcher of 0.2.0> node upgrade-with-dead-voter-stops-cluster.js LAUNCHER PORT
 // The manual's Upgrade says that a voter which is dead for good only "holds the level down until you replace or remove
 // it". Of three voters, it takes the cluster down at the first step: 0.2.0 leaves no token on SIGTERM, so the upgraded
 // voter waits for the dead one, and with no leader `voters remove` is refused too.
 // Good: commits go on, or the manual says to remove a dead voter first (then drop this script). CONTROL=1 does that.
+// Not in CI: OLD_LAUNCHER must be the launcher of release 0.2.0.
 const { E, log, ready, connect, run, sleep, cp, nodes } = require("../lib/harness");
 const { dir, at, node, cli, leader } = require("../lib/operator");
 function old(i) {

@@ -3,6 +3,7 @@
 // balancer, and fails with "only the leader changes voters: ask <the balancer>" unless that happens to pick the leader.
 // With a balancer that keeps a source on one node, it never works. Good: the voter is removed.
 // CONTROL=1 leaves --client-url out.
+// Depends on timing.
 const { E, log, ready, run, cleanups, sleep, PORT } = require("../lib/harness");
 const { at, node, cli, leader } = require("../lib/operator");
 const net = require("node:net");

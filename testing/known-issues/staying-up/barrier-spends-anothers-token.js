@@ -2,6 +2,7 @@
 // barrier. The barrier can't commit, but it spends the third's token at every holder. Four whole voters are then up, and none commits until the fifth is back.
 // Good: a voter stopped with SIGTERM rejoins while a minority is down. CONTROL=1 has the other come back 5 s after the stop.
 // (The returning voter is held with SIGSTOP as it starts, only to time its first question.)
+// Depends on timing.
 const net = require("node:net");
 const { E, sleep, now, log, ready, run, connect, fs } = require("../lib/harness");
 const { node, leader } = require("../lib/operator");

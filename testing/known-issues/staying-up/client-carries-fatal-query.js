@@ -2,6 +2,7 @@
 // The client holds a query back only if it heard from the node half a second after sending it, so it takes the groups
 // straight to the other nodes, and kills them all.
 // Good: no node dies within 9 s of another. CONTROL=1 has a short text.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const { connect } = await require("../lib/large-client")();

@@ -3,6 +3,7 @@
 // group on the node gets no push until that ends, and no new group opens, though they read other data.
 // Good: a costly member delays only its own groups, so a bystander's pushes stay under 8 s (they take milliseconds).
 // CONTROL=1 does the same work after an UNWIND, where routing doesn't test it.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   await S.start("1g");

@@ -3,6 +3,7 @@
 // gets to count it, so a burst overruns the 300 descriptors that are kept for files.
 // If the log needs a new segment just then, the open fails with "Too many open files", and the voter exits.
 // Good: connections are refused, and the voter goes on. CONTROL=1 has bursts of 200.
+// Depends on timing.
 const S = require("../lib/stress");
 const net = require("node:net");
 S.run(async () => {

@@ -2,6 +2,7 @@
 // property then scans the whole label once for each row, and its group is ended with too_expensive, which clients take as final.
 // The copy is caused here as docs/staged-commits.md describes: a stage of over 32 MiB, after which "its groups wait meanwhile".
 // Good: every group goes on, and equals a read at its revision. CONTROL=1 sends the same changes as separate commits.
+// Depends on timing.
 const { E, log, connect, exact, ready, run, sleep, now } = require("../lib/harness");
 const { node } = require("../lib/operator");
 run(async () => {

@@ -1,6 +1,7 @@
 // An explain prints every parameter of every member, with no limit and no charge. A request of 20 KB, with 1,000 members
 // that name a query whose fixed parameter is a 900 KB text, builds 900 MB of plans. The node runs out of heap.
 // Good: too_large, and the node goes on. CONTROL=1 has 100 members, which get too_large.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

@@ -4,6 +4,7 @@
 // revision, even if it already holds that member. If that happens more often than the search ends, no cut ever closes.
 // Good: the group gets pushes about as often as one that has the search alone.
 // CONTROL=1 makes the same writes, but moves another user between the teams.
+// Depends on timing.
 const { E, log, ri, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const [node] = await cluster({ java: "-Xmx1g -XX:ActiveProcessorCount=4" });

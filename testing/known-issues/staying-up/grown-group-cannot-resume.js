@@ -1,6 +1,7 @@
 // A group grows by modifies, each of them small, until its members' parameters pass 16 MiB: here 200 panels with 3,000 ids each. The node accepts every one. But a resume sends
 // all members in one request, which is then past the limit. In JavaScript the error is thrown in the socket's handler, so a lost connection ends a Node program, and `onError` hears nothing.
 // Good: the modify that passes the limit is refused, or the group resumes, or it ends through `onError` while the client's other work goes on. CONTROL=1 has 100 panels.
+// Depends on timing.
 const { E, log, cluster, run, PORT } = require("../lib/harness");
 const { js, proxy, until } = require("../lib/clients");
 

@@ -2,6 +2,7 @@
 // and their clients hang up. The node never cancels them, so their memory stays taken until wait_ms (up to 24 days),
 // and other clients' large reads and groups get overloaded on an idle node.
 // Good: nothing is held for clients that left. CONTROL=1 keeps each request under 64 KiB.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

@@ -3,6 +3,7 @@
 // edges of that type the other way. The hub's copy is then dropped as soon as it is made, and the query makes it again for ever.
 // Good: every read and every subscription is served.
 // CONTROL=1 makes the same writes to a vertex with few edges.
+// Depends on timing.
 const { E, log, ri, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const [_node] = await cluster({ java: "-Xmx1g -XX:ActiveProcessorCount=4" });

@@ -3,6 +3,7 @@
 // being made, and the read makes it again for ever.
 // Good: every read is served.
 // CONTROL=1 spreads the same edges over eight hubs.
+// Depends on timing.
 const { E, log, ri, cluster, connect, run, now } = require("../lib/harness");
 run(async () => {
   await cluster({ java: "-Xmx512m -XX:ActiveProcessorCount=4", args: ["--graph-mib", "1024"] });

@@ -3,6 +3,7 @@
 // as final. Here a console watches the open orders with their customers, all is quiet, and then one commit adds 200 orders.
 // Good: the group goes on, and equals a read at its revision.
 // By default other queries need the index's place, which takes seconds. IDLE=1 just waits ten minutes. CONTROL=1 does neither.
+// Depends on timing.
 const { E, log, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const N = E("N", 200000);

@@ -1,6 +1,7 @@
 // A console subscribes before the data is there. A name that the graph lacks gets no index, so when one commit then brings the
 // customers and their orders, the view scans all customers once for each order, and its group is ended with too_expensive.
 // Good: the group goes on, and a read at that revision equals it. CONTROL=1 has one customer there before the console subscribes.
+// Depends on timing.
 const { E, log, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const N = E("N", 20000);

@@ -2,6 +2,7 @@
 // before it has to wait for a share, and that adds up past the JVM's limit on direct buffers. Every allocation on a socket
 // thread then sleeps half a second and fails, so the node falls silent for all of its clients.
 // Good: large requests "wait or get overloaded", and a bystander is served throughout. CONTROL=1 has 500 consoles.
+// Not in CI: it takes minutes.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m", { shell: "ulimit -n $(ulimit -Hn)" });

@@ -1,6 +1,7 @@
 // Adding a LIMIT makes a query fail. A ranking whose later condition leaves fewer rows than the limit scans its label again and
 // again, each time for twice as many candidates, and all the scans count against one limit of work.
 // Good: the query gives with LIMIT 10 the nine rows that it gives with no LIMIT. CONTROL=1 asks for LIMIT 9.
+// Depends on timing.
 const { E, log, ri, cluster, connect, run, now } = require("../lib/harness");
 run(async () => {
   const N = E("N", 1500000);

@@ -1,6 +1,7 @@
 // The leader decides a long guard with a group of its own, which counts against --max-groups. Once consoles have filled the leader, every
 // commit with a long guard gets `overloaded` for as long as they stay, through any node, though the cluster is idle and the others have room.
 // Good: the commit is decided. CONTROL=1 leaves one place free on the leader.
+// Depends on timing.
 const { cluster, connect, run, sleep, now, log, E } = require("../lib/harness");
 run(async () => {
   const ns = await cluster({ voters: 3, java: "-Xmx512m", args: ["--max-groups", "20"] });

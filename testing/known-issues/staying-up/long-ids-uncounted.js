@@ -1,6 +1,7 @@
 // Vertex ids and edge keys of 900 bytes (the limit is 1,024) are counted as 56 bytes wherever a view holds a vertex,
 // an edge or a path. Views that are counted at 60 MiB fill a heap of 512 MiB, so no group is ever refused.
 // Good: groups are refused in time, and the node goes on. CONTROL=1 has short ids and keys.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

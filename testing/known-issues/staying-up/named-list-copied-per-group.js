@@ -2,6 +2,7 @@
 // that uses the name gets a copy of the list, which no account counts, even though they all share one view.
 // A few hundred consoles run the node out of heap.
 // Good: the node stays up, and serves or refuses each group. CONTROL=1 has a list of 10.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("1g");

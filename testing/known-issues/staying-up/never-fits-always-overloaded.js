@@ -1,5 +1,6 @@
 // On an idle node, some commits with a long list get overloaded ("try later") every time, though they can never fit.
 // Good: each size is accepted or gets too_large. CONTROL=1 tries only a size well below, and one well above.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("256m");

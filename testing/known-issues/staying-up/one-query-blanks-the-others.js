@@ -1,6 +1,7 @@
 // A React page has eight panels under one GroupProvider. An admin removes the named query that the first one uses, which ends the group. The provider finds the culprit by opening
 // the group again with half of its members, then a quarter, and drops the results of those that are left out. So the seven healthy panels lose their rows, render "Loading", and
 // unmount what they held, such as a half-typed form. Good: they keep their rows, stale, and only the first has an error. CONTROL=1 removes a name that no panel uses.
+// Depends on timing.
 const { E, sleep, log, cluster, run } = require("../lib/harness");
 const { js, react, until } = require("../lib/clients");
 

@@ -3,6 +3,7 @@
 // needs. After a few such reads, which all succeed, every store's view starts with most of the label, and ends with too_expensive.
 // The hint falls only after a success, by 5%, so no client of the node can watch that query again.
 // Good: the other stores' subscriptions succeed as they did before. CONTROL=1 leaves out the new store's reads.
+// Depends on timing.
 const { E, log, ri, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const N = E("N", 600000);

@@ -1,6 +1,7 @@
 // A label has 300 documents of 2.5 MB (the limit is 16 MiB). Planning "WHERE d.body = ''" samples 256 values of the
 // property and holds them all in a map at once, uncounted. One such read, or an explain, runs the node out of heap.
 // Good: the read is answered or refused, and the node goes on. CONTROL=1 asks for size(d.body) = 0, which isn't sampled.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

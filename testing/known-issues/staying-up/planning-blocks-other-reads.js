@@ -2,6 +2,7 @@
 // task, which takes no turn, has no budget and is charged to nobody. As many such requests as the slow lane has threads
 // stop every other client's reads and new groups until they are done.
 // Good: the costly client waits, and a bystander's one-vertex reads take under 5 s. CONTROL=1 repeats one member's text.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   await S.start("1g");

@@ -1,6 +1,7 @@
 // A page watches a group and also reads something every 300 ms. The cluster stalls for 2 s, so the group is told that it lags, and turns stale. The client ends a lag only at
 // the group's own push or at an `alive`. With no commits there is no push, and the reads' answers keep the node from ever sending `alive`. So the group stays stale,
 // "1,000 ms behind the cluster", for as long as nobody writes. Good: it is live again within 20 s of the stall. CONTROL=1 makes no reads.
+// Depends on timing.
 const { E, log, ready, run } = require("../lib/harness");
 const { node } = require("../lib/operator");
 const { js, until } = require("../lib/clients");

@@ -3,6 +3,7 @@
 // whole group ended with too_expensive, which clients take as final: the view sends every product through all later steps.
 // Good: the group goes on, and equals a read at its revision.
 // CONTROL=1 follows the category just before subscribing.
+// Depends on timing.
 const { E, log, ri, cluster, connect, exact, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const N = E("N", 600000);

@@ -1,6 +1,7 @@
 // A read `at` a revision that is a moment old gets too_expensive every time, while the same query takes milliseconds at the newest.
 // The read waits for its index to be built, but an index answers only from that revision on, so the read scans for each row.
 // Good: the read gives the same count at both revisions. CONTROL=1 has the index built before the older revision.
+// Depends on timing.
 const { E, log, cluster, connect, run } = require("../lib/harness");
 run(async () => {
   await cluster({ java: "-Xmx512m -XX:ActiveProcessorCount=4" });

@@ -3,6 +3,7 @@
 // history, the newest revision has been pinned anew, and the coordinator still holds the old pin of that same revision.
 // Good: a subscription is served.
 // CONTROL=1 has one small commit accepted after the refusals.
+// Depends on timing.
 const { E, log, cluster, connect, run, sleep } = require("../lib/harness");
 run(async () => {
   const [_node] = await cluster({

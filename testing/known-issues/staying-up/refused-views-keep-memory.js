@@ -2,6 +2,7 @@
 // The memory account refuses most of the views, but a refused view keeps what it has built until a later task closes it,
 // and that task waits behind the first evaluations of hundreds of others. The node runs out of heap.
 // Good: each group is served or refused, and the node goes on. CONTROL=1 opens them one after another.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

@@ -3,6 +3,7 @@
 // Good: every node lives, and all reach the stage's revision.
 // To get a full inner node from 14 replicas and not 44, three of the voter's four children advertise a port where nothing listens.
 // CONTROL=1 sends the same changes as separate commits. HEAP and MIB set the nodes' heap and the stage's size. Takes 57 ports.
+// Depends on timing.
 const { E, sleep, now, log, ready, run, connect, nodes } = require("../lib/harness");
 const { at, node } = require("../lib/operator");
 const HEAP = E("HEAP", 512);

@@ -2,6 +2,7 @@
 // though the query is cheap to read and to subscribe to before and after. The view walks back along all the edges of the
 // changed vertex in one slice, and a slice may take only so much work. Here the open orders are counted by their depot's name.
 // Good: the group goes on, and equals a read. CONTROL=1 renames the depot before subscribing. N grows with HEAP.
+// Depends on timing.
 const { E, log, cluster, connect, exact, run, sleep, now } = require("../lib/harness");
 run(async () => {
   await cluster({ java: `-Xmx${E("HEAP", "512m")} -XX:ActiveProcessorCount=4` });

@@ -3,6 +3,7 @@
 // A few such watched queries run the node out of heap, while view_bytes stays near 0.
 // Good: each member shows query_failed (or the group ends with too_expensive), and the node goes on.
 // CONTROL=1 stores the same bad text in every vertex, so that there is one error.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

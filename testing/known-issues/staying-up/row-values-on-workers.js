@@ -3,6 +3,7 @@
 // a worker for each core, all at once. The node runs out of heap.
 // Or, on other runs, it lives and its groups are still not up to date after two minutes.
 // Good: the groups get their rows or end with too_expensive, and the node goes on. CONTROL=1 has one console.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

@@ -2,6 +2,7 @@
 // the leader is busy. So every replica answers /readyz with 503 at the same moment, for the rest of its own turn.
 // Here the commit is a stage of some millions of links, on a healthy cluster.
 // Good: no node is unready, and no group ends. CONTROL=1 sends the same links as ordinary commits.
+// Depends on timing.
 const { run, connect, sleep, now, log, E, ready } = require("../lib/harness");
 const { node } = require("../lib/operator");
 run(async () => {

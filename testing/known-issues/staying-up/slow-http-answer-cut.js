@@ -1,6 +1,7 @@
 // A client on a slow link reads a long HTTP answer steadily. After 120 s the node takes the connection for idle and closes it in the middle of the
 // answer, so that this client can never get it. The idle timer sees a write only when it has ended, and the answer is one write.
 // Good: the whole answer arrives. CONTROL=1 reads ten times as fast.
+// Not in CI: it takes minutes.
 const net = require("node:net");
 const { E, sleep, now, log, run, cluster, connect, PORT } = require("../lib/harness");
 run(async () => {

@@ -5,6 +5,7 @@
 // but its answer waits behind those pushes, and has not come 40 s later. (The rows are rightly marked stale.)
 // Good: the rows stay under 25 s old (16 KiB of these pushes take 10 s), and the commit is answered.
 // CONTROL=1 changes the rows 5 times a second. NODE=1 has the same slow listener in Node, for comparison.
+// Depends on timing.
 const H = require("../lib/harness");
 const { openPage, CLIENT } = require("../lib/page");
 const CONTROL = H.E("CONTROL", 0);

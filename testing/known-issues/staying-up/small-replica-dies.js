@@ -1,6 +1,7 @@
 // A replica has 1,200 MiB of memory (ulimit -d), and the voter room for more. Ordinary writes grow the graph past the
 // replica's memory. It says that it is ready and takes consoles to the end, and then dies.
 // Good: it stays up, though it may refuse to serve. CONTROL=1 stops writing at 100 MB.
+// Depends on timing.
 const S = require("../lib/stress");
 S.run(async () => {
   await S.start("1g");

@@ -3,6 +3,7 @@
 // All three processes are up with whole disks, and the cluster stays down.
 // Good: "A voter that is started with a list that lacks it finds that out from the cluster ... and takes its vote back" (docs/failures.md).
 // CONTROL=1 restarts only the new voter, with the same old list.
+// Depends on timing.
 const { E, sleep, now, log, ready, run, connect } = require("../lib/harness");
 const { at, node, cli } = require("../lib/operator");
 run(async () => {

@@ -2,6 +2,7 @@
 // reading, as a frozen tab does. Each keeps the whole version that it was last sent, which no account counts, and
 // nothing closes it. A few dozen run the node out of heap, while view_bytes stays at one view's size.
 // Good: a stalled console "pins no memory": the node stays up. CONTROL=1 has the same consoles, but they keep reading.
+// Not in CI: it takes minutes.
 const S = require("../lib/stress");
 S.run(async () => {
   const [n] = await S.start("512m");

@@ -2,6 +2,7 @@
 // Each member loses track of the changes while it is evaluated, starts over at the newest revision, and moves the group's cut
 // there, so the other's result is always for a cut that has gone. The same two queries in groups of their own keep moving.
 // Good: the group gets at least four pushes during the job. CONTROL=1 puts each query in a group of its own.
+// Depends on timing.
 const { E, log, cluster, connect, run, sleep, now } = require("../lib/harness");
 run(async () => {
   const [node] = await cluster({ java: "-Xmx256m -XX:ActiveProcessorCount=4" });

@@ -2,6 +2,7 @@
 // What commits return is kept for a minute, in one table for the whole cluster, of which no subject has a share.
 // Within seconds it is full, and every other tenant's named writes get "overloaded", on every node, until the minute is over.
 // Good: the console that fills it waits, and other subjects' small writes go on. CONTROL=1 saves as often, and returns only the id.
+// Depends on timing.
 const A = require("../lib/tenants");
 A.run(async () => {
   const nodes = await A.cluster({ voters: 3, args: ["--graph-mib", `${A.E("GRAPH_MIB", 512)}`] });

@@ -3,6 +3,7 @@
 // PART=memory (the default): each subscription has a list of 200 ids, about 2 KB. Others' one-off reads are refused too.
 // PART=count: they have no parameters, and reach --max-groups.
 // Good: the console that holds most is refused, and other subjects are served. CONTROL=1 ends each group before the next batch.
+// Depends on timing.
 const A = require("../lib/tenants");
 A.run(async () => {
   const [node] = await A.cluster();

@@ -5,6 +5,7 @@
 //   turn to be read, and another tenant's write of 200 KB gets no answer.
 // Good: that subject counts as one client, and the other tenant's writes all commit, in under 2 s on average (15 s for an upload).
 // CONTROL=1: the first console calls twice a second, or its requests are whole.
+// Depends on timing.
 const A = require("../lib/tenants");
 A.run(async () => {
   const [node] = await A.cluster();

@@ -2,6 +2,7 @@
 // of nodes, and a name may have 256 bytes. Its names take the quarter of a small graph's limit that all names share, though every one of its writes is refused.
 // For 24 hours, every new client then gets graph_full for any commit: other tenants' pages, and the backend too.
 // Good: that subject is refused first, and other clients commit. CONTROL=1 makes the same calls under one name.
+// Depends on timing.
 const A = require("../lib/tenants");
 A.run(async () => {
   const nodes = await A.cluster({ voters: 3, heap: "512m", args: ["--graph-mib", "32"] });

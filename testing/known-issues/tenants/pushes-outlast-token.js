@@ -1,6 +1,7 @@
 // Only a timer and a client's own requests look at a token's expiry, and a push doesn't. So a console gets commits that were made
 // up to 0.8 s after its token's exp, which "has no leeway". The times compared are the node's own.
 // Good: no push has a revision from after exp. CONTROL=1 stops writing a second before.
+// Depends on timing.
 const A = require("../lib/tenants");
 A.run(async () => {
   const [node] = await A.cluster();
