@@ -1,9 +1,7 @@
-// Needs root. A commit at feature level 2 runs every voter out of heap, also once they are upgraded. The manual says that each then logs `Cannot apply log entry N`, and
-// that the proof which `set-aside` needs survives "a restart of the machine after the voter has halted". Neither holds:
-// the launcher's ExitOnOutOfMemoryError ends the process before it logs the entry or seals the proof. After a reboot,
-// every voter refuses, also once it has been started again, so the entry can never be set aside.
-// The reboot is a new boot id, seen only by these processes. Good: the entry is set aside, and the voters are ready
-// (or no voter dies). CONTROL=1 leaves out the reboot.
+// Needs root. A commit at feature level 2 runs every voter out of heap, also once they are upgraded. The manual says that each then logs
+// `Cannot apply log entry N`, and that the proof which `set-aside` needs survives a restart of the machine. But the launcher's
+// ExitOnOutOfMemoryError ends the process before it logs the entry or seals the proof. The reboot is a new boot id, seen only by these processes.
+// Good: each voter names the entry, it is set aside, and the voters are ready. CONTROL=1 leaves out the reboot.
 // Not in CI: RELEASED_LAUNCHER must be the launcher of release 0.3.0.
 const {
   E,
@@ -46,10 +44,8 @@ run(async () => {
   fs.writeFileSync(`${folder()}/upgraded`, "");
   for (const n of ns) n.start();
   await allDie();
-  log(
-    'voters that logged "Cannot apply log entry":',
-    ns.filter((n) => /Cannot apply/.test(fs.readFileSync(n.log, "utf8"))).length,
-  );
+  const named = ns.filter((n) => /Cannot apply/.test(fs.readFileSync(n.log, "utf8"))).length;
+  log('voters that logged "Cannot apply log entry":', named);
   if (!E("CONTROL", 0))
     fs.writeFileSync(`${folder()}/boot_id`, `${require("node:crypto").randomUUID()}\n`);
   for (const n of ns) n.start(); // as a service manager does at boot
@@ -82,5 +78,5 @@ run(async () => {
   await sleep(5000);
   const up = await Promise.all(ns.map((n) => ready(n, 2000)));
   log(`voters that are ready again: ${up.filter(Boolean).length} of 3`);
-  return up.every(Boolean);
+  return named === 3 && up.every(Boolean);
 });
