@@ -16,7 +16,7 @@ The port refused a commit whose names it could not put in, without asking the lo
 
 Such a commit now also carries a hash of the request as it was sent, and one of the claims that it used. The table of outcomes keeps them in a second record. If the port cannot put the names in, it logs a look-up that can never apply, and gives its own refusal only if that finds nothing. The old hash still matches, so a retry across the upgrade is known.
 
-Claims are compared only under the same definitions, since others may use other claims. So across a change of definitions, whoever repeats the writer, the seq and the whole request gets the outcome, whatever its claims.
+At first, claims were compared only under the same definitions. That was a bug: see [define-lets-other-claims-take-outcome.md](define-lets-other-claims-take-outcome.md).
 
 ## Test
 

@@ -195,6 +195,7 @@ final class PointedLogs {
 
   /** Retries of commits that used names, across a change of the definitions. */
   private static void definitions(RecordedLog log) {
+    ClaimHashes claims = ClaimHashes.of(Map.of("auth.carrier", "bolt"));
     for (int round = 0; round < 2; round++) {
       Member query = new Member("MATCH (t:Truck) WHERE t.n > " + (5 + round) + " RETURN t");
       Definitions old = log.graph.definitions();
@@ -206,7 +207,9 @@ final class PointedLogs {
           codec.expandedBy(used, seq == 1 ? "the request".getBytes(UTF_8) : null);
           if (seq == 2 && used.revision() != 0) {
             codec.madeFrom(
-                used.equals(old) ? NamedRequest.lookUp(1) : new NamedRequest(1, 2, false));
+                used.equals(old)
+                    ? NamedRequest.lookUp(1, claims)
+                    : new NamedRequest(1, claims, claims, false));
           }
           Commit commit =
               new Commit(List.of(new Guard.None(query)), List.of(Graphs.add(truck(1), "n", 1L)));

@@ -75,6 +75,16 @@ final class QueryMemoryTest {
   }
 
   @Test
+  void aTextCountsAsTextWhateverItHolds() {
+    String json = "{\"x\":1,\"y\":[1,2]},".repeat(50_000);
+    String store = "MERGE (r:Route {id: 1}) SET r.shape = $text";
+    assertThat(apply(List.of(cypher(store, Map.of("text", json))))).isInstanceOf(Committed.class);
+
+    List<?> rows = List.of("\"\\", Collections.nCopies(900_000, List.of()));
+    assertRefusedInTime(List.of(cypher("RETURN size($rows)", Map.of("rows", rows))));
+  }
+
+  @Test
   void ordinaryBulkWorkFitsASmallHeap() {
     List<?> rows =
         LongStream.range(0, 10_000)

@@ -94,6 +94,14 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     return member.withParams(params);
   }
 
+  /** Every parameter that stands for claims and has a value for this caller. */
+  public Map<String, @Nullable Object> claimParameters() {
+    Map<String, @Nullable Object> params = new LinkedHashMap<>();
+    params.put(Query.AUTH, claims);
+    claims.forEach((name, value) -> params.put(CLAIM_PREFIX + name, value));
+    return params;
+  }
+
   /** Whether the claims that a resolved member was given are also this caller's. */
   public boolean agreesWith(Member resolved) {
     return this == BOUND

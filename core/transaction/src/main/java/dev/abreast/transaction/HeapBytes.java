@@ -70,7 +70,7 @@ public final class HeapBytes {
     return bytes;
   }
 
-  /** What this JSON takes once it is decoded. Punctuation inside a string counts too. */
+  /** What this JSON takes once it is decoded. */
   public static long ofJson(byte[] json, int from, int to) {
     long bytes = 2L * (to - from);
     for (int i = from; i < to; i++) {
@@ -80,10 +80,21 @@ public final class HeapBytes {
             case '[' -> 2 * OBJECT;
             case ':' -> MAP_ENTRY - OBJECT / 2;
             case ',' -> 2 * REFERENCE + NUMBER;
-            case '"' -> OBJECT / 3;
+            case '"' -> 2 * (OBJECT / 3);
             default -> 0;
           };
+      if (json[i] == '"') {
+        i = closingQuote(json, i, to);
+      }
     }
     return bytes;
+  }
+
+  private static int closingQuote(byte[] json, int opening, int to) {
+    int at = opening + 1;
+    while (at < to && json[at] != '"') {
+      at += json[at] == '\\' ? 2 : 1;
+    }
+    return at;
   }
 }

@@ -3,6 +3,7 @@ package dev.abreast.cypher.value;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.abreast.model.Cache;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code =~} operator. RE2 matches in linear time, where a backtracking engine can take
@@ -27,11 +28,27 @@ public final class Regex {
   private static final Cache<String, Regex> compiled = new Cache<>(CACHED_CHARS);
 
   private final Pattern pattern;
-  private final long width;
+  private final Price price;
+
+  /** Each character takes from {@code least} to {@code most} steps, as the shape says. */
+  private record Price(long least, long most, @Nullable RegexShape shape) {
+    static Price of(String regex) {
+      long width = RegexHazards.width(regex);
+      return new Price(regex.length(), width, width > regex.length() ? RegexShape.of(regex) : null);
+    }
+
+    long toMatch(String text) {
+      long steps = text.length() * most;
+      if (shape != null && steps > 0) {
+        steps = Math.clamp(shape.steps(text), text.length() * least, steps);
+      }
+      return steps / STEPS_PER_UNIT;
+    }
+  }
 
   private Regex(String regex) {
     pattern = compile(regex);
-    width = RegexHazards.width(regex);
+    price = Price.of(regex);
   }
 
   /**
@@ -53,7 +70,7 @@ public final class Regex {
     Regex known = compiled.get(regex);
     return known != null
         ? known.workToMatch(text)
-        : workToCompile(regex) + text.length() * RegexHazards.width(regex) / STEPS_PER_UNIT;
+        : workToCompile(regex) + Price.of(regex).toMatch(text);
   }
 
   /** What the log charges in the first edition, which takes no account of counted repeats. */
@@ -80,7 +97,7 @@ public final class Regex {
   }
 
   public long workToMatch(String text) {
-    return text.length() * width / STEPS_PER_UNIT;
+    return price.toMatch(text);
   }
 
   static boolean matches(String text, String regex) {

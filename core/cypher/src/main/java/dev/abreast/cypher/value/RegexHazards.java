@@ -14,7 +14,7 @@ final class RegexHazards {
   static final int MAX_SIZE = 2000;
 
   /** Any other number in braces is an error or plain text. */
-  private static final String COUNT = "(1000|[1-9][0-9]{0,2}|0)";
+  static final String COUNT = "(1000|[1-9][0-9]{0,2}|0)";
 
   /** A repeat reaches past an empty {@code \Q\E}, to whatever stands before that. */
   private static final Pattern REPEAT =
@@ -48,16 +48,20 @@ final class RegexHazards {
               + MAX_SIZE
               + " characters, with counted repeats written out");
     }
-    if (IGNORES_CASE.matcher(regex).find() && ENDLESS_FOLD.matcher(unescaped(regex)).find()) {
+    if (ignoresCase(regex) && ENDLESS_FOLD.matcher(unescaped(regex)).find()) {
       throw new QueryError(
           "bad regular expression: (?i) cannot go with U+1C80 to U+1C88, or a range across them;"
               + " split the range, or write a plain hyphen as \\-");
     }
   }
 
+  static boolean ignoresCase(String regex) {
+    return IGNORES_CASE.matcher(regex).find();
+  }
+
   /** At most this many ranges go beyond Latin-1 and ignore case, which is done letter by letter. */
   static long foldedRanges(String regex) {
-    if (!IGNORES_CASE.matcher(regex).find()) {
+    if (!ignoresCase(regex)) {
       return 0;
     }
     String text = unescaped(regex);

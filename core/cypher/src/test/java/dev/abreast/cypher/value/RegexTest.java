@@ -73,6 +73,47 @@ final class RegexTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'https?://.{1,1000}', https://tracking.example/loads/17/proof-of-delivery.pdf",
+    "'(?i)^(http|https)://\\S{1,1000}$', https://tracking.example/loads/17/proof-of-delivery.pdf",
+    "'[^@]{1,64}@[^@]{1,255}', dispatcher.number17@tidewater-freight.example",
+    "'[a-z0-9._%+-]+@[a-z0-9.-]+\\.[a-z]{2,63}', dispatcher.number17@tidewater-freight.example",
+    "'.+@.+[.][a-z]{2,63}', dispatcher.number17@tidewater-freight.example",
+    "'([a-z-]{1,63}\\.)+[a-z]{2,63}', tracking.tidewater-freight.example",
+    "'\\s*.{1,500}', the driver left the trailer at the northern gate",
+    "'[A-Z]{2,3}-?.{0,500}', TWF-left-the-trailer-at-the-northern-gate"
+  })
+  void aLimitOnLengthCostsNoMoreThanItsOwnText(String regex, String text) {
+    assertThat(Regex.of(regex).matches(text)).isTrue();
+    assertThat(Regex.of(regex).workToMatch(text))
+        .isEqualTo(Regex.workInFirstEdition(text, regex, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'.*@.{999}', @",
+    "'(?i).*k.{999}', K",
+    "'.*[!-/].{999}', +",
+    "'.*[^@].{999}', x",
+    "'.*[]@].{999}', ]",
+    "'.*\\x40.{999}', @",
+    "'.*\\100.{999}', @",
+    "'.*\\pL.{999}', x",
+    "'.*@?.{999}', x",
+    "'.*@{0}.{999}', x",
+    "'.*@(?s)?.{999}', x",
+    "'.*\\Q@\\E?.{999}', x",
+    "'.*(@|).{999}', x",
+    "'.*😀.{999}', 😀",
+    "'[!-[:alpha:]*.{999}]', a",
+    "'(@{2,})+.{999}', @"
+  })
+  void aRepeatIsChargedForEveryPlaceAtWhichTheTextEntersIt(String regex, String letter) {
+    String text = letter.repeat(2000);
+    assertThat(Regex.of(regex).workToMatch(text)).isGreaterThan(900_000);
+  }
+
   @Test
   void whateverPassesTheChecksCompilesToASmallProgram() {
     SplittableRandom random = new SplittableRandom(1);
@@ -83,6 +124,7 @@ final class RegexTest {
               .mapToObj(piece -> PIECES[piece])
               .collect(Collectors.joining());
       try {
+        assertThat(Regex.work("a-a", regex)).as(regex).isNotNegative();
         RegexHazards.check(regex);
         assertThat(Pattern.compile(regex).programSize()).as(regex).isLessThan(8000);
       } catch (QueryError | PatternSyntaxException refused) {

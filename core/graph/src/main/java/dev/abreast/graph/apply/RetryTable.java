@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.ClaimHashes;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.NamedRequest;
 import dev.abreast.graph.OutcomeCodec;
@@ -62,7 +63,7 @@ public final class RetryTable {
   // code. A failure's message follows. A success that returned rows is
   // stored like a failure, with their JSON and its time for a message.
   // One of a NamedRequest is followed by a second record, under the complement of its seq, with the
-  // request's hash, the revision of its definitions, and the hash of its claims for a time.
+  // request's hash, no revision or time, and the claims that it used for a message.
   private static final int KEY_AT = 0;
   private static final int SEQ_AT = 8;
   private static final int HASH_AND_AGE_AT = 16;
@@ -279,20 +280,28 @@ public final class RetryTable {
     outcomes.append(TreeNode.key(0, currentWriter));
     outcomes.append(~commit.seq);
     outcomes.append((request.hash() & ~AGE_MASK) | (ageMillis & AGE_MASK));
-    outcomes.append(commit.definitionsRevision << LENGTH_BITS);
-    outcomes.append(request.claimsHash());
+    Bytes claims = new Bytes();
+    request.used().write(claims);
+    outcomes.append(claims.length);
+    outcomes.append(0);
+    outcomes.append(claims.data, 0, claims.length);
     addToIndex(position, hashAt(position));
   }
 
-  /** Claims can be compared only under the same definitions, since others may use other claims. */
+  /** Only the claims that the first attempt used count, whichever the definitions use now. */
   private boolean repeatsRequest(EncodedCommit commit) {
     NamedRequest request = commit.request;
     int found = request == null ? 0 : find(KeyedHash.of(currentWriter, ~commit.seq), ~commit.seq);
     if (request == null || found == 0 || !hasHash(position(found), request.hash())) {
       return false;
     }
-    return revisionAt(position(found)) != commit.definitionsRevision
-        || outcomes.get(position(found) + DETAIL_AT) == request.claimsHash();
+    return ClaimHashes.read(messageAt(position(found)).seek(0)).agreeWith(request.held());
+  }
+
+  private Bytes messageAt(long position) {
+    Bytes message = new Bytes();
+    outcomes.read(position + MESSAGE_AT, messageLength(position), message);
+    return message;
   }
 
   private boolean hasHash(long position, long hash) {
@@ -328,8 +337,7 @@ public final class RetryTable {
     if (messageLength(position) == 0) {
       return new Committed(revision, detail);
     }
-    Bytes text = new Bytes();
-    outcomes.read(position + MESSAGE_AT, messageLength(position), text);
+    Bytes text = messageAt(position);
     if (detail == RETURNED_ROWS) {
       long timeMillis = text.seek(0).readLong();
       int from = text.skipSized();

@@ -3,6 +3,8 @@ package dev.abreast.server.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Query;
+import dev.abreast.graph.ClaimHashes;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
@@ -154,7 +156,7 @@ public final class CommitEncoder {
   private byte[] lookUp(RetryKey key, long request) {
     codec.reset();
     codec.expandedBy(definitions, null);
-    codec.madeFrom(NamedRequest.lookUp(request));
+    codec.madeFrom(NamedRequest.lookUp(request, ClaimHashes.of(caller.claimParameters())));
     RetryKey unordered = requireNonNull(scoped(new RetryKey(key.writer(), key.seq())));
     return codec.finish(Commit.of().withRetryKey(unordered));
   }
@@ -186,11 +188,20 @@ public final class CommitEncoder {
     if (usesNames) {
       codec.expandedBy(definitions, call == null ? null : identity(call, rest.guards()));
     }
-    request.ifPresent(
-        hash -> codec.madeFrom(NamedRequest.of(hash, StoredJson.encodeParameters(claimsUsed))));
+    request.ifPresent(hash -> codec.madeFrom(namedRequest(hash)));
     return codec.finish(
         new Commit(
             guards, List.of(), scoped(rest.retryKey()), rest.deadlineMillis(), rest.stage()));
+  }
+
+  /** If the claims used are too many to remember, the one that stands for all takes their place. */
+  private NamedRequest namedRequest(long hash) {
+    Map<String, @Nullable Object> used =
+        claimsUsed.size() > ClaimHashes.MOST_USED
+            ? Map.of(Query.AUTH, caller.claims())
+            : claimsUsed;
+    return new NamedRequest(
+        hash, ClaimHashes.of(used), ClaimHashes.of(caller.claimParameters()), false);
   }
 
   /**

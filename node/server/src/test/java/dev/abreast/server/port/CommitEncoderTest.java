@@ -7,6 +7,7 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
+import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -21,6 +22,7 @@ import dev.abreast.model.RetryKey;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
@@ -73,6 +75,40 @@ class CommitEncoderTest {
       assertThat(send(graph, 3, "a", "b")).isEqualTo(Definitions.OUTDATED);
       assertThat(graph.stats().vertices()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void aRetryNeedsTheClaimsThatItsFirstAttemptUsedAndNoOthers() {
+    String first = "CREATE (:Booking {carrier: $auth.carrier, desk: $auth.desk})";
+    try (Graph graph = new Graph()) {
+      define(graph, first, "RETURN 1");
+      Outcome booked = book(graph, Map.of("carrier", "bolt", "shift", 1L));
+      assertThat(booked).isInstanceOf(Committed.class);
+
+      for (String now : List.of(first, "RETURN $auth.shift", "RETURN 1", "RETURN $missing")) {
+        define(graph, now, "RETURN 1");
+        assertThat(book(graph, Map.of("carrier", "bolt", "shift", 2L))).as(now).isEqualTo(booked);
+        for (Map<String, @Nullable Object> other :
+            List.<Map<String, @Nullable Object>>of(
+                Map.of("carrier", "acme", "shift", 1L),
+                Map.of("shift", 1L),
+                Map.of("carrier", "bolt", "desk", "north"))) {
+          assertThat(book(graph, other))
+              .as(now + other)
+              .isInstanceOfSatisfying(
+                  Failure.class,
+                  refused -> assertThat(refused.code()).isEqualTo(ErrorCode.SEQ_REUSED));
+        }
+      }
+    }
+  }
+
+  private static Outcome book(Graph graph, Map<String, @Nullable Object> claims) {
+    Grant console = new Grant(Role.CONSOLE, "ann", new Caller(claims, true), Long.MAX_VALUE);
+    var encoder = new CommitEncoder(new CommitCodec(), console, graph.definitions(), graph.level());
+    encoder.add(new Change.Cypher(Member.named("write", Map.of())));
+    encoder.finish(Commit.of().withRetryKey(new RetryKey("desk", 1)));
+    return graph.apply(0, List.of(encoder.bytes())).outcomes().getFirst();
   }
 
   @Test
