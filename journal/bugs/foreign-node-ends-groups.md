@@ -14,7 +14,7 @@ Both clients counted refusals, and not the nodes that gave them.
 
 ## Fix
 
-Work is given up only when every known node has refused since the last greeting. A time limit was rejected, since any longer outage would bring the bug back.
+Work is given up only when every known node has refused since the last greeting. [A later fix](recovered-cluster-never-refuses.md) limits the wait for a dead address.
 
 ## Test
 
@@ -22,4 +22,4 @@ The protocol case "one node of another cluster ends nothing while another may be
 
 ## Cost
 
-After a restore, a client that knows an address where nothing listens stays `reconnecting`, with the refusal as a cause, and its groups stay stale instead of ending. Speed was not measured.
+After a restore, a client that knows an address where nothing listens is told only after its timeout. Speed was not measured.

@@ -14,12 +14,12 @@ A client stays with a node that serves any of its groups, and a group with no st
 
 ## Fix
 
-The refusal becomes the connection's cause. At the eighth in a row the client moves, if the node names others. After that it moves only at every 128th, so a cluster that is full everywhere is not churned.
+The refusal becomes the connection's cause. A move after eight refusals was tried, and [undone](new-group-evicts-live-ones.md).
 
 ## Test
 
-The protocol case "a group that finds no room says so, and then takes the client to another node".
+The protocol case "a group that finds no room says so, and costs the other groups nothing".
 
 ## Cost
 
-The client's other groups are stale during the move, and may find the next node full too. Not measured.
+The group waits for room on its node, even if another has some. Not measured.

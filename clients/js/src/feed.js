@@ -38,6 +38,11 @@ export class Feed {
    * @type {HistorySearch | undefined}
    */
   #search;
+  /**
+   * The node that gave the last revision, and all those known since. Hints leave out a silent one.
+   * @type {Set<string>}
+   */
+  #sources = new Set();
 
   /**
    * @param {Session} session
@@ -67,6 +72,7 @@ export class Feed {
       this.#session.fail(this, { code: "wrong_cluster", message });
       return undefined;
     }
+    this.#noteSources();
     const id = this.#session.newId();
     return [id, encode({ op: "changes", id, after: this.#last })];
   }
@@ -91,7 +97,14 @@ export class Feed {
     if (failure.code !== "compacted") return undefined;
     this.served = false;
     this.#search ??= new HistorySearch(this.#session);
-    return this.#search.onRefusal(failure);
+    this.#noteSources();
+    return this.#search.onRefusal(failure, [...this.#sources]);
+  }
+
+  #noteSources() {
+    const { addresses, node } = this.#session.link;
+    for (const address of addresses) this.#sources.add(address);
+    if (node) this.#sources.add(node);
   }
 
   refused() {
@@ -126,6 +139,8 @@ export class Feed {
     }
     this.#last++;
     this.#search = undefined;
+    const { node } = this.#session.link;
+    if (node && this.#sources.size > 1) this.#sources = new Set([node]);
     this.#weight += 1 + next.do.length;
     this.#waiting.push(Object.freeze({ ...next, place: `${this.#cluster}:${next.revision}` }));
   }

@@ -35,14 +35,15 @@ export class HistorySearch {
   /**
    * Takes the refusal of the node in use, and may leave it for another.
    * @param {Failure} refusal
+   * @param {string[]} addresses all that are to be asked
    * @returns {number | undefined} how long to wait before asking again, unless the search is over
    */
-  onRefusal(refusal) {
+  onRefusal(refusal, addresses) {
     const { link } = this.#session;
     const { node = "", nodeName, sharedBy } = link;
     const names = this.#answers.get(node)?.names ?? new Set();
     this.#answers.set(node, { names: names.add(nodeName), sharedBy });
-    const unasked = link.addresses.filter((one) => !this.#isAsked(one));
+    const unasked = addresses.filter((one) => !this.#isAsked(one));
     if (unasked.length === 0 || performance.now() >= this.#endsAt) return undefined;
     const to = unasked.find((one) => (this.#dials.get(one) ?? 0) < this.#mostDials(one));
     if (to === undefined) {

@@ -64,6 +64,9 @@ export class Link {
    * @type {Set<string | undefined>}
    */
   #refusers = new Set();
+  /** When the first of them did. */
+  #refusedAt = 0;
+  #timeoutMs;
   #lookout = new Lookout(
     () => this.#scout(),
     (to, reason) => this.#move(reason, { to }),
@@ -71,10 +74,11 @@ export class Link {
 
   /**
    * @param {readonly string[]} urls
-   * @param {ClientOptions} options
+   * @param {ClientOptions & { timeoutMs: number }} options
    * @param {LinkListener} listener
    */
-  constructor(urls, { token, cluster, followHints = true, openSocket }, listener) {
+  constructor(urls, { token, cluster, followHints = true, openSocket, timeoutMs }, listener) {
+    this.#timeoutMs = timeoutMs;
     this.#nodes = new Nodes(urls, followHints);
     this.#listener = listener;
     this.cluster = cluster;
@@ -181,6 +185,7 @@ export class Link {
       },
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;
+        if (!connection.hello) this.#noteUnreached(node);
         const loss = { name: this.nodeName, heardAt: connection.heardAt };
         // A late node makes every query wait, so no query is to blame for that.
         if (connection === this.#current) this.#move(reason, this.#lookout.isLate ? {} : { loss });
@@ -305,8 +310,18 @@ export class Link {
    */
   #noteRefusal({ code }, isAboutToken) {
     if (code === "unauthorized") return ++this.#tokenRefusals >= (isAboutToken ? 2 : 1);
+    if (this.#refusers.size === 0) this.#refusedAt = performance.now();
     this.#refusers.add(this.#current?.node);
     return this.#nodes.all.every((node) => this.#refusers.has(node));
+  }
+
+  /**
+   * A node may be gone for good, so once another has refused, it has only the client's timeout.
+   * @param {string} node
+   */
+  #noteUnreached(node) {
+    const isOverdue = performance.now() - this.#refusedAt >= this.#timeoutMs;
+    if (this.#refusers.size > 0 && isOverdue) this.#refusers.add(node);
   }
 
   /**

@@ -8,10 +8,6 @@ import { Link } from "./link.js";
 
 const MOST_OPERATIONS = 100_000;
 
-/** A group that finds no room takes its client elsewhere, but seldom: the others lose their places. */
-const REFUSALS_BEFORE_MOVE = 8;
-const REFUSALS_BETWEEN_MOVES = 128;
-
 /** @type {Failure} */
 export const CLOSED = { code: "unavailable", message: "the group, feed or client has been closed" };
 
@@ -47,7 +43,8 @@ export class Session {
    */
   constructor(urls, options) {
     this.timeoutMs = options.timeoutMs ?? 30_000;
-    this.link = new Link(urls, options, {
+    const linkOptions = { ...options, timeoutMs: this.timeoutMs };
+    this.link = new Link(urls, linkOptions, {
       onState: (connection) => {
         for (const listener of [...this.connectionListeners]) tell(listener, connection);
       },
@@ -234,7 +231,7 @@ export class Session {
   /**
    * A node that still serves a group is worth keeping, so the operation tries it again.
    * @param {Operation} operation
-   * @param {Failure & { nodes?: string[] }} failure
+   * @param {Failure} failure
    */
   #refuse(operation, failure) {
     if (!isTransient(failure)) {
@@ -251,10 +248,6 @@ export class Session {
     if (!progress || failure.code === "out_of_order") return this.start(operation);
     const waitMs = (failure.retry_after_ms ?? 0) + backoffMs(25, 400, progress.failures++);
     this.#startIn(waitMs, operation);
-    if (!operation.lasts || failure.code !== "overloaded") return;
-    const hasOther = failure.nodes?.length && this.link.addresses.length > 1;
-    if (hasOther && progress.failures % REFUSALS_BETWEEN_MOVES === REFUSALS_BEFORE_MOVE)
-      this.link.leave(failure);
-    else this.link.report(failure);
+    if (operation.lasts && failure.code === "overloaded") this.link.report(failure);
   }
 }

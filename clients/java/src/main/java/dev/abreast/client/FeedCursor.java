@@ -6,8 +6,12 @@ import dev.abreast.model.Failure;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -27,6 +31,9 @@ final class FeedCursor extends Subscription {
 
   /** The search for a node that has the next revision, once one has lacked it. */
   private @Nullable HistorySearch search;
+
+  /** The node that gave the last revision, and all known since. Hints leave out a silent one. */
+  private final Set<URI> sources = new LinkedHashSet<>();
 
   private @Nullable String cluster;
 
@@ -71,6 +78,7 @@ final class FeedCursor extends Subscription {
 
   @Override
   Request request(long id) {
+    noteSources();
     return new Request.Changes(id, revision);
   }
 
@@ -99,7 +107,13 @@ final class FeedCursor extends Subscription {
     }
     onRefused(refusal);
     search = search == null ? new HistorySearch(session) : search;
-    return search.onRefusal(refusal);
+    noteSources();
+    return search.onRefusal(refusal, sources);
+  }
+
+  private void noteSources() {
+    sources.addAll(session.link.addresses());
+    sources.add(Objects.requireNonNull(session.link.state().node()));
   }
 
   private void keep(Response.Revision next) {
@@ -109,6 +123,9 @@ final class FeedCursor extends Subscription {
     }
     revision++;
     search = null;
+    if (sources.size() > 1) {
+      sources.removeIf(node -> !node.equals(session.link.state().node()));
+    }
     weight += 1 + next.changes().size();
     String place = cluster + ":" + revision;
     waiting.add(new Response.Revision(revision, next.timeMillis(), next.changes(), place));

@@ -43,14 +43,14 @@ final class HistorySearch {
    * Takes the refusal of the node in use, and may leave it for another. Returns how long to wait
    * before asking again, unless the search is over.
    */
-  OptionalLong onRefusal(Failure refusal) {
+  OptionalLong onRefusal(Failure refusal, Set<URI> addresses) {
     Link link = session.link;
     URI node = Objects.requireNonNull(link.state().node());
     Response.Hello hello = Objects.requireNonNull(link.hello());
     Set<String> names = answers.containsKey(node) ? answers.get(node).names() : new HashSet<>();
     names.add(hello.node());
     answers.put(node, new Answers(names, hello.sharedBy()));
-    List<URI> unasked = link.addresses().stream().filter(one -> !isAsked(one)).toList();
+    List<URI> unasked = addresses.stream().filter(one -> !isAsked(one)).toList();
     long leftMillis = session.timeoutMillis - (session.environment.monotonicMillis() - startMillis);
     if (unasked.isEmpty() || leftMillis <= 0) {
       return OptionalLong.empty();

@@ -57,6 +57,7 @@ final class Link {
   private final Scouting scouting;
   private final @Nullable Tokens tokens;
   private final boolean renewsTokens;
+  private final long timeoutMillis;
   private Environment.Timer redial = Environment.Timer.NONE;
   private @Nullable Connection current;
 
@@ -76,6 +77,9 @@ final class Link {
   /** The nodes that have turned this client away since one last greeted it. */
   private final Set<URI> refusers = new HashSet<>();
 
+  /** When the first of them did. */
+  private long refusedAtMillis;
+
   private volatile ConnectionState state = new ConnectionState(Status.CONNECTING, null, null);
 
   Link(Environment environment, ClientOptions options, Listener listener) {
@@ -89,6 +93,7 @@ final class Link {
             environment.random());
     scouting = new Scouting(environment, nodes, this);
     cluster = options.cluster();
+    timeoutMillis = options.timeoutMillis();
     renewsTokens = options.renewsTokens();
     tokens =
         options.tokens() == null ? null : new Tokens(environment, options.tokens(), this::present);
@@ -299,8 +304,18 @@ final class Link {
     if (failure.code() == ErrorCode.UNAUTHORIZED) {
       return ++tokenRefusals >= (tokens != null ? 2 : 1);
     }
+    if (refusers.isEmpty()) {
+      refusedAtMillis = environment.monotonicMillis();
+    }
     refusers.add(node);
     return nodes.all().allMatch(refusers::contains);
+  }
+
+  /** A node may be gone for good, so once another has refused, it has only the client's timeout. */
+  private void noteUnreached(URI node) {
+    if (!refusers.isEmpty() && environment.monotonicMillis() - refusedAtMillis >= timeoutMillis) {
+      refusers.add(node);
+    }
   }
 
   /** Why a node that greets like this is of no use, or null. */
@@ -412,6 +427,9 @@ final class Link {
   void onEnd(Connection connection, String reason) {
     if (connection == current) {
       Response.Hello hello = connection.hello;
+      if (hello == null) {
+        noteUnreached(connection.node);
+      }
       // A late node makes every query wait, so no query is to blame for that.
       Loss loss =
           hello == null || scouting.isLate()

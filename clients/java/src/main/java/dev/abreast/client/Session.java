@@ -25,14 +25,6 @@ final class Session implements Link.Listener {
 
   static final Failure CLOSED = new Failure(ErrorCode.UNAVAILABLE, "the client is closed");
 
-  /**
-   * A group that finds no room takes its client elsewhere, but seldom: the others lose their
-   * places.
-   */
-  private static final int REFUSALS_BEFORE_MOVE = 8;
-
-  private static final int REFUSALS_BETWEEN_MOVES = 128;
-
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
 
   final Environment environment;
@@ -246,7 +238,7 @@ final class Session implements Link.Listener {
     Operation operation = attempts.get(response.id());
     if (operation != null) {
       if (response instanceof Response.Refused refused && !refused.isModify()) {
-        refuse(operation, refused);
+        refuse(operation, refused.failure());
       } else {
         noteProgress(response);
         operation.receive(response);
@@ -277,8 +269,7 @@ final class Session implements Link.Listener {
   }
 
   /** A node that still serves a group is worth keeping, so the operation tries it again. */
-  private void refuse(Operation operation, Response.Refused refused) {
-    Failure failure = refused.failure();
+  private void refuse(Operation operation, Failure failure) {
     operation.markAnswered();
     OptionalLong waitMillis =
         operation instanceof FeedCursor feed ? feed.tryElsewhere(failure) : OptionalLong.empty();
@@ -311,12 +302,7 @@ final class Session implements Link.Listener {
     long delayMillis = Math.max(0, failure.retryAfterMillis()) + backoffMillis;
     startIn(delayMillis, operation);
     if (operation instanceof Subscription && failure.code() == ErrorCode.OVERLOADED) {
-      boolean hasOther = !refused.nodes().isEmpty() && link.addresses().size() > 1;
-      if (hasOther && operation.failures % REFUSALS_BETWEEN_MOVES == REFUSALS_BEFORE_MOVE) {
-        link.move(failure);
-      } else {
-        link.report(failure);
-      }
+      link.report(failure);
     }
   }
 
