@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import java.io.IOException;
@@ -42,8 +41,8 @@ final class Applier extends StateMachineAdapter {
     /** This voter leads, and has applied every entry of earlier terms. */
     void onLeading(long term);
 
-    /** Another voter leads, or nobody is known to. */
-    void onFollowing(@Nullable Address leader);
+    /** At this point in the log, another voter led, or nobody was known to. */
+    void onFollowing();
 
     /** An entry that this voter proposed has committed. */
     void onCommitted(LogPosition entry);
@@ -170,17 +169,17 @@ final class Applier extends StateMachineAdapter {
     if (!stopping) {
       LOG.info("No longer the leader: {}", status.getErrorMsg());
     }
-    events.onFollowing(null);
+    events.onFollowing();
   }
 
   @Override
   public void onStartFollowing(LeaderChangeContext leader) {
-    events.onFollowing(Peers.address(leader.getLeaderId().getEndpoint()));
+    events.onFollowing();
   }
 
   @Override
   public void onStopFollowing(LeaderChangeContext leader) {
-    events.onFollowing(null);
+    events.onFollowing();
   }
 
   @Override

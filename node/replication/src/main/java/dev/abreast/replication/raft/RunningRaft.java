@@ -56,6 +56,7 @@ final class RunningRaft {
   private final Takeover takeover;
   private final SlowLinkHandover slowLink;
   private final HeldTokens tokens = new HeldTokens();
+  private final Object leaderLookUp = new Object();
   private volatile List<Address> voters;
   private volatile @Nullable Address followed;
   private volatile boolean stopped;
@@ -135,7 +136,7 @@ final class RunningRaft {
   }
 
   @Nullable Address leader() {
-    return leadingTerm != 0 ? self : followed;
+    return stopped ? null : leadingTerm != 0 ? self : followed;
   }
 
   /** The term in which this voter takes proposals, or 0. */
@@ -189,6 +190,7 @@ final class RunningRaft {
       voters = members.voters();
       machine.onChange();
     }
+    noteLeader();
     if (hasCaughtUp()) {
       disk.vote().setWhole(true);
       takeover.tick();
@@ -292,7 +294,13 @@ final class RunningRaft {
     workers.execute(() -> {
       var _ = handOver();
     });
-    transport.after(RESIGN_MILLIS, () -> exchange.fallSilent(term));
+    transport.after(
+        RESIGN_MILLIS,
+        () -> {
+          if (followed == null) {
+            exchange.fallSilent(term);
+          }
+        });
   }
 
   synchronized CompletableFuture<Void> handOver() {
@@ -314,7 +322,6 @@ final class RunningRaft {
   void stop() {
     stopped = true;
     leadingTerm = 0;
-    followed = null;
     applier.stop();
   }
 
@@ -324,6 +331,34 @@ final class RunningRaft {
     node.join();
     snapshots.dropPartial();
     NodeManager.getInstance().removeAddress(Peers.id(self).getEndpoint());
+  }
+
+  /**
+   * Asks JRaft whom this voter follows, on a thread that may wait for its lock. JRaft tells only
+   * the apply thread, which may be many seconds behind.
+   */
+  private void noteLeader() {
+    synchronized (leaderLookUp) {
+      long led = leadingTerm;
+      CompletableFuture<Void> handOver = handedOver;
+      PeerId id = node.getLeaderId();
+      Address other =
+          id == null || id.equals(Peers.id(self)) ? null : Peers.address(id.getEndpoint());
+      boolean isNews = !Objects.equals(other, followed);
+      followed = other;
+      if (other != null) {
+        synchronized (this) {
+          if (led != 0 && led == leadingTerm) {
+            leadingTerm = 0;
+            isNews = true;
+          }
+        }
+        handOver.complete(null);
+      }
+      if (isNews) {
+        machine.onChange();
+      }
+    }
   }
 
   private void noteApplied() {
@@ -423,14 +458,11 @@ final class RunningRaft {
     }
 
     @Override
-    public void onFollowing(@Nullable Address leader) {
+    public void onFollowing() {
       synchronized (RunningRaft.this) {
         leadingTerm = 0;
-        followed = leader;
       }
-      if (leader != null) {
-        handedOver.complete(null);
-      }
+      workers.execute(RunningRaft.this::noteLeader);
       machine.onChange();
     }
 

@@ -74,6 +74,9 @@ final class Takeover {
       closedAt = applied;
       if (closedAnswers == CLOSED_ANSWERS) {
         LOG.info("{} was elected but is still applying its log, so this voter stands.", leader);
+      }
+      // A voter that has just resigned may not stand at first.
+      if (closedAnswers >= CLOSED_ANSWERS) {
         stand.accept(applied.term());
       }
     }
