@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class PeerNetwork implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
   private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Names NAMES =
+      new Names(node -> new InetSocketAddress(node.host(), node.port()));
 
   /** Well within the file descriptors that a node keeps from its clients. */
   static final int MAX_STRANGERS = 100;
@@ -76,9 +78,7 @@ public final class PeerNetwork implements Executor, AutoCloseable {
 
   /** Looks a name up in the background, so that there is a last answer to fall back on. */
   public static void lookUp(Address node) {
-    Thread.startVirtualThread(() -> {
-      var _ = new InetSocketAddress(node.host(), node.port());
-    });
+    var _ = NAMES.find(node);
   }
 
   /**
@@ -105,11 +105,7 @@ public final class PeerNetwork implements Executor, AutoCloseable {
   /** Returns a link to exactly this host and port at once, and connects it in the background. */
   public Link dial(Address to, Link.Listener listener) {
     SocketLink link = SocketLink.dialled(this, to, listener);
-    // Looking up a name may block, which the network's thread must never do.
-    Thread.startVirtualThread(() -> {
-      InetSocketAddress resolved = new InetSocketAddress(to.host(), to.port());
-      execute(() -> connect(link, resolved));
-    });
+    var _ = NAMES.find(to).thenAccept(found -> execute(() -> connect(link, found)));
     return link;
   }
 
