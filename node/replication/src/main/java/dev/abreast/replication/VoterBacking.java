@@ -142,6 +142,11 @@ final class VoterBacking implements Backing, Consensus {
     }
 
     @Override
+    public void askEpoch(Address leader, LongConsumer answer) {
+      network.execute(() -> feed.askEpoch(leader, answer));
+    }
+
+    @Override
     public void onChange() {
       network.execute(feed::onConsensusChange);
     }

@@ -72,25 +72,28 @@ final class Child implements Connection.Handler {
     return Objects.requireNonNull(address);
   }
 
-  /** What a follower last said of its history, or null if it has said nothing or is a replica. */
+  /** What a follower last said of its history, or null if it has said nothing or has no say. */
   @Nullable Testimony testimony() {
-    return kind == Kind.FOLLOWER && lastAsked != null
+    return isServedFollower() && lastAsked != null
         ? new Testimony(address, lastAsked.head(), lastAsked.index())
         : null;
   }
 
   /** A follower's {@link FeedHost#epoch}, or 0. */
   long epoch() {
-    return kind == Kind.FOLLOWER && lastAsked != null ? lastAsked.epoch() : 0;
+    return isServedFollower() && lastAsked != null ? lastAsked.epoch() : 0;
   }
 
   Connection connection() {
     return connection;
   }
 
-  /** Only the leader serves a follower: a voter that passed requests on could be sent them back. */
   boolean isServed() {
-    return kind != Kind.FOLLOWER || feed.role() == Role.LEADER;
+    return kind != Kind.FOLLOWER || isServedFollower();
+  }
+
+  private boolean isServedFollower() {
+    return kind == Kind.FOLLOWER && feed.servesFollower(address);
   }
 
   boolean isSilent() {

@@ -310,6 +310,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     return new Place(path(), isRooted(), leaving, isLeaderBusy());
   }
 
+  /** Only the leader serves a follower: a voter that passed requests on could be sent them back. */
+  boolean servesFollower(@Nullable Address voter) {
+    return false;
+  }
+
   boolean takesChildren() {
     return !leaving && isRooted() && freshness.lagNanos() < Timing.BEHIND;
   }

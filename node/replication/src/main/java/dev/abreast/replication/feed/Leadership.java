@@ -6,8 +6,10 @@ import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ final class Leadership implements Upstream {
   /** Those whose revision has not reached the ring yet. */
   private final ArrayDeque<Hearing> hearings = new ArrayDeque<>();
 
+  private final Set<Address> knownVoters;
   private boolean over;
   private boolean hangs;
   private volatile @Nullable String doubt;
@@ -43,6 +46,7 @@ final class Leadership implements Upstream {
   Leadership(Feed feed, Consensus consensus) {
     this.feed = feed;
     this.consensus = consensus;
+    knownVoters = new HashSet<>(consensus.voters());
     historyVote = new HistoryVote(feed.options.self(), feed.ring, !feed.freshness.isCorroborated());
     service = new ServiceCheck(feed.options.self(), feed.environment.nanoTime());
   }
@@ -50,6 +54,16 @@ final class Leadership implements Upstream {
   /** Why it takes no commits, if that may last. Any thread may ask. */
   @Nullable String doubt() {
     return doubt;
+  }
+
+  /**
+   * Whether a node has been a voter during this spell. One that was just removed may hold the
+   * newest epoch. Any other that follows may belong to a later cluster, which has outgrown the disk
+   * that this leader was put back to, so it is told nothing and has no say.
+   */
+  boolean knows(Address node) {
+    knownVoters.addAll(consensus.voters());
+    return knownVoters.contains(node);
   }
 
   void end() {

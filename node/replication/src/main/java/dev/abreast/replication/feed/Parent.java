@@ -65,6 +65,9 @@ final class Parent implements Upstream, Connection.Handler {
       case Confirmed confirmed ->
           feed.freshness.onConfirmed(confirmed.id(), confirmed.leader(), true);
       case Disputed _ -> feed.freshness.distrust(Leadership.DISPUTED);
+      // An only voter of release 0.3.0 that was put back in time takes itself for a majority.
+      case Outvoted(List<Address> voters) when !voters.contains(feed.options.self()) ->
+          connection.close("this node is not one of its voters");
       case Outvoted(List<Address> voters) ->
           feed.onDiverged("a majority of the voters agrees with the leader's graph", voters);
       case Overview overview -> feed.onOverview(this, overview);

@@ -5,6 +5,7 @@ import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,11 @@ public final class VoterFeed extends Feed {
     review();
   }
 
+  /** Asks a leader of release 0.3.0 for its epoch. There may be no answer. */
+  public void askEpoch(Address leader, LongConsumer answer) {
+    EpochProbe.send(this, leader, answer);
+  }
+
   @Override
   public Role role() {
     return options.self().equals(consensus.leader()) ? Role.LEADER : Role.FOLLOWER;
@@ -68,6 +74,12 @@ public final class VoterFeed extends Feed {
     Leadership spell = leadership;
     String doubt = spell == null ? null : spell.doubt();
     return symptom != null && doubt != null ? doubt : symptom;
+  }
+
+  @Override
+  boolean servesFollower(@Nullable Address voter) {
+    Leadership spell = leadership;
+    return role() == Role.LEADER && spell != null && (voter == null || spell.knows(voter));
   }
 
   @Override

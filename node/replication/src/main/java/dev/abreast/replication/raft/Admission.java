@@ -42,6 +42,7 @@ final class Admission {
   private final Transport transport;
   private final Supplier<VoterStatus> own;
   private final Consumer<VoterStatus> onStatus;
+  private final LonePeers lonePeers;
   private final @Nullable StopToken token;
   private final Set<Address> honoured = new HashSet<>();
   private final Set<Address> unaskedHolders;
@@ -60,7 +61,9 @@ final class Admission {
       Transport transport,
       Supplier<VoterStatus> own,
       Consumer<VoterStatus> onStatus,
+      LonePeers lonePeers,
       @Nullable StopToken token) {
+    this.lonePeers = lonePeers;
     this.onStatus = onStatus;
     this.token = token;
     unaskedHolders = new HashSet<>(token == null ? List.of() : token.holders());
@@ -196,7 +199,8 @@ final class Admission {
     private void hear(Address voter, Object answer) {
       unanswered--;
       loneLeaders.remove(voter);
-      if (answer instanceof VoterStatus status) {
+      if (answer instanceof VoterStatus said) {
+        VoterStatus status = lonePeers.hear(voter, said);
         onStatus.accept(status);
         silences.remove(voter);
         answers.put(voter, status);

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Finds out whether a voter whose log names only itself was put back to before the cluster grew. It
- * can't tell that from a restart, and knows nobody to ask, so it asks whoever speaks to it. The
- * state belongs to the transport's thread.
+ * can't tell that from a restart, and knows nobody to ask, so it asks whoever speaks to it, and
+ * hears what {@link LonePeers} tell it. The state belongs to the transport's thread.
  */
 final class GrowthCheck {
   /** How long it listens before it leads. Voters that miss it dial at least once a second. */

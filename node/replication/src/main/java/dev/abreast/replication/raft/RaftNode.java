@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class RaftNode implements AutoCloseable {
   private final long nonce = new SecureRandom().nextLong();
   private final ClusterClock clock;
   private final Transport transport;
+  private final LonePeers lonePeers;
   private final RemovalCheck removalCheck;
   private final GrowthCheck growthCheck;
   private final SetAsideCheck setAside;
@@ -65,10 +67,10 @@ public final class RaftNode implements AutoCloseable {
     this.machine = machine;
     clock = new ClusterClock(config.clockMillis());
     transport = new Transport(config, clock);
-    removalCheck = new RemovalCheck(config, transport);
-    growthCheck =
-        new GrowthCheck(
-            config.self(), transport, () -> status(Objects.requireNonNull(disk)), this::fail);
+    Supplier<VoterStatus> own = () -> status(Objects.requireNonNull(disk));
+    lonePeers = new LonePeers(transport, machine, own);
+    removalCheck = new RemovalCheck(config, transport, lonePeers);
+    growthCheck = new GrowthCheck(config.self(), transport, own, this::fail);
     setAside = new SetAsideCheck(config, transport);
   }
 
@@ -249,7 +251,12 @@ public final class RaftNode implements AutoCloseable {
       }
       Admission asking =
           new Admission(
-              config, transport, () -> status(opened), growthCheck::hear, StopToken.read(opened));
+              config,
+              transport,
+              () -> status(opened),
+              growthCheck::hear,
+              lonePeers,
+              StopToken.read(opened));
       admission = asking;
       CompletableFuture<RestartRules.Admit> admitted = asking.start();
       while (!admitted.isDone()) {
@@ -375,6 +382,8 @@ public final class RaftNode implements AutoCloseable {
       }
       if (opened != null && request == RaftMessages.Ask.STATUS) {
         workers.execute(() -> reply.accept(flushedStatus(opened, running)));
+      } else if (opened != null && request instanceof VoterStatus other) {
+        growthCheck.hear(other);
       } else if (request instanceof RaftMessages.SettingAside) {
         reply.accept(setAside.answer());
       } else if (running != null) {

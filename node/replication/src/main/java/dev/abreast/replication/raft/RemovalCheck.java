@@ -17,10 +17,12 @@ final class RemovalCheck {
 
   private final RaftConfig config;
   private final Transport transport;
+  private final LonePeers lonePeers;
   private long askedNanos = System.nanoTime();
   private volatile @Nullable List<Address> laterVoters;
 
-  RemovalCheck(RaftConfig config, Transport transport) {
+  RemovalCheck(RaftConfig config, Transport transport, LonePeers lonePeers) {
+    this.lonePeers = lonePeers;
     this.config = config;
     this.transport = transport;
   }
@@ -60,10 +62,11 @@ final class RemovalCheck {
         RaftMessages.Ask.STATUS,
         ASK_GAP_MILLIS,
         answer -> {
-          if (answer instanceof VoterStatus status
-              && own.position().isBelow(status.position())
-              && !status.isOutgrownBy(own)) {
-            laterVoters = status.voters();
+          if (answer instanceof VoterStatus said) {
+            VoterStatus status = lonePeers.hear(voter, said);
+            if (own.position().isBelow(status.position()) && !status.isOutgrownBy(own)) {
+              laterVoters = status.voters();
+            }
           }
         });
   }

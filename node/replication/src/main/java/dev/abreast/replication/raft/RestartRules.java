@@ -60,10 +60,7 @@ final class RestartRules {
     }
     List<Address> voters = highest.voters();
     if (second.values().stream().anyMatch(highest::isOutgrownBy)) {
-      return new Stuck(
-          ("the log of %s is from when it was the only voter, and the cluster has had several"
-                  + " since: if that folder is an old copy, stop that voter and empty it")
-              .formatted(voters.getFirst()));
+      return outgrown(highest);
     }
     Set<Address> needed = new LinkedHashSet<>(voters);
     if (mayBeOutgrown(highest, configured, second)) {
@@ -111,6 +108,17 @@ final class RestartRules {
         ? stuck
         : new Admit(
             term, highest.position(), voters, clusters.isEmpty() ? "" : clusters.getFirst());
+  }
+
+  private static Stuck outgrown(VoterStatus lone) {
+    String reason =
+        lone.epoch() == 0
+            ? "the log of %s names no other voter, and it has not said whether the cluster has"
+                + " shrunk to it or its folder is an old copy: keep every folder, and run that"
+                + " voter on this release"
+            : "the log of %s is from when it was the only voter, and the cluster has had several"
+                + " since: if that folder is an old copy, stop that voter and empty it";
+    return new Stuck(reason.formatted(lone.voters().getFirst()));
   }
 
   /**

@@ -13,8 +13,8 @@ import java.util.List;
  * @param whole false if it started empty or damaged, and has not caught up since
  * @param leads whether it is the leader
  * @param quorum the fewest of those voters that can have committed a change that it has missed
- * @param epoch the highest that it has stored, or 0. It is odd while the cluster has one voter, and
- *     even while it has several
+ * @param epoch the highest that it has stored, or 0 if it has none or doesn't say. It is odd while
+ *     the cluster has one voter, and even while it has several
  */
 record VoterStatus(
     long nonce,
@@ -31,12 +31,18 @@ record VoterStatus(
   /**
    * Whether its log names a single voter, though the other has known several since. That voter
    * needs no vote to raise its term, so the end of such a log can't be compared with any other.
+   * Without its epoch, this has to be assumed.
    */
   boolean isOutgrownBy(VoterStatus other) {
     return voters.size() == 1
         && other.voters.size() > 1
         && other.epoch % 2 == 0
         && other.epoch > epoch;
+  }
+
+  VoterStatus withEpoch(long found) {
+    return new VoterStatus(
+        nonce, term, position, voters, clusterId, whole, leads, capabilities, quorum, found);
   }
 
   /** Whether it holds commits, or held some and has lost them. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,9 @@ public final class Voter implements AutoCloseable {
     default @Nullable GuardViews openViews(byte[] commit) {
       return null;
     }
+
+    /** Asks a leader of release 0.3.0 for its epoch. There may be no answer. */
+    default void askEpoch(Address leader, LongConsumer answer) {}
   }
 
   /**

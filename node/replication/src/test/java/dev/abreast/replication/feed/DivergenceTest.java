@@ -163,6 +163,61 @@ class DivergenceTest {
     assertThat(later.feed.parent()).isNull();
   }
 
+  @Test
+  void aLeaderThatTakesItselfForTheOnlyVoterNeitherOutvotesOthersNorTakesTheirEpoch() {
+    settleAndRest();
+    SimNode old = followers().getFirst();
+    cluster.raft.mislead(old.address(), List.of(old.address()));
+    cluster.raft.elect(old.address());
+    old.epoch = 1;
+    old.feed.ring.reset(new Head(old.head.revision(), 0, 1));
+    old.feed.freshness.reset();
+
+    cluster.network.run(5_000);
+
+    assertThat(old.epoch).isEqualTo(1);
+    assertThat(cluster.nodes).allMatch(node -> node.diverged == null);
+    assertThat(followers()).allMatch(node -> node.feed.waitingFor() != null);
+  }
+
+  @Test
+  void aLeaderThatHasJustBecomeTheOnlyVoterTakesTheEpochOfThoseThatLeft() {
+    settleAndRest();
+    SimNode last = cluster.leader();
+    cluster.raft.mislead(last.address(), List.of(last.address()));
+    followers().getFirst().epoch = 6;
+
+    cluster.network.run(1_000);
+
+    assertThat(last.epoch).isEqualTo(7);
+  }
+
+  @Test
+  void aFollowerIsNotOutvotedByVotersThatItIsNotAmong() {
+    settleAndRest();
+    SimNode follower = followers().getFirst();
+
+    follower.feed.parent().onMessage(new Message.Outvoted(List.of(cluster.leader().address())));
+
+    assertThat(follower.diverged).isNull();
+  }
+
+  @Test
+  void askingALeaderForItsEpochDoesNotRaiseIt() {
+    settleAndRest();
+    SimNode asker = followers().getFirst();
+    cluster.raft.exclude(asker.address());
+    cluster.network.run(1_000);
+    asker.feed.parent().connection().close("it has no leader");
+    asker.epoch = 4;
+    List<Long> answers = new ArrayList<>();
+
+    ((VoterFeed) asker.feed).askEpoch(cluster.leader().address(), answers::add);
+    cluster.network.run(5_000);
+
+    assertThat(answers).containsExactly(2L);
+  }
+
   private void settle(int nodes) {
     cluster.add(nodes).network.run(8_000);
   }

@@ -82,6 +82,11 @@ public final class SimRaft implements AutoCloseable {
     leader = members.get(voter);
   }
 
+  /** A voter comes to believe that these are the voters, as if its disk were an old one. */
+  void mislead(Address voter, List<Address> voters) {
+    members.get(voter).believedVoters = voters;
+  }
+
   /** How often a leader has asked for a new checkpoint. */
   int renewals() {
     return renewals;
@@ -134,6 +139,7 @@ public final class SimRaft implements AutoCloseable {
     private final SimNetwork.Program process;
     private final Machine machine;
     private final List<Runnable> entries = new ArrayList<>();
+    private List<Address> believedVoters = addresses;
     private Address believedLeader;
     private long heardNanos;
     private int nextEntry;
@@ -153,7 +159,7 @@ public final class SimRaft implements AutoCloseable {
 
     @Override
     public List<Address> voters() {
-      return addresses;
+      return believedVoters;
     }
 
     @Override

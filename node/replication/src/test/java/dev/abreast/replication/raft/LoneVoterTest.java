@@ -15,12 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoneVoterTest extends PlayedVotersTestBase {
   private static final LogPosition FAR = new LogPosition(50, 90);
 
-  /** A voter of an earlier release reports no epoch. */
+  /** A voter of an earlier release gives its epoch only through the feed. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void itsLogIsNotTakenForTheLongest(int epoch) throws Exception {
     Played lone = playLoneLeader(2);
     lone.epoch = epoch;
+    machine.leadersEpoch = 1;
     others.getLast().epoch = 2;
     start();
 
@@ -30,9 +31,48 @@ class LoneVoterTest extends PlayedVotersTestBase {
   }
 
   @Test
-  void aClusterThatHasShrunkToOneVoterIsBelieved() throws Exception {
+  void ifItGivesNoEpochItIsNeitherBelievedNorCondemned() throws Exception {
     Played lone = playLoneLeader(2);
-    lone.epoch = 3;
+    others.getLast().epoch = 2;
+    start();
+
+    lone.awaitRounds(5);
+
+    assertThat(node.waitingFor())
+        .contains(lone.address + " names no other voter", "keep every folder");
+  }
+
+  @Test
+  void itIsToldThatItIsOutgrown() throws Exception {
+    Played lone = playLoneLeader(2);
+    lone.epoch = 1;
+    folder.raiseEpoch(2);
+    start();
+
+    Object told = lone.await(VoterStatus.class::isInstance).request();
+
+    assertThat(lone.status().isOutgrownBy((VoterStatus) told)).isTrue();
+  }
+
+  @Test
+  void itGivesWayToAVoterThatItCannotAskBack() throws Exception {
+    Played other = play(2);
+    other.epoch = 2;
+    other.up = false;
+    folder.raiseEpoch(1);
+    leadAloneAgain();
+
+    other.transport.tell(self, Transport.Channel.CONTROL, other.status());
+
+    assertSetAside();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aClusterThatHasShrunkToOneVoterIsBelieved(int epoch) throws Exception {
+    Played lone = playLoneLeader(2);
+    lone.epoch = epoch;
+    machine.leadersEpoch = 3;
     others.getLast().epoch = 2;
     start();
 

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -128,19 +129,7 @@ abstract class PlayedVotersTestBase {
       } else if (request == RaftMessages.Ask.BARRIER) {
         reply.accept(barrier);
       } else {
-        List<Address> voters = isAlone ? List.of(address) : everyone();
-        VoterStatus status =
-            new VoterStatus(
-                nonce.getAsLong(),
-                term,
-                position,
-                voters,
-                clusterId,
-                true,
-                barrier != null,
-                Capabilities.UNREPORTED,
-                Peers.majorityOf(voters),
-                epoch);
+        VoterStatus status = status();
         reply.accept(up ? status : RaftMessages.refusal("down"));
         asked.release();
       }
@@ -148,6 +137,21 @@ abstract class PlayedVotersTestBase {
 
     @Override
     public void onHangUp(Address from) {}
+
+    VoterStatus status() {
+      List<Address> voters = isAlone ? List.of(address) : everyone();
+      return new VoterStatus(
+          nonce.getAsLong(),
+          term,
+          position,
+          voters,
+          clusterId,
+          true,
+          barrier != null,
+          Capabilities.UNREPORTED,
+          Peers.majorityOf(voters),
+          epoch);
+    }
 
     void awaitRounds(int count) throws InterruptedException {
       asked.drainPermits();
@@ -329,6 +333,16 @@ abstract class PlayedVotersTestBase {
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     volatile CompletableFuture<Void> mayGoOn = CompletableFuture.completedFuture(null);
     volatile byte[] loaded;
+
+    /** What a leader says when it is asked for its epoch through the feed. 0 is no answer. */
+    volatile long leadersEpoch;
+
+    @Override
+    public void askEpoch(Address leader, LongConsumer answer) {
+      if (leadersEpoch != 0) {
+        answer.accept(leadersEpoch);
+      }
+    }
 
     @Override
     public Capabilities capabilities() {
