@@ -96,15 +96,22 @@ final class GuardConsole implements GuardViews, Outlet {
             GROUP_ID, nextMembers(), 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
   }
 
-  /** Takes the next guards, up to one that may be a permission. */
+  /**
+   * Takes the next guards, up to one that may be a permission. Its repeats with other parameters go
+   * with it, since each checks the claims for itself.
+   */
   private Map<String, Member> nextMembers() {
     Map<String, Member> members = new LinkedHashMap<>();
+    String permission = null;
     for (var next : List.copyOf(guards.entrySet()).subList(asked, guards.size())) {
       Guard.ByQuery guard = next.getValue();
+      if (permission != null && !permission.equals(guard.query().query())) {
+        break;
+      }
       members.put(next.getKey(), guard.query());
       if (!(guard instanceof Guard.Unchanged)
           && guard.query().params().keySet().stream().anyMatch(Caller::isClaim)) {
-        break;
+        permission = guard.query().query();
       }
     }
     asked += members.size();

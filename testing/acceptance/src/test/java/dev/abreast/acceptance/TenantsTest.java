@@ -89,6 +89,17 @@ class TenantsTest extends WithTenants {
   }
 
   @Test
+  void repeatsOfAPermissionStartTogether() throws Exception {
+    start(0);
+    String mine = "{'some':'MATCH (l:Load {id: 1, carrier: $auth.carrier}) RETURN 1'},";
+    String guards = "'if':[" + mine.repeat(100) + "{'some':'RETURN size(range(1, 200000))'}]";
+    long before = commit("");
+    JsonNode answer = write(token("write", "ann", "carrier=bolt"), guards + ",'do':[]");
+    assertThat(code(answer)).isEqualTo("ok");
+    assertThat(answer.path("revision").asLong()).isBetween(before + 1, before + 50);
+  }
+
+  @Test
   void groupsFollowDefinitionsPermissionsAndClaims() throws Exception {
     start(1);
     int replica = port + 3;

@@ -1,7 +1,9 @@
 package dev.abreast.cypher.ast;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,27 @@ public final class Parts {
     Parts walk = new Parts();
     walk.block(block);
     return walk.found.stream();
+  }
+
+  /** The variables of the row that an expression reads. */
+  public static Set<Expr.Variable> freeVariables(Expr expr) {
+    Set<Expr.Variable> found = new HashSet<>();
+    expr.children().forEach(child -> found.addAll(freeVariables(child)));
+    switch (expr) {
+      case Expr.Variable variable -> found.add(variable);
+      case Expr.Comprehension loop -> found.remove(loop.element());
+      case Expr.Quantified loop -> found.remove(loop.element());
+      case Expr.Reduce loop -> found.removeAll(Set.of(loop.element(), loop.accumulator()));
+      default -> {}
+    }
+    return found;
+  }
+
+  /** Those, and its parameters. */
+  public static Set<Expr> inputs(Expr expr) {
+    Set<Expr> found = new HashSet<>(freeVariables(expr));
+    of(expr).filter(Expr.Parameter.class::isInstance).forEach(found::add);
+    return found;
   }
 
   private void expr(@Nullable Expr expr) {

@@ -6,7 +6,6 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
@@ -271,8 +270,7 @@ final class Projection {
       clauses.add(new Clause.Slice(sliceStage, Body.order(sequence, read), skip, limit));
     }
     if (!conditions.isEmpty()) {
-      List<Expr> trusted = checker.trust.among(conditions.stream().flatMap(Parts::of), firstSlot);
-      clauses.add(new Clause.Filter(checker.stage(syntax), conditions, trusted));
+      clauses.add(checker.trust.filter(checker.stage(syntax), conditions, firstSlot));
     }
   }
 

@@ -110,7 +110,12 @@ record RowSequence(
     if (!columns.containsAll(rest)) {
       return new RowSequence(keys, columns, true, isPartial);
     }
-    int end = rest.stream().mapToInt(columns::indexOf).max().orElse(-1) + 1;
+    // The ties of an ORDER BY go by the columns, even those of two vertices with one id.
+    List<Variable> telling = isSorted && !keys.isEmpty() ? identity : rest;
+    int end =
+        columns.containsAll(telling)
+            ? telling.stream().mapToInt(columns::indexOf).max().orElse(-1) + 1
+            : columns.size();
     List<Variable> deciding =
         columns.subList(0, end).stream()
             .filter(each -> identity.contains(each) || !typing.of(each).equals(Types.LIST))

@@ -1,10 +1,13 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.Edition;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,47 +15,119 @@ import java.util.stream.Stream;
 
 /**
  * Follows a token's claims through a query, to the variables that come from them. A {@link
- * dev.abreast.cypher.Permission} starts from those.
+ * Permission} starts from those.
+ *
+ * <p>A variable is <em>steered</em> if the caller has a hand in it too, as in {@code
+ * coalesce($least, user.least)}. It may be a permission or a filter's operand, so a clause trusts
+ * it only if it reads nothing firmer.
  */
 final class Trust {
   private final Checker checker;
-  private final Set<Variable> variables = new HashSet<>();
+  private final Set<Variable> firm = new HashSet<>();
+
+  /** Those that are firm or steered. */
+  private final Set<Variable> derived = new HashSet<>();
 
   Trust(Checker checker) {
     this.checker = checker;
   }
 
-  /** Notes that a variable is computed from an expression. */
+  /** Notes that a variable is computed from an expression, or tested by it. */
   void derive(Variable variable, Expr from) {
-    if (Parts.of(from).anyMatch(this::isTrusted)) {
-      variables.add(variable);
+    Set<Expr> inputs = Parts.inputs(from);
+    inputs.remove(variable);
+    if (inputs.stream().anyMatch(this::isDerived)) {
+      derived.add(variable);
+      if (inputs.stream().allMatch(each -> isFirm(each) || checker.parameters.isConstant(each))) {
+        firm.add(variable);
+      }
     }
   }
 
-  /** The match with what it trusts. If that is anything, its new variables are trusted after it. */
+  /** The match with what it trusts. The variables that it ties to that are trusted after it. */
   Clause.Match tie(Clause.Match match, int firstSlot) {
     List<Expr> trusted = among(Parts.of(List.of(match)), firstSlot);
-    if (!trusted.isEmpty()) {
-      match.nodes().stream()
-          .filter(node -> !node.bound())
-          .forEach(node -> variables.add(node.variable()));
-      match.hops().stream().filter(hop -> !hop.bound()).forEach(hop -> variables.add(hop.edge()));
+    if (trusted.isEmpty()) {
+      return match;
     }
-    return new Clause.Match(
-        match.stage(), match.nodes(), match.hops(), match.conditions(), trusted);
+    List<Expr> conditions = match.conditions().stream().map(this::claimsFirst).toList();
+    List<Expr> unsteered = conditions.stream().filter(each -> !isSteered(each, firstSlot)).toList();
+    firm.addAll(own(Reach.from(this::isFirm, match.hops(), unsteered), firstSlot));
+    derived.addAll(own(Reach.from(this::isDerived, match.hops(), conditions), firstSlot));
+    return new Clause.Match(match.stage(), match.nodes(), match.hops(), conditions, trusted);
+  }
+
+  /** A filter with what it trusts. */
+  Clause.Filter filter(int stage, List<Expr> conditions, int firstSlot) {
+    List<Expr> trusted = among(conditions.stream().flatMap(Parts::of), firstSlot);
+    return new Clause.Filter(
+        stage,
+        trusted.isEmpty() ? conditions : conditions.stream().map(this::claimsFirst).toList(),
+        trusted);
   }
 
   /** What is trusted in a clause whose own variables begin at this slot. */
-  List<Expr> among(Stream<Expr> parts, int firstSlot) {
-    return parts
-        .filter(this::isTrusted)
-        .filter(part -> !(part instanceof Variable own && own.slot() >= firstSlot))
-        .distinct()
+  private List<Expr> among(Stream<Expr> parts, int firstSlot) {
+    List<Expr> all =
+        parts
+            .filter(this::isDerived)
+            .filter(part -> !(part instanceof Variable own && own.slot() >= firstSlot))
+            .distinct()
+            .toList();
+    return all.stream().anyMatch(this::isFirm) ? all.stream().filter(this::isFirm).toList() : all;
+  }
+
+  private static List<Variable> own(Set<Expr> reached, int firstSlot) {
+    return reached.stream()
+        .filter(each -> each instanceof Variable variable && variable.slot() >= firstSlot)
+        .map(Variable.class::cast)
         .toList();
   }
 
-  private boolean isTrusted(Expr part) {
-    return checker.edition.atLeast(Edition.SECOND)
-        && (part instanceof Variable ? variables.contains(part) : checker.parameters.isClaim(part));
+  /** An AND under an OR is evaluated in order, so its plain tests of claims go to its front. */
+  private Expr claimsFirst(Expr condition) {
+    return switch (condition) {
+      case Expr.Or(var operands) -> new Expr.Or(operands.stream().map(this::claimsFirst).toList());
+      case Expr.And(var operands) ->
+          new Expr.And(
+              operands.stream()
+                  .map(this::claimsFirst)
+                  .sorted(Comparator.comparing(each -> !isPlainTie(each)))
+                  .toList());
+      default -> condition;
+    };
+  }
+
+  private boolean isPlainTie(Expr test) {
+    return Parts.of(test).anyMatch(this::isFirm)
+        && !readsParameter(test)
+        && !Permission.isCostly(test);
+  }
+
+  /** Whether the caller may have a hand in a condition, also through an earlier clause. */
+  private boolean isSteered(Expr condition, int firstSlot) {
+    return readsParameter(condition)
+        || Parts.freeVariables(condition).stream()
+            .anyMatch(each -> each.slot() < firstSlot && !isFirm(each));
+  }
+
+  private boolean readsParameter(Expr test) {
+    return Parts.of(test)
+        .anyMatch(part ->
+            part instanceof Expr.Parameter
+                && !isClaim(part)
+                && !checker.parameters.isConstant(part));
+  }
+
+  private boolean isFirm(Expr part) {
+    return part instanceof Variable ? firm.contains(part) : isClaim(part);
+  }
+
+  private boolean isDerived(Expr part) {
+    return part instanceof Variable ? derived.contains(part) : isClaim(part);
+  }
+
+  private boolean isClaim(Expr part) {
+    return checker.edition.atLeast(Edition.SECOND) && checker.parameters.isClaim(part);
   }
 }

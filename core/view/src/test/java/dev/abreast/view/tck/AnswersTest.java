@@ -194,6 +194,8 @@ final class AnswersTest {
     String match = "MATCH (v:Insured {id: 2}) UNWIND [2, 1] AS i ";
     check(match + "RETURN coalesce(v.knots, v.score) + i", "[11, 10, 52, 51]", commits);
     check(match + "RETURN i LIMIT 2", "[2, 1]", commits);
+    String tied = "MATCH (v:Insured {id: 2}) WITH -coalesce(v.knots, v.score) AS n ORDER BY n < 0";
+    check(tied + " UNWIND [1, 2] AS k RETURN n LIMIT 1", "[-50]", commits);
     String lists = "MATCH (v:Insured {id: 2}) %s [coalesce(v.knots, v.score), 0] AS list LIMIT 2";
     String unwind = " UNWIND list AS i RETURN i";
     check(lists.formatted("WITH") + unwind, "[9, 0, 50, 0]", commits);
