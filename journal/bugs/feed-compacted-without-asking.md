@@ -14,12 +14,12 @@ A node counted as asked when it was dialled.
 
 ## Fix
 
-`HistorySearch`, in both clients, counts a node when it has answered. It tries the others in rounds, with pauses that double from a second, until the client's timeout.
+`HistorySearch`, in both clients, counts a node when it has answered. It [probes](compacted-feed-stalls-its-client.md) the others until the client's timeout.
 
 ## Test
 
-The protocol cases "a node that was dialled but gave no answer is asked again" and "a node that stays down is given up after the timeout".
+The protocol cases "a node that was dialled but gave no answer is asked again once it greets a side connection" and "a node that stays down is given up after the timeout".
 
 ## Cost
 
-While a known node is down, a true `compacted` comes only after the timeout, and each round interrupts the client's other groups. Not measured.
+While a known node is down, a true `compacted` comes only after the timeout. Not measured.

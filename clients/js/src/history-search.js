@@ -1,20 +1,22 @@
 /** @import { Session } from "./session.js" */
 /** @import { Failure } from "./messages.js" */
 
-const FIRST_PAUSE_MS = 1000;
+const PAUSE_MS = 1000;
 
 /** A load balancer may pick the same node several times running. */
 const DIALS_FOR_EACH_NODE = 4;
 
 /**
  * Takes a feed to every node in turn, since nodes keep histories of different lengths. A node has
- * been asked only once it has answered. Those that don't are tried again in rounds, ever further
- * apart since each disturbs the client's other work, until the client's timeout.
+ * been asked only once it has answered. One that doesn't is probed until the client's timeout, and
+ * dialled again when it greets. A shared address is tried again in rounds, ever further apart since
+ * each disturbs the client's other work.
  */
 export class HistorySearch {
   #session;
   #endsAt;
-  #pauseMs = FIRST_PAUSE_MS / 2;
+  #roundMs = PAUSE_MS / 2;
+  #nextRoundAt = 0;
   /**
    * For each address that has answered: the names of the nodes that did, and how many it has.
    * @type {Map<string, { names: Set<string>, sharedBy: number }>}
@@ -47,13 +49,26 @@ export class HistorySearch {
     if (unasked.length === 0 || performance.now() >= this.#endsAt) return undefined;
     const to = unasked.find((one) => (this.#dials.get(one) ?? 0) < this.#mostDials(one));
     if (to === undefined) {
-      this.#dials.clear();
-      this.#pauseMs *= 2;
-      return Math.min(this.#pauseMs, this.#endsAt - performance.now());
+      this.#prepareRound(unasked);
+      return Math.min(PAUSE_MS, this.#endsAt - performance.now());
     }
     this.#dials.set(to, (this.#dials.get(to) ?? 0) + 1);
     link.leaveFor(to, refusal);
     return 0;
+  }
+
+  /** @param {string[]} unasked */
+  #prepareRound(unasked) {
+    const isDue = performance.now() >= this.#nextRoundAt;
+    if (isDue) {
+      this.#roundMs *= 2;
+      this.#nextRoundAt = performance.now() + this.#roundMs;
+    }
+    for (const address of unasked) {
+      const allowDials = () => this.#dials.delete(address);
+      if (!this.#answers.has(address)) this.#session.link.probe(address, allowDials);
+      else if (isDue) allowDials();
+    }
   }
 
   /** @param {string} address */

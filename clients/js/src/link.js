@@ -67,6 +67,8 @@ export class Link {
   /** When the first of them did. */
   #refusedAt = 0;
   #timeoutMs;
+  /** @type {Map<string, Connection>} */
+  #probes = new Map();
   #lookout = new Lookout(
     () => this.#scout(),
     (to, reason) => this.#move(reason, { to }),
@@ -155,10 +157,33 @@ export class Link {
     if (this.node) this.#enter("connected", `${this.node} ${describe(refusal)}`);
   }
 
+  /**
+   * Finds out over a side connection whether a node would take this client.
+   * @param {string} node
+   * @param {() => void} onGreeted
+   */
+  probe(node, onGreeted) {
+    if (this.#probes.has(node)) return;
+    /** @type {Connection} */
+    const probe = new Connection(node, this.#openSocket, {
+      onOpen: () => this.#present(probe),
+      onPart: () => {},
+      onText: (text) => {
+        const message = decode(text);
+        if (message.op === "hello" && !this.#objection(message)) onGreeted();
+        if (message.op === "hello" || message.op === "error") probe.end("answered");
+      },
+      onEnd: () => this.#probes.delete(node),
+    });
+    this.#probes.set(node, probe);
+    probe.watchSilence(this.#helloTimeoutMs);
+  }
+
   close() {
     clearTimeout(this.#redial);
     this.#lookout.stop();
     this.#tokens?.close();
+    for (const probe of this.#probes.values()) probe.close();
     this.#spare?.close();
     this.#current?.close();
     this.#current = this.#spare = undefined;

@@ -13,11 +13,12 @@ import java.util.Set;
 
 /**
  * Takes a feed to every node in turn, since nodes keep histories of different lengths. A node has
- * been asked only once it has answered. Those that don't are tried again in rounds, ever further
- * apart since each disturbs the client's other work, until the client's timeout.
+ * been asked only once it has answered. One that doesn't is probed until the client's timeout, and
+ * dialled again when it greets. A shared address is tried again in rounds, ever further apart since
+ * each disturbs the client's other work.
  */
 final class HistorySearch {
-  private static final long FIRST_PAUSE_MILLIS = 1000;
+  private static final long PAUSE_MILLIS = 1000;
 
   /** A load balancer may pick the same node several times running. */
   private static final int DIALS_FOR_EACH_NODE = 4;
@@ -32,7 +33,8 @@ final class HistorySearch {
   /** How often each address has been dialled in this round. */
   private final Map<URI, Integer> dials = new HashMap<>();
 
-  private long pauseMillis = FIRST_PAUSE_MILLIS / 2;
+  private long roundMillis = PAUSE_MILLIS / 2;
+  private long nextRoundMillis = Long.MIN_VALUE;
 
   HistorySearch(Session session) {
     this.session = session;
@@ -61,9 +63,24 @@ final class HistorySearch {
         return OptionalLong.of(0);
       }
     }
-    dials.clear();
-    pauseMillis *= 2;
-    return OptionalLong.of(Math.min(pauseMillis, leftMillis));
+    prepareRound(unasked);
+    return OptionalLong.of(Math.min(PAUSE_MILLIS, leftMillis));
+  }
+
+  private void prepareRound(List<URI> unasked) {
+    long nowMillis = session.environment.monotonicMillis();
+    boolean isDue = nowMillis >= nextRoundMillis;
+    if (isDue) {
+      roundMillis *= 2;
+      nextRoundMillis = nowMillis + roundMillis;
+    }
+    for (URI address : unasked) {
+      if (!answers.containsKey(address)) {
+        session.link.probes.start(address, () -> dials.remove(address));
+      } else if (isDue) {
+        dials.remove(address);
+      }
+    }
   }
 
   private boolean isAsked(URI address) {

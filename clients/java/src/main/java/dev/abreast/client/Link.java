@@ -51,6 +51,8 @@ final class Link {
     void onRejected(Failure failure, boolean mayPass);
   }
 
+  final Probes probes;
+
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Listener listener;
@@ -92,6 +94,7 @@ final class Link {
             environment::monotonicMillis,
             environment.random());
     scouting = new Scouting(environment, nodes, this);
+    probes = new Probes(environment, this);
     cluster = options.cluster();
     timeoutMillis = options.timeoutMillis();
     renewsTokens = options.renewsTokens();
@@ -225,6 +228,7 @@ final class Link {
   void close() {
     redial.cancel();
     scouting.stop();
+    probes.close();
     dropSpare();
     if (current != null) {
       current.close();
@@ -237,10 +241,12 @@ final class Link {
   }
 
   private void dial(URI node) {
-    // In a storm of connections a healthy node may be slow to greet, so its time grows with
-    // silences.
-    int factor = Math.min(1 + silences / nodes.size(), MOST_HELLO_TIMEOUTS);
-    current = new Connection(environment, this, node, SILENCE_MILLIS * factor);
+    current = new Connection(environment, this, node, helloTimeoutMillis());
+  }
+
+  /** In a storm of connections a healthy node may be slow to greet, so this grows with silences. */
+  long helloTimeoutMillis() {
+    return SILENCE_MILLIS * Math.min(1 + silences / nodes.size(), MOST_HELLO_TIMEOUTS);
   }
 
   private void present() {
