@@ -51,6 +51,31 @@ class ResentPostTest extends WithTenants {
   }
 
   @Test
+  void aDefineGoesWithoutItsKeyWhenWriterNamesAreUsedUp() throws Exception {
+    HttpServer full =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    full.createContext(
+        "/v1/definitions",
+        exchange -> {
+          boolean hasKey = exchange.getRequestHeaders().containsKey(Protocol.RETRY_KEY_HEADER);
+          String answer =
+              hasKey ? "{'code':'graph_full','message':'no names'}" : "{'revision':7,'time':1}";
+          exchange.sendResponseHeaders(hasKey ? 507 : 200, 0);
+          exchange.getResponseBody().write(quoted(answer).getBytes(UTF_8));
+          exchange.close();
+        });
+    full.start();
+    try {
+      String address = "127.0.0.1:" + full.getAddress().getPort();
+      Files.writeString(shell.folder.resolve("none.json"), quoted("{'open':null}"));
+      assertThat(shell.abreast("define", "--url", address, "none.json").result())
+          .contains("defined at revision 7");
+    } finally {
+      full.stop(0);
+    }
+  }
+
+  @Test
   void theHeaderServesACommitThatHasNoKeyOfItsOwn() throws Exception {
     start(0);
     String commit = quoted("{'do':[{'put':['Load',1],'add':{'kg':1}}]}");

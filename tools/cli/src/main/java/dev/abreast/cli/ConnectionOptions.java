@@ -5,6 +5,7 @@ import dev.abreast.client.Client;
 import dev.abreast.client.ClientBuilder;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.protocol.HostNames;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
@@ -166,7 +167,7 @@ final class ConnectionOptions implements Http {
       throws IOException, InterruptedException {
     String bearer = token();
     if (bearer != null) {
-      request.header("Authorization", "Bearer " + bearer);
+      request.setHeader("Authorization", "Bearer " + bearer);
     }
     HttpClient.Builder builder =
         HttpClient.newBuilder()
@@ -194,7 +195,12 @@ final class ConnectionOptions implements Http {
                   || e instanceof SSLHandshakeException);
           problems.add(url + ": " + describe(e));
         } catch (AbreastException e) {
-          if (nodes.size() == 1 || Exit.codeFor(e.code()) != Exit.UNAVAILABLE) {
+          if (mayLackRoomForKey(request.build(), e)) {
+            if (!mayHaveArrived) {
+              // With no key, only one node may ever get the request.
+              return exchange(withoutKey(request.build()), List.of(url), path);
+            }
+          } else if (nodes.size() == 1 || Exit.codeFor(e.code()) != Exit.UNAVAILABLE) {
             throw e;
           }
           mayHaveArrived |= e.code() == ErrorCode.UNKNOWN_OUTCOME;
@@ -210,6 +216,18 @@ final class ConnectionOptions implements Http {
           "the request may still take effect; " + String.join("; ", problems));
     }
     throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
+  }
+
+  /** A retry key takes a new writer name, and those may be used up. */
+  private static boolean mayLackRoomForKey(HttpRequest request, AbreastException refusal) {
+    return refusal.code() == ErrorCode.GRAPH_FULL
+        && refusal.failure().revision() == Failure.NONE
+        && request.headers().firstValue(Protocol.RETRY_KEY_HEADER).isPresent();
+  }
+
+  private static HttpRequest.Builder withoutKey(HttpRequest request) {
+    return HttpRequest.newBuilder(
+        request, (name, _) -> !name.equalsIgnoreCase(Protocol.RETRY_KEY_HEADER));
   }
 
   private static byte[] readAll(InputStream body) throws IOException {
