@@ -66,6 +66,14 @@ async function aDoubleTapChoosesNothing(open) {
   await phone.close();
 }
 
+async function aRepeatedEnterChoosesNothing(page) {
+  await page.locator("#loads tr:has-text('L900003') button").focus();
+  await page.keyboard.press("Enter");
+  await page.keyboard.press("Enter");
+  assert.ok(await page.isVisible("#choice"));
+  await page.keyboard.press("Escape");
+}
+
 /** Notes each load and depot that has moved on the page between two updates. */
 function watchForShifts() {
   let before = new Map();
@@ -206,6 +214,7 @@ await withPage(pageUrl, async (page, open) => {
   await other.close();
   await aMoveIsRefusedInPlainWords(page);
   await aDoubleTapChoosesNothing(open);
+  await aRepeatedEnterChoosesNothing(page);
   await write("MATCH (l:Load {id: 900001}) DETACH DELETE l");
   await shows(page, "#loads .gone", "L900001");
   await theRouteGoesRoundAClosedDepot(page);

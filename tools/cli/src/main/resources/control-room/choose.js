@@ -46,6 +46,8 @@ export function choose(title, choices) {
   showChoices(choices());
   ignoreTapsBriefly();
   dialog.showModal();
+  // The focus would be on the first choice, which a repeated Enter would pick.
+  byId("choice-title").focus();
 }
 
 /** Brings the choices on offer up to date. */
