@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An import that is stopped at a chosen moment, and run again. */
@@ -80,6 +82,46 @@ class ImportRerunTest extends InShell {
             .formatted(loaded, "8debf8f6-431a-327b-8310-c47c0aaebe1e"));
     assertThat(load("pay.jsonl").result()).contains("Loaded 19,000 changes");
     assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void aBookmarkOfTheFirstFormThatCountsCsvIsRefused() throws Exception {
+    write("rows.csv", 2, i -> i == 0 ? "id" : "1");
+    String[] input = {"--nodes=Truck=rows.csv", "pay.jsonl"};
+    interrupt(input);
+    commit("{'cypher':'MATCH (b:_Import) REMOVE b.run, b.paths, b.reach'}");
+    assertThat(load(input).awaitOutput("that release's abreast command").exitCode()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'writer':'w','seq':1,"})
+  void aLineMayDeleteEveryVertex(String key) throws Exception {
+    String wipe = "{" + key + "'do':[{'cypher':'MATCH (n) DETACH DELETE n'}]}";
+    write("reset.jsonl", 3, i -> i == 1 ? wipe : PAY.formatted(i));
+    load("reset.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
+  }
+
+  @Test
+  void aLineThatDeletesEveryVertexLeavesThePlaceOfARefusal() throws Exception {
+    String wipe = "{'if':[{'exists':['Go',1]}],'do':[{'cypher':'MATCH (n) DETACH DELETE n'}]}";
+    write("reset.jsonl", LINES + 2, i -> i == 1 ? wipe : PAY.formatted(i));
+    assertThat(load("reset.jsonl").exitCode()).isEqualTo(3);
+    commit("{'put':['Go',1]}");
+    interrupt("reset.jsonl");
+    load("reset.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'writer':'w','seq':1,"})
+  void theFirstLineMayAskForAnEmptyGraph(String key) throws Exception {
+    String once = "{%s'if':[{'none':'MATCH (n) RETURN n'}],'do':[]}";
+    write("seed.jsonl", 2, i -> i == 0 ? once.formatted(key) : PAY.formatted(i));
+    load("seed.jsonl").result();
+    write("seed.jsonl", 2, i -> i == 0 ? once.formatted(key.replace('1', '2')) : PAY.formatted(i));
+    assertThat(load("seed.jsonl").awaitOutput("line 1").exitCode()).isEqualTo(3);
+    assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
   }
 
   @Test

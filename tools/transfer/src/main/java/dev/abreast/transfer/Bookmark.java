@@ -108,6 +108,11 @@ record Bookmark(
         && (Reach.meet(reach, other.reach) || !Collections.disjoint(files, other.files));
   }
 
+  /** Whether release 0.3.0 counted its batches. */
+  boolean hasOldCount() {
+    return run == null && !wasRefused();
+  }
+
   /** Whether it has been claimed, and nothing more. */
   boolean isUnused() {
     return batches == 0 && !wasRefused();
@@ -141,6 +146,26 @@ record Bookmark(
     Map<String, @Nullable Object> properties =
         Map.of("batches", batches, "files", files, "line", refusedLine);
     return new Change.Put(vertex(), new Update(properties, Map.of(), true, false));
+  }
+
+  /** Writes all of it with this count, whatever the changes before have done to its vertex. */
+  Change withCount(long count) {
+    Map<String, @Nullable Object> properties =
+        new HashMap<>(
+            Map.of(
+                "batches",
+                count,
+                "files",
+                files,
+                "line",
+                refusedLine,
+                "paths",
+                paths,
+                "reach",
+                reach));
+    properties.put("run", run);
+    properties.put("finished", null);
+    return new Change.Put(vertex(), Update.setting(properties));
   }
 
   Change set(Map<String, @Nullable Object> properties) {

@@ -4,9 +4,11 @@ import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,13 +26,24 @@ import org.jspecify.annotations.Nullable;
  * every later commit on it. So what an earlier run still has in flight can never apply. At the end
  * it marks the bookmark finished, tells its user, and only then deletes it. So a run whose end
  * nobody saw is never taken for one that never began.
+ *
+ * <p>A line may delete any vertex, so each batch ends by writing the bookmark anew.
  */
 final class Claim {
+  /** How long a commit that no token guards may take to apply. */
+  private static final Duration UNGUARDED_LIFE = Duration.ofSeconds(5);
+
+  /** When the bookmark was taken out, by the cluster's clock and by this machine's. */
+  private record Aside(long timeMillis, long nanos) {}
+
   private final Client client;
   private final Bookmark bookmark;
   private final String run;
+  private final List<Bookmark> refusal;
+  private @Nullable Aside aside;
 
-  private Claim(Client client, Bookmark bookmark, String run) {
+  private Claim(Client client, Bookmark bookmark, String run, List<Bookmark> refusal) {
+    this.refusal = refusal;
     this.client = client;
     this.bookmark = bookmark;
     this.run = run;
@@ -40,13 +53,15 @@ final class Claim {
    * @param existing the graph's bookmarks, on which the caller has decided to load
    * @param goesOn whether to keep the count of an earlier run on the same input
    * @param replaced those of other inputs that are to go, so that their runs apply nothing more
+   * @param refusal the one that this run goes on from, if any, which lasts as long as its own
    */
   static Claim take(
       Client client,
       Bookmark wanted,
       List<Bookmark> existing,
       boolean goesOn,
-      List<Bookmark> replaced) {
+      List<Bookmark> replaced,
+      List<Bookmark> refusal) {
     String run = UUID.randomUUID().toString();
     List<Guard> guards = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
@@ -73,14 +88,14 @@ final class Claim {
         changes.add(other.set(Map.of("overtaken", true)));
       }
     }
-    commit(client, guards, changes);
+    commit(client, new Commit(guards, changes));
     // An earlier run's batches may have applied up to the claim.
     Bookmark held =
         wanted
             .findIn(Bookmark.readAll(client))
             .filter(found -> run.equals(found.run()))
             .orElseThrow(Claim::lost);
-    return new Claim(client, held, run);
+    return new Claim(client, held, run, refusal);
   }
 
   static AbreastException lost() {
@@ -96,38 +111,84 @@ final class Claim {
 
   /** The commit as the batch with this number. Its first guard is that it is the batch's turn. */
   Commit chained(long number, Commit commit) {
-    return new Commit(
-        Stream.concat(Stream.of(isAt(number - 1)), commit.guards().stream()).toList(),
-        with(commit.changes(), bookmark.set(Map.of("batches", number))),
-        null,
+    return after(
+        number - 1,
+        commit.guards(),
+        Stream.concat(commit.changes().stream(), writeAll(number).stream()).toList(),
         commit.deadlineMillis());
+  }
+
+  /**
+   * Takes the bookmark out until the first batch has applied, so that a guard of that batch, such
+   * as one for an empty graph, doesn't see it. A deadline then stands in for the token, and {@link
+   * #finish} outwaits that of any earlier run.
+   *
+   * @return false if it is out already
+   */
+  boolean stepAside() {
+    if (aside != null) {
+      return false;
+    }
+    Committed done = commit(client, new Commit(List.of(isAt(0)), List.of(bookmark.delete())));
+    aside = new Aside(done.timeMillis(), System.nanoTime());
+    return true;
+  }
+
+  /**
+   * Puts the bookmark back if the line with this number and receipt has deleted it. Throws if it is
+   * lost in another way.
+   */
+  void putBack(long number, Receipt receipt) {
+    List<Guard> guards =
+        List.of(new Guard.Absent(bookmark.vertex()), new Guard.Exists(receipt.vertex(), Map.of()));
+    commit(client, new Commit(guards, writeAll(number - 1)));
   }
 
   /** Commits {@code last} in place of the batch with this number, and gives up the bookmark. */
   void stopAt(long number, List<Change> last) {
-    commit(client, List.of(isAt(number - 1)), with(last, bookmark.delete()));
+    commit(client, after(number - 1, List.of(), with(last, bookmark.delete()), Commit.NO_DEADLINE));
   }
 
   /** Returns a revision that holds every batch. */
-  long finish(long batches) {
-    return commit(client, List.of(isAt(batches)), List.of(bookmark.set(Map.of("finished", true))));
+  long finish(long batches) throws InterruptedException {
+    if (aside != null) {
+      Thread.sleep(UNGUARDED_LIFE.minusNanos(System.nanoTime() - aside.nanos()));
+    }
+    Change mark = bookmark.set(Map.of("finished", true));
+    return commit(client, new Commit(List.of(isAt(batches)), List.of(mark))).revision();
   }
 
-  /** Tells the user, and then deletes the bookmark along with {@code others}. */
-  void release(Announcement done, long revision, List<Bookmark> others, Consumer<String> report)
-      throws IOException {
+  /** Tells the user, and then deletes the bookmark along with the refusal. */
+  void release(Announcement done, long revision, Consumer<String> report) throws IOException {
     done.make(revision);
-    List<Bookmark> deleted = Stream.concat(others.stream(), Stream.of(bookmark)).toList();
+    List<Bookmark> deleted = Stream.concat(refusal.stream(), Stream.of(bookmark)).toList();
     try {
       commit(
           client,
-          List.of(bookmark.isUnclaimedSince()),
-          deleted.stream().map(Bookmark::delete).toList());
+          new Commit(
+              List.of(bookmark.isUnclaimedSince()),
+              deleted.stream().map(Bookmark::delete).toList()));
     } catch (AbreastException e) {
       report.accept(
           "All is loaded, but the _Import vertex may be left (%s). Delete it with:%n  %s"
               .formatted(e.code().wireName(), Bookmark.commandToDelete(deleted)));
     }
+  }
+
+  /** A commit that applies only in this run, and only at this count. */
+  private Commit after(long count, List<Guard> guards, List<Change> changes, long deadlineMillis) {
+    Guard turn = isAt(count);
+    long deadline = deadlineMillis;
+    if (count == 0 && aside != null) {
+      turn = new Guard.Absent(bookmark.vertex());
+      deadline = Math.min(deadline, aside.timeMillis() + UNGUARDED_LIFE.toMillis());
+    }
+    return new Commit(
+        Stream.concat(Stream.of(turn), guards.stream()).toList(), changes, null, deadline);
+  }
+
+  private List<Change> writeAll(long count) {
+    return with(refusal.stream().map(Bookmark::put).toList(), bookmark.withCount(count));
   }
 
   private Guard isAt(long batches) {
@@ -138,9 +199,9 @@ final class Claim {
     return Stream.concat(changes.stream(), Stream.of(last)).toList();
   }
 
-  private static long commit(Client client, List<Guard> guards, List<Change> changes) {
+  private static Committed commit(Client client, Commit commit) {
     try {
-      return client.commit(new Commit(guards, changes)).join().revision();
+      return client.commit(commit).join();
     } catch (CompletionException e) {
       var failure = AbreastException.find(e).orElseThrow(() -> e);
       throw failure.code() == ErrorCode.GUARD_FAILED ? lost() : Loader.interruption(failure);

@@ -71,6 +71,11 @@ final class Column {
   private final Object2DoubleOpenHashMap<TextFile> sums = new Object2DoubleOpenHashMap<>();
   private boolean hasEmptyText;
   private @Nullable Example firstNullWord;
+  private boolean hasNullWordAsText;
+
+  /** Such as NA or None, which unlike NULL are common as text too. */
+  private @Nullable Example firstAmbiguousWord;
+
   private @Nullable Example firstLetterBoolean;
   private @Nullable Example firstSpaced;
   private @Nullable Example firstLocalNumber;
@@ -140,6 +145,10 @@ final class Column {
       nullWords++;
       if (firstNullWord == null) {
         firstNullWord = new Example(row, text);
+      }
+      hasNullWordAsText |= row.isMarkedAsText(heading);
+      if (firstAmbiguousWord == null && !isNothing(text)) {
+        firstAmbiguousWord = new Example(row, text);
       }
       return;
     }
@@ -228,9 +237,9 @@ final class Column {
   void settle() {
     if (!isDeclared && firstText == null && values > 0) {
       chooseType();
-    } else if (!isDeclared && values == 0 && nullWords > 0) {
-      type =
-          ValueType.LONG; // Nothing shows that it is text, and as any other type it sets nothing.
+    } else if (!isDeclared && values == 0 && nullWords > 0 && !hasNullWordAsText) {
+      refuseAmbiguousWord();
+      type = ValueType.LONG; // As any type but text, it sets nothing.
     }
     if (type == ValueType.DOUBLE && firstThousandsPoint != null && firstDecimalPoint != null) {
       throw firstThousandsPoint
@@ -252,6 +261,17 @@ final class Column {
                       shown(firstHugeInteger.text()),
                       shown(name() + ":double"),
                       shown(name() + ":string")));
+    }
+  }
+
+  private void refuseAmbiguousWord() {
+    if (firstAmbiguousWord != null) {
+      throw firstAmbiguousWord
+          .row()
+          .fault(
+              "%1$s may be text or no value, and column %2$s has nothing that tells: call it %3$s to keep the text, or else pass --null %1$s or call it :IGNORE"
+                  .formatted(
+                      shown(firstAmbiguousWord.text()), shown(name()), shown(name() + ":string")));
     }
   }
 

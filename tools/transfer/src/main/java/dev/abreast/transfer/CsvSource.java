@@ -39,6 +39,11 @@ final class CsvSource implements Source {
       return false;
     }
 
+    /** Whether a row that is skipped as a repeated vertex is left out here. */
+    default boolean followsSkippedRows() {
+      return true;
+    }
+
     /** Is called once for each row, in order. A row that is skipped has no change. */
     Optional<Change> change(Row row);
 
@@ -129,7 +134,7 @@ final class CsvSource implements Source {
         });
   }
 
-  /** After {@link #check}: leaves the duplicates out of every source that has the same rows. */
+  /** After {@link #check}: leaves the duplicates out of this source and its foreign keys. */
   void skipDuplicates() throws IOException {
     Layout layout = columns().layout();
     table.read(
@@ -146,7 +151,7 @@ final class CsvSource implements Source {
     return table.read(
         onHeader,
         row -> {
-          if (!skipped.contains(row)) {
+          if (!(skipped.contains(row) && columns().layout().followsSkippedRows())) {
             onRow.accept(row);
           }
         });

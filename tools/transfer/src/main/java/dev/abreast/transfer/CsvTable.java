@@ -82,7 +82,7 @@ final class CsvTable {
     private BitSet quoted = NONE_QUOTED;
 
     private List<String> header = List.of();
-    private LaterHeaders laterHeaders = new LaterHeaders(header);
+    private LaterHeaders laterHeaders = new LaterHeaders(header, false);
 
     /** Where the file that is being read has each column. */
     private int[] places = {};
@@ -197,7 +197,7 @@ final class CsvTable {
 
     private void setHeader(List<String> fields) {
       header = fields;
-      laterHeaders = new LaterHeaders(header);
+      laterHeaders = new LaterHeaders(header, !givenHeader.isEmpty());
       places = IntStream.range(0, header.size()).toArray();
       onHeader.accept(header);
     }

@@ -77,6 +77,11 @@ final class EdgeLayout implements CsvSource.Layout {
   }
 
   @Override
+  public boolean followsSkippedRows() {
+    return ends.isForeignKey();
+  }
+
+  @Override
   public boolean leavesGap(Row row) {
     return edges.leavesGaps() && edge(row) != null;
   }

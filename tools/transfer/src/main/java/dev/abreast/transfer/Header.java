@@ -58,7 +58,7 @@ final class Header {
     putAllBack();
   }
 
-  private static boolean hasNoKnownType(Heading heading) {
+  static boolean hasNoKnownType(Heading heading) {
     return !heading.name().isEmpty()
         && !heading.type().isEmpty()
         && !ROLES.contains(heading.type())

@@ -120,15 +120,15 @@ public final class Import {
   }
 
   private void addEdges(Csv csv) throws IOException {
-    Csv owner =
-        input.vertices().stream()
-            .filter(vertices -> vertices.files().equals(csv.files()))
-            .findFirst()
-            .orElse(null);
+    List<Csv> owners =
+        input.vertices().stream().filter(vertices -> vertices.files().equals(csv.files())).toList();
+    Csv owner = owners.isEmpty() ? null : owners.getFirst();
     addEdges(
         open("edges " + csv.name(), csv),
         csv.name(),
-        owner,
+        owner != null,
+        // In a flat file with several kinds of vertex, each row stands for a relation.
+        owners.size() == 1 ? skippedOf(owners.getFirst()) : new SkippedRows(),
         ends -> ends.find(owner == null ? null : owner.name()));
   }
 
@@ -142,25 +142,35 @@ public final class Import {
           "--foreign-key names %s, but there is no --nodes %1$s=FILE".formatted(key.label()));
     }
     for (Csv csv : tables) {
-      addEdges(open(key.toString(), csv), key.type(), csv, ends -> ends.find(csv.name(), key));
+      addEdges(
+          open(key.toString(), csv),
+          key.type(),
+          true,
+          skippedOf(csv),
+          ends -> ends.find(csv.name(), key));
     }
   }
 
+  private SkippedRows skippedOf(Csv vertices) {
+    return skipped.get(input.vertices().indexOf(vertices));
+  }
+
   /**
-   * @param owner the table that has these rows as vertices, if any
+   * @param skippedRows those that make no edge, if the edges turn out to be a foreign key
    */
   private void addEdges(
       CsvTable table,
       String type,
-      @Nullable Csv owner,
+      boolean rowsAreVertices,
+      SkippedRows skippedRows,
       Function<EndColumns, EndColumns.Found> find) {
     edgeSources.add(
         new CsvSource(
             table,
-            owner == null ? new SkippedRows() : skipped.get(input.vertices().indexOf(owner)),
+            skippedRows,
             header -> {
               EndColumns.Found ends = find.apply(new EndColumns(header, catalog));
-              return new EdgeLayout(header, ends, owner != null, type, edges, input.dialect());
+              return new EdgeLayout(header, ends, rowsAreVertices, type, edges, input.dialect());
             }));
   }
 
@@ -207,8 +217,8 @@ public final class Import {
     }
     List<Bookmark> replaced =
         hasBegun(existing) ? List.of() : Reruns.replacedBy(bookmark, existing);
-    Claim claim = Claim.take(client, bookmark, existing, canGoOn(existing), replaced);
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
+    Claim claim = Claim.take(client, bookmark, existing, canGoOn(existing), replaced, refusal);
     Progress progress = new Progress(changes, report);
     Loader loader = new Loader(client, http, claim, progress);
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
@@ -235,7 +245,7 @@ public final class Import {
           "An earlier run had loaded %,d changes, which were not loaded again"
               .formatted(loader.earlierChanges()));
     }
-    claim.release(done, revision, refusal, report);
+    claim.release(done, revision, report);
   }
 
   private Bookmark bookmark(Reruns.@Nullable Start start) {
@@ -248,9 +258,16 @@ public final class Import {
         .forInput(Bookmark.idOf(paths.toString()), reach.names());
   }
 
-  /** The bookmark of an earlier run on this input, if its count still holds. */
+  /**
+   * The bookmark of an earlier run on this input, if its count still holds. That of release 0.3.0
+   * doesn't if it includes CSV, which that release read and cut into batches otherwise.
+   */
   private Optional<Bookmark> earlier(List<Bookmark> existing) {
-    return bookmark(reruns.findStart(existing)).findIn(existing).filter(own -> !own.isOutdated());
+    Reruns.Start start = reruns.findStart(existing);
+    boolean countsCsv = start == null && sources.stream().anyMatch(CsvSource.class::isInstance);
+    return bookmark(start)
+        .findIn(existing)
+        .filter(own -> !own.isOutdated() && !(countsCsv && own.hasOldCount()));
   }
 
   private boolean canGoOn(List<Bookmark> existing) {

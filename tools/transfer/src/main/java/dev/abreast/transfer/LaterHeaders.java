@@ -3,6 +3,7 @@ package dev.abreast.transfer;
 import static dev.abreast.transfer.TextFile.shown;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,10 +14,15 @@ import java.util.stream.IntStream;
 /** Knows a table's header when it comes again: in any order and case, and perhaps without types. */
 final class LaterHeaders {
   private final List<String> header;
+  private final boolean isGiven;
   private final List<Heading> headings;
   private final Set<String> words = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  LaterHeaders(List<String> header) {
+  /**
+   * @param isGiven whether it is from the command line, so that the files should have none
+   */
+  LaterHeaders(List<String> header, boolean isGiven) {
+    this.isGiven = isGiven;
     this.header = header;
     headings = parse(header);
     headings.forEach(heading -> words.addAll(List.of(heading.text(), heading.name())));
@@ -32,7 +38,8 @@ final class LaterHeaders {
       return Optional.of(places);
     }
     long named = Arrays.stream(places).filter(i -> i >= 0 && !fields.get(i).isBlank()).count();
-    if (2 * named >= Math.min(header.size(), fields.size())) {
+    boolean mayBeChance = isGiven && named == 1 && Collections.disjoint(header, fields);
+    if (!mayBeChance && 2 * named >= Math.min(header.size(), fields.size())) {
       throw new IllegalArgumentException(
           "this looks like a header, but differs from the table's, %s. Give the file an option of its own, or if this is a row, put the header above it"
               .formatted(shown(String.join(",", header))));
@@ -75,6 +82,10 @@ final class LaterHeaders {
   }
 
   private static boolean isAlike(Heading own, Heading other) {
+    if (Header.hasNoKnownType(own) || Header.hasNoKnownType(other)) {
+      // As in user:anne, the colon is part of the text.
+      return wholeName(other).isCalled(wholeName(own).name());
+    }
     ValueType type = ValueType.named(own.type());
     return (own.name().isEmpty() ? other.name().isEmpty() : other.isCalled(own.name()))
         && (own.type().isEmpty()
@@ -82,6 +93,10 @@ final class LaterHeaders {
             || (type != null && type == ValueType.named(other.type()))
             || (own.type().equals(other.type())
                 && (other.group().isEmpty() || own.group().equalsIgnoreCase(other.group()))));
+  }
+
+  private static Heading wholeName(Heading heading) {
+    return Header.hasNoKnownType(heading) ? heading.asName() : heading;
   }
 
   private static List<Heading> parse(List<String> fields) {

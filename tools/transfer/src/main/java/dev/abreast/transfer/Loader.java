@@ -7,6 +7,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
@@ -100,6 +101,9 @@ final class Loader {
       return;
     }
     if (batch.commit().retryKey() != null) {
+      if (maySeeClaim(step)) {
+        claim.stepAside(); // Its key would remember a refusal, so it has only one try.
+      }
       Receipt receipt = Receipt.of(batch.commit());
       sendAlone(step, () -> applyOnce(receipt), Commit.of(receipt.delete()));
       return;
@@ -113,7 +117,7 @@ final class Loader {
   }
 
   /** Waits for every batch, and returns a revision that holds them all. */
-  long finish() {
+  long finish() throws InterruptedException {
     awaitFewerThan(1);
     return claim.finish(batches);
   }
@@ -214,16 +218,31 @@ final class Loader {
         case Failure failure
             when failure.code() == ErrorCode.GUARD_FAILED && failure.index() == 0 -> {
           if (oldest.isFirstInFlight()) {
-            throw Claim.lost();
+            Commit line = oldest.step().batch().commit();
+            if (line.retryKey() == null) {
+              throw Claim.lost();
+            }
+            claim.putBack(oldest.step().number(), Receipt.of(line));
           }
           sendAllAgain();
         }
+        case Failure failure
+            when failure.code() == ErrorCode.GUARD_FAILED
+                && maySeeClaim(oldest.step())
+                && claim.stepAside() ->
+            sendAllAgain();
         case Failure failure -> throw stop(oldest.step(), failure);
       }
     }
   }
 
-  /** The oldest came too early, so the others in flight are refused too. */
+  /** Whether it is the first, with a guard that may take the bookmark for the user's data. */
+  private static boolean maySeeClaim(Step step) {
+    return step.number() == 1
+        && step.commit().guards().stream().anyMatch(Guard.ByQuery.class::isInstance);
+  }
+
+  /** The oldest was refused, so the others in flight are refused too. */
   private void sendAllAgain() {
     List<Sent> refused = List.copyOf(inFlight);
     refused.forEach(sent -> sent.outcome().join());

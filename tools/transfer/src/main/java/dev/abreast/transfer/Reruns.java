@@ -150,14 +150,19 @@ final class Reruns {
     if (unrepeatableFiles().isEmpty() || related.size() == (start == null ? 0 : 1)) {
       return;
     }
+    boolean isOld = related.stream().anyMatch(Bookmark::hasOldCount);
     throw new IllegalArgumentException(
         """
-        %s, and this input differs from what that loaded, so lines could apply twice. \
-        Run it with the files, names and options that it had. Or take out what is already loaded, and first run:
+        %s, and %s, so lines could apply twice. \
+        Run it%s with the files, names and options that it had. Or take out what is already loaded, and first run:
           %s\
         """
             .formatted(
                 related.stream().map(Reruns::describe).collect(joining("; ")),
+                isOld
+                    ? "an earlier release began it, whose count of batches doesn't fit this input"
+                    : "this input differs from what that loaded",
+                isOld ? " to its end with that release's abreast command," : "",
                 Bookmark.commandToDelete(related)));
   }
 

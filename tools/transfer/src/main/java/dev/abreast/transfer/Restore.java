@@ -68,7 +68,7 @@ public final class Restore {
         hasBegun
             ? List.of()
             : unused.stream().filter(other -> !other.id().equals(bookmark.id())).toList();
-    Claim claim = Claim.take(client, bookmark, existing, earlier.isPresent(), others);
+    Claim claim = Claim.take(client, bookmark, existing, earlier.isPresent(), others, List.of());
     Loader loader = new Loader(client, http, claim, export.newProgress());
     export.forEachCommit(commit -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
     long revision = loader.finish();
@@ -79,7 +79,7 @@ public final class Restore {
           "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
               .formatted(sent, after));
     }
-    claim.release(done, revision, List.of(), report);
+    claim.release(done, revision, report);
   }
 
   /** How many things {@link #load} has left out. */

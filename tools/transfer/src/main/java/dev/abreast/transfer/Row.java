@@ -21,6 +21,11 @@ record Row(TextFile file, long line, List<@Nullable String> fields, BitSet quote
     return quoted.get(column.index());
   }
 
+  /** Whether its quotes mark a field as text, since the row has others with none. */
+  boolean isMarkedAsText(Heading column) {
+    return wasQuoted(column) && quoted.cardinality() < fields.size();
+  }
+
   int chars() {
     int chars = 0;
     for (String field : fields) {

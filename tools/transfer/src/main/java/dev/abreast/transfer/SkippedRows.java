@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The rows of a table of vertices that are left out, along with the edges that they would make. */
+/** The rows of a table of vertices that are left out, along with their foreign keys. */
 final class SkippedRows {
   private final Map<TextFile, LongSet> lines = new HashMap<>();
 

@@ -18,6 +18,7 @@ final class VertexLayout implements CsvSource.Layout {
   private final Labels labels;
   private final Set<List<String>> declared = new HashSet<>();
   private final Map<TextFile, TotalRow> totalRows = new LinkedHashMap<>();
+  private final TotalRow totalOfAllFiles = new TotalRow();
 
   /** An id column with another name than {@code id} is a property of that name too. */
   private final List<Heading> idProperties;
@@ -68,6 +69,7 @@ final class VertexLayout implements CsvSource.Layout {
     VertexId vertex = vertex(row);
     catalog.count(vertex, ids.first().group());
     totalRows.computeIfAbsent(row.file(), _ -> new TotalRow()).observe(row, vertex.id());
+    totalOfAllFiles.observe(row, vertex.id());
     for (Heading part : idProperties) {
       var _ = idProperty(part, row, vertex);
     }
@@ -76,6 +78,7 @@ final class VertexLayout implements CsvSource.Layout {
   @Override
   public void settle() {
     totalRows.values().forEach(totalRow -> totalRow.refuse(header));
+    totalOfAllFiles.refuse(header);
   }
 
   @Override

@@ -157,6 +157,50 @@ class MisreadsTest extends WithFiles {
     assertNoted("ON: 1 edges");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"person_id,company_id,n", "person_id,n,company_id"})
+  void aFlatFileKeepsTheEdgesOfRepeatedVertices(String header) throws IOException {
+    skipDuplicates = true;
+    List<Path> flat = List.of(write(header + "\n1,10,10\n1,11,11\n2,10,10"));
+    vertices.add(new Import.Csv("Person", flat, List.of()));
+    vertices.add(new Import.Csv("Company", flat, List.of()));
+    edges.add(new Import.Csv("AT", flat, List.of()));
+    assertThat(loaded()).contains("[['Person',1],'AT',['Company',11]]");
+  }
+
+  @Test
+  void edgesWithBothEndsStatedAreNoForeignKey() throws IOException {
+    skipDuplicates = true;
+    addVertices("Company", "id\n10\n11");
+    addVertices("Person", "person_id,company_id\n1,10\n1,11");
+    edges.add(new Import.Csv("AT", vertices.getLast().files(), List.of()));
+    assertThat(loaded()).contains("[['Person',1],'AT',['Company',11]]");
+  }
+
+  @Test
+  void aColumnOfWordsThatMayBeTextIsNotDropped() throws IOException {
+    addVertices("A", "id,hazard\n1,\"None\"");
+    assertThat(loaded()).contains("'hazard':'None'");
+    addVertices("B", "id,region\n1,NULL\n2,NA");
+    assertRefused("line 3", "region:string", "--null \"NA\"");
+    dialect = new Dialect(null, null, null, ';', List.of("NA"), false, false);
+    assertThat(loaded()).contains("{'put':['B',2]}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id:anne,role:eng", "1,role:admin", "ID,Idaho"})
+  void aFirstRowThatResemblesTheGivenHeaderIsLoaded(String row) throws IOException {
+    headerless("id,role", row + "\nTX,Texas");
+    assertThat(loaded()).contains("'role':'" + row.substring(row.indexOf(',') + 1) + "'");
+  }
+
+  @Test
+  void totalsMayBeAloneInTheLastFile() throws IOException {
+    var files = List.of(write("id,n\n1,10\n2,20"), write("Total,30"));
+    vertices.add(new Import.Csv("A", files, List.of()));
+    assertRefused("1, line 1", "totals");
+  }
+
   @Test
   void aColumnOfNothingButNullsSetsNothing() throws IOException {
     addVertices("A", "id,tons,land:string\n1,NULL,NA\n2,NULL,NA");
