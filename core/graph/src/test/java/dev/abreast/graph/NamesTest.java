@@ -118,6 +118,24 @@ class NamesTest {
     }
   }
 
+  @Test
+  void deletedNamesThatOutgrowASmallerHeapDoNotBlockOrdinaryNewOnes() {
+    for (int first = 0; first < 20 * BATCH; first += BATCH) {
+      apply(useNames(first));
+    }
+    for (int first = 0; first < 20 * BATCH; first += BATCH) {
+      apply(dropNames(first));
+    }
+    Stamp small = new Stamp(FeatureLevel.NEWEST, 0, 0, Stamp.NO_LIMIT, 32 << 20);
+    List<byte[]> entry =
+        Stream.of("licence_plate", "x".repeat(200))
+            .map(name -> encode(List.of(put(vertex(0), name, 1L))))
+            .toList();
+    assertThat(graph.apply(small, entry, () -> {}).outcomes())
+        .map(Committed.class::isInstance)
+        .containsExactly(true, false);
+  }
+
   private void apply(List<Change> changes) {
     graph.apply(0, new Commit(List.of(), changes));
   }

@@ -99,6 +99,19 @@ class RefusedWorkTest {
     assertThat(graph.apply(now, search)).isInstanceOf(Committed.class);
   }
 
+  @Test
+  void oneWaitIsEnoughOnAQuietLogThatRemembersAnOutcome() {
+    Guard search = new Guard.Exists(SPOKES, singletonMap("n", null));
+    Commit searches = new Commit(Collections.nCopies(600, search), List.of());
+    assertThat(graph.apply(now, searches.withRetryKey(new RetryKey("w", 1))))
+        .isInstanceOf(Committed.class);
+
+    Commit one = new Commit(List.of(search), List.of());
+    long waitMillis = ((Failure) graph.apply(now, one)).retryAfterMillis();
+    assertThat(waitMillis).isGreaterThan(2000);
+    assertThat(graph.apply(now + waitMillis, one)).isInstanceOf(Committed.class);
+  }
+
   /** Each would walk the hub many times, and index it, if refusals lost its index by key. */
   @Test
   @Timeout(60)

@@ -34,8 +34,17 @@ final class LogShare {
 
   /** Lets time pass, on the clock of the {@link RetryTable}. */
   void age(long nowMillis) {
-    debt = Math.max(0, debt - Math.clamp(nowMillis - ageMillis, 0, debt) * STEPS_PER_MILLI);
+    pay(nowMillis - ageMillis);
     ageMillis = nowMillis;
+  }
+
+  /** Lets time pass which that clock has left out. */
+  void notePause(long millis) {
+    pay(millis);
+  }
+
+  private void pay(long millis) {
+    debt = Math.max(0, debt - Math.clamp(millis, 0, debt) * STEPS_PER_MILLI);
   }
 
   boolean isUsedUp() {

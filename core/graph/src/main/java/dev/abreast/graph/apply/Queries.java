@@ -102,6 +102,10 @@ final class Queries {
     indexes.buildAll(newest);
   }
 
+  void notePause(long millis) {
+    share.notePause(millis);
+  }
+
   void saveRegisters() {
     store.registers.set(Register.QUERY_DEBT, share.encode());
   }

@@ -58,6 +58,11 @@ final class RefusedWork {
     return new Refusal(MUST_WAIT.code(), MUST_WAIT.message());
   }
 
+  void notePause(long millis) {
+    share.notePause(millis);
+    searchShare.notePause(millis);
+  }
+
   /** Starts on a commit that the voters have yet to decide. */
   void begin(long ageMillis) {
     share.age(ageMillis);

@@ -125,6 +125,8 @@ public final class Writer {
     if (store.level.atLeast(FeatureLevel.THREE)) {
       store.nameRoom.setHeap(stamp.heapBytes());
       stages.notePause(pauseMillis);
+      refusedWork.notePause(pauseMillis);
+      queries.notePause(pauseMillis);
     }
     editor.rewrites.beginEntry();
     stages.age(retries.ageMillis());

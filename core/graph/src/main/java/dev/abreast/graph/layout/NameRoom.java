@@ -13,6 +13,13 @@ public final class NameRoom {
   /** A checkpoint copies all names, and unused ones may take as much again. */
   private static final int SHARE_OF_HEAP = 8;
 
+  /**
+   * A name of up to this many bytes may always replace an unused one. Unused names can exceed their
+   * room, after an upgrade or on a smaller heap, and nothing else frees them. Their number then
+   * stays as it is, and none grows by more than two thirds.
+   */
+  private static final int ORDINARY_BYTES = 64;
+
   private long heapBytes = Stamp.NO_LIMIT;
 
   /** Of the names that something had after the last step. */
@@ -36,7 +43,8 @@ public final class NameRoom {
     int bytes = LogicalSize.ofName(utf8Bytes);
     long room = heapBytes / SHARE_OF_HEAP;
     addedInStep += bytes;
-    if (usedBytes + addedInStep > room || (bytes > freedBytes && heldBytes > 2 * room)) {
+    boolean grows = bytes > freedBytes && (freedBytes == 0 || utf8Bytes > ORDINARY_BYTES);
+    if (usedBytes + addedInStep > room || (grows && heldBytes > 2 * room)) {
       throw new Refusal(
           ErrorCode.GRAPH_FULL,
           ("labels, edge types and property names may take %d MiB, an eighth of the smallest"
