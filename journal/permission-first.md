@@ -23,6 +23,7 @@ the brim with rows of its own learns of a single step more. So even a cheap filt
   Refusing the index would make `(l:Load {ref: $ref, carrier: $auth.carrier})` read all of a carrier's loads, which a commit's budget doesn't allow.
 - **The permission's own operands** are read on hidden rows, since nothing else can tell that they are hidden.
 - **A side branch that ends at a named vertex with no id** can't be told from a second half of the query, as in `(d)<--(l {late: true}), (d)<--(t {idle: true})`. If each waited for the
-  other, the product of both would be built before either was filtered. So only costly conditions wait for it. A plain comparison on a row that only such a branch rejects can
+  other, the product of both would be built before either was filtered. So only costly conditions wait for it, and only if it is nearer to the claims than their own row
+  (see [the bug](bugs/auth-query-builds-product.md) that waiting for more caused). A plain comparison on a row that only such a branch rejects can
   show in the total work, to a caller who fills the budget exactly.
 - **A negative cost** on an allowed step could make a path cheapest from any distance, so no answer is right without looking at it.

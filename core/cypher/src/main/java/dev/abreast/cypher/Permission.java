@@ -5,13 +5,18 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -49,43 +54,57 @@ public final class Permission {
   private static final Test AT_ONCE = new Test(Kind.KEY, Set.of(), Set.of(), 0);
 
   private final List<Expr> conditions;
+  private final List<Hop> hops;
   private final Set<Expr> trusted;
   private final Ties ties;
   private final IdentityHashMap<Expr, Test> tests = new IdentityHashMap<>();
 
-  private Permission(List<Expr> conditions, List<Hop> hops, Set<Variable> own, List<Expr> trusted) {
+  private Permission(
+      List<Expr> conditions, List<PatternVertex> nodes, List<Hop> hops, List<Expr> trusted) {
     this.conditions = conditions;
+    this.hops = hops;
     this.trusted = Set.copyOf(trusted);
     this.ties = new Ties(this.trusted);
     if (!trusted.isEmpty()) {
-      hops.forEach(ties::add);
-      for (Expr condition : conditions) {
-        Set<Variable> reads = untrustedIn(condition);
-        ties.add(reads, readsTrusted(condition));
-        if (readsClaim(condition) || namesById(condition)) {
-          reads.forEach(ties::keep);
-        }
-      }
-      // Such a branch, as one to the user's role, is there only to reject rows. To wait for any
-      // other would multiply the rows of two branches before either is filtered.
-      own.stream()
-          .filter(Variable::isUnnamed)
-          .filter(each -> hops.stream().noneMatch(hop -> hop.edge().equals(each)))
-          .forEach(ties::keep);
+      tie(nodes);
+      Set<Variable> own = new HashSet<>();
+      nodes.forEach(node -> own.add(node.variable()));
+      hops.forEach(hop -> own.add(hop.edge()));
       conditions.forEach(each -> tests.put(each, test(each, own)));
     }
   }
 
+  private void tie(List<PatternVertex> nodes) {
+    Set<Variable> many = new HashSet<>();
+    nodes.stream().filter(node -> !node.bound()).forEach(node -> many.add(node.variable()));
+    conditions.forEach(condition -> many.removeAll(namedById(condition)));
+    many.forEach(ties::mayBeMany);
+    hops.forEach(ties::add);
+    // These branches, as one to the user's role, are there only to reject rows. To wait for any
+    // other would multiply the rows of two branches before either is filtered.
+    for (Expr condition : conditions) {
+      Set<Variable> reads = untrustedIn(condition);
+      boolean givesId = !namedById(condition).isEmpty();
+      boolean isTie = givesId || readsClaim(condition);
+      ties.add(reads, readsTrusted(condition), givesId);
+      reads.stream()
+          .filter(each -> many.contains(each) ? each.isUnnamed() : isTie)
+          .forEach(ties::keep);
+    }
+    Map<Variable, Integer> degrees = new HashMap<>();
+    hops.forEach(hop -> ends(hop).forEach(end -> degrees.merge(end, 1, Integer::sum)));
+    many.stream()
+        .filter(each -> each.isUnnamed() && degrees.getOrDefault(each, 0) == 1)
+        .forEach(ties::keep);
+  }
+
   public static Permission of(Clause.Match match) {
-    Set<Variable> own = new HashSet<>();
-    match.nodes().forEach(node -> own.add(node.variable()));
-    match.hops().forEach(hop -> own.add(hop.edge()));
-    return new Permission(match.conditions(), match.hops(), own, match.trusted());
+    return new Permission(match.conditions(), match.nodes(), match.hops(), match.trusted());
   }
 
   /** That of conditions with no pattern. */
   public static Permission of(List<Expr> conditions, List<Expr> trusted) {
-    return new Permission(conditions, List.of(), Set.of(), trusted);
+    return new Permission(conditions, List.of(), List.of(), trusted);
   }
 
   /** Whether the clause depends on claims at all. */
@@ -111,6 +130,42 @@ public final class Permission {
   /** An edge among these counts as bound once its hop has been followed. */
   public Set<Variable> waitsFor(Expr condition) {
     return tests.getOrDefault(condition, AT_ONCE).waitsFor;
+  }
+
+  /**
+   * The unbound vertices that are better bound later. No hop joins them to some others that their
+   * conditions wait for, so each would be paired with all of those before it could be rejected.
+   */
+  public Set<Variable> postponed(Set<Variable> unbound) {
+    if (!isNeeded() || ties.isCoarse()) {
+      return Set.of();
+    }
+    Map<Variable, Set<Variable>> parts = new HashMap<>();
+    unbound.forEach(each -> parts.put(each, Set.of(each)));
+    for (Hop hop : hops) {
+      Set<Variable> joined = new HashSet<>(Set.of(hop.edge()));
+      ends(hop).forEach(end -> joined.addAll(parts.getOrDefault(end, Set.of())));
+      joined.forEach(each -> parts.replace(each, joined));
+    }
+    Set<Variable> postponed = new HashSet<>();
+    for (Set<Variable> part : Set.copyOf(parts.values())) {
+      if (tests.values().stream()
+          .filter(test -> readsOnly(part, test, unbound))
+          .flatMap(test -> test.waitsFor.stream())
+          .anyMatch(each -> unbound.contains(each) && !part.contains(each))) {
+        postponed.addAll(part);
+      }
+    }
+    return postponed;
+  }
+
+  private static boolean readsOnly(Set<Variable> part, Test test, Set<Variable> unbound) {
+    return !Collections.disjoint(test.reads, part)
+        && test.reads.stream().filter(unbound::contains).allMatch(part::contains);
+  }
+
+  private static List<Variable> ends(Hop hop) {
+    return List.of(hop.left(), hop.right());
   }
 
   /** The variables that lie between one and the claims. */
@@ -141,13 +196,14 @@ public final class Permission {
     }
     int distance = reads.stream().mapToInt(each -> ties.between(each).size()).max().orElse(0);
     // Of two branches that wait for each other, the one that is there to reject rows goes first.
-    boolean rejects = namesById(condition) || reads.stream().allMatch(Variable::isUnnamed);
+    boolean rejects =
+        !namedById(condition).isEmpty() || reads.stream().allMatch(Variable::isUnnamed);
     int nearness = 3 * distance + (rejects ? 0 : reads.size() > 1 ? 1 : 2);
     return new Test(
         kind, reads, awaited(reads, isCostly), kind.ordinal() * RANKS_PER_KIND + nearness);
   }
 
-  /** A costly condition waits for every branch off its path too. */
+  /** A costly condition waits for the other branches off its path too, up to any peer. */
   private Set<Variable> awaited(Set<Variable> reads, boolean isCostly) {
     if (ties.isCoarse()) {
       return reads.isEmpty() ? Set.of() : ties.variables();
@@ -191,10 +247,19 @@ public final class Permission {
     };
   }
 
-  private static boolean namesById(Expr condition) {
-    return condition instanceof Expr.Binary(var operator, Expr.Property(_, String name), _)
-        && operator == BinaryOperator.EQUAL
-        && name.equals(Entities.ID);
+  /** The variables, if any, to which a condition leaves a single id. */
+  private List<Variable> namedById(Expr condition) {
+    List<Variable> named = new ArrayList<>();
+    if (condition instanceof Expr.Binary binary && binary.operator() == BinaryOperator.EQUAL) {
+      for (Expr side : condition.children()) {
+        if (side instanceof Expr.Property(Variable owner, String name)
+            && name.equals(Entities.ID)
+            && !trusted.contains(owner)) {
+          named.add(owner);
+        }
+      }
+    }
+    return named;
   }
 
   private boolean readsTrusted(Expr condition) {

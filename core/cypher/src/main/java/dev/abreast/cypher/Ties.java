@@ -4,6 +4,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,12 +23,21 @@ final class Ties {
   /** Tracing takes a walk for each variable, and the log waits while it plans. */
   private static final int MOST_TRACED = 32;
 
+  /** Farther than any hops lead. A condition may let many rows through, unless it gives an id. */
+  private static final int FAR = 1000;
+
+  private record Condition(Object identity, boolean givesId) {}
+
   private final Object claims = new Object();
   private final Set<Expr> trusted;
   private final Map<Object, Set<Object>> neighbours = new HashMap<>();
 
   private final Set<Object> kept = new HashSet<>();
 
+  /** The new vertices that no condition names by id, so that each row may meet many of them. */
+  private final Set<Variable> many = new HashSet<>();
+
+  private final Map<Object, Integer> distances = new HashMap<>();
   private final Map<Variable, Set<Variable>> before = new HashMap<>();
   private final Map<Variable, Set<Variable>> between = new HashMap<>();
   private @Nullable Set<Variable> all;
@@ -49,8 +59,8 @@ final class Ties {
   }
 
   /** Adds a condition, by the variables that it reads and that are not trusted. */
-  void add(Set<Variable> reads, boolean readsTrusted) {
-    Object condition = new Object();
+  void add(Set<Variable> reads, boolean readsTrusted, boolean givesId) {
+    Object condition = new Condition(new Object(), givesId);
     reads.forEach(variable -> join(condition, variable));
     if (readsTrusted) {
       join(condition, claims);
@@ -60,6 +70,10 @@ final class Ties {
   /** Makes the branch to a variable count as part of the way to any other. */
   void keep(Variable variable) {
     kept.add(variable);
+  }
+
+  void mayBeMany(Variable vertex) {
+    many.add(vertex);
   }
 
   Set<Variable> variables() {
@@ -74,7 +88,7 @@ final class Ties {
     return variables().size() > MOST_TRACED;
   }
 
-  /** The variables that the claims lead to without passing this one. */
+  /** The variables that the claims lead to without passing this one or its peers. */
   Set<Variable> before(Variable variable) {
     return isCoarse()
         ? variables()
@@ -90,13 +104,54 @@ final class Ties {
   }
 
   private Set<Object> reachedWithout(Variable variable) {
-    Set<Object> reached = new HashSet<>(Set.of(claims, variable));
-    Deque<Object> pending = new ArrayDeque<>(List.of(claims));
-    while (!pending.isEmpty()) {
-      neighboursOf(pending.pop()).stream().filter(reached::add).forEach(pending::add);
+    Set<Object> barred = new HashSet<>(Set.of(variable));
+    for (Variable other : many) {
+      if (isPeer(other, variable)) {
+        barred.addAll(neighboursOf(other));
+      }
     }
-    reached.remove(variable);
+    Set<Object> reached = new HashSet<>(Set.of(claims));
+    Deque<Object> pending = new ArrayDeque<>(reached);
+    while (!pending.isEmpty()) {
+      neighboursOf(pending.pop()).stream()
+          .filter(next -> !barred.contains(next) && reached.add(next))
+          .forEach(pending::add);
+    }
     return reached;
+  }
+
+  /**
+   * Whether a vertex is another half of the query, and no part of the goal's permission. If two
+   * such halves waited for each other, all their pairs would be built before either was filtered.
+   * The shortest way from the claims has no peer on it.
+   */
+  private boolean isPeer(Variable other, Variable goal) {
+    Set<Object> touching = neighboursOf(other);
+    boolean onlyLeadsOn =
+        !Collections.disjoint(touching, neighboursOf(goal))
+            && touching.stream().noneMatch(Condition.class::isInstance);
+    return !other.equals(goal)
+        && !touching.contains(goal)
+        && !onlyLeadsOn
+        && (!other.isUnnamed() || (goal.isUnnamed() && many.contains(goal)))
+        && distance(other) >= distance(goal);
+  }
+
+  private int distance(Object node) {
+    if (distances.isEmpty()) {
+      distances.put(claims, 0);
+      for (Deque<Object> pending = new ArrayDeque<>(List.of(claims)); !pending.isEmpty(); ) {
+        Object near = pending.pop();
+        for (Object next : neighboursOf(near)) {
+          int through = distance(near) + (next instanceof Condition tie && !tie.givesId ? FAR : 1);
+          if (through < distance(next)) {
+            distances.put(next, through);
+            pending.add(next);
+          }
+        }
+      }
+    }
+    return distances.getOrDefault(node, Integer.MAX_VALUE);
   }
 
   private Set<Object> pruned(Set<Object> nodes, Variable goal) {

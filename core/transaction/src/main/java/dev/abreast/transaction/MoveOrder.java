@@ -76,10 +76,16 @@ final class MoveOrder {
   }
 
   private Move next() {
+    Set<Variable> postponed = permission.postponed(unbound);
     List<Move.Seek> seeks = seeks();
     Move.Seek byId = seeks.stream().filter(Move.Seek::isById).findFirst().orElse(null);
-    Hop hop = hopWithBoundEnds(2);
-    hop = hop == null && byId == null ? hopWithBoundEnds(1) : hop;
+    List<Move.Seek> due =
+        seeks.stream().filter(seek -> !postponed.contains(seek.node().variable())).toList();
+    Hop hop = hopWithBoundEnds(2, Set.of());
+    if (hop == null && byId == null) {
+      hop = hopWithBoundEnds(1, postponed);
+      hop = hop == null && due.isEmpty() ? hopWithBoundEnds(1, Set.of()) : hop;
+    }
     if (hop != null) {
       hops.remove(hop);
       boolean startsLeft = !unbound.contains(hop.left());
@@ -88,7 +94,7 @@ final class MoveOrder {
       return new Move.Expand(hop, startsLeft, requireNonNull(nodes.get(far)), !unbound.remove(far));
     }
     if (!seeks.isEmpty()) {
-      Move.Seek seek = byId != null ? byId : seeks.getFirst();
+      Move.Seek seek = byId != null ? byId : (due.isEmpty() ? seeks : due).getFirst();
       unbound.remove(seek.node().variable());
       return seek;
     }
@@ -101,8 +107,9 @@ final class MoveOrder {
     return new Move.Scan(start);
   }
 
-  private @Nullable Hop hopWithBoundEnds(int count) {
+  private @Nullable Hop hopWithBoundEnds(int count, Set<Variable> avoided) {
     return hops.stream()
+        .filter(hop -> !avoided.contains(hop.left()) && !avoided.contains(hop.right()))
         .filter(hop ->
             Stream.of(hop.left(), hop.right()).filter(end -> !unbound.contains(end)).count()
                 == count)

@@ -39,6 +39,13 @@ final class TenantQueries {
               "MATCH " + ME + "-[:MAY_SEE]->(:Depot)<-[:AT]-LOAD" + ", (:Yard {id: 1})".repeat(32),
               ""),
           new Form("MATCH LOAD", "l.carrier = $auth.carrier"),
+          new Form(
+              "MATCH " + ME + "-[:KNOWS]->(d)<-[:AT]-LOAD<-[:OWNS]-(:Carrier {id: $auth.carrier})",
+              ""),
+          new Form(
+              "MATCH " + ME + "-[:KNOWS]->(d)<-[:AT]-LOAD, (u)-[:MAY_SEE]->(own)",
+              "l.carrier = own.id"),
+          new Form("MATCH " + ME + "-[:KNOWS]->(d)<-[:AT]-LOAD", "l.carrier = u.carrier"),
           new Form("MATCH LOAD", "l.carrier IN $auth.carriers"),
           new Form("MATCH LOAD", "toLower(l.carrier) STARTS WITH $auth['carrier']"),
           new Form("MATCH LOAD", "any(c IN $auth.carriers WHERE c = l.carrier)"),

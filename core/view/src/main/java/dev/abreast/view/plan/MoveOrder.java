@@ -301,8 +301,31 @@ final class MoveOrder {
       if (options.stream().anyMatch(option -> !option.walksPaths())) {
         options.removeIf(this::searchesUnpermitted);
       }
+      Set<Variable> postponed = permission.postponed(unbound);
+      if (options.stream()
+          .anyMatch(
+              option -> !(option.move instanceof Move.Scan || multiplies(option, postponed)))) {
+        options.removeIf(option -> multiplies(option, postponed));
+      }
       options.sort(Comparator.comparingDouble(option -> option.visits + option.kept));
       return options;
+    }
+
+    /**
+     * Whether it finds many vertices, whose conditions must wait for another part of the pattern.
+     */
+    private static boolean multiplies(Option option, Set<Variable> postponed) {
+      return option.visits > 1 && postponed.contains(target(option.move));
+    }
+
+    private static Variable target(Move move) {
+      return switch (move) {
+        case Move.Scan(PatternVertex node) -> node.variable();
+        case Move.Seek seek -> seek.node().variable();
+        case Move.Range range -> range.node().variable();
+        case Move.EndOf end -> end.node().variable();
+        case Move.Follow follow -> follow.far().variable();
+      };
     }
 
     /** Whether it would test steps from a vertex that the rest of the pattern may yet reject. */
@@ -364,16 +387,10 @@ final class MoveOrder {
       moves.add(option.move);
       cost += rows * (option.visits + option.kept);
       rows *= option.kept;
-      switch (option.move) {
-        case Move.Scan(PatternVertex node) -> unbound.remove(node.variable());
-        case Move.Seek seek -> unbound.remove(seek.node().variable());
-        case Move.Range range -> unbound.remove(range.node().variable());
-        case Move.EndOf end -> unbound.remove(end.node().variable());
-        case Move.Follow follow -> {
-          hops.remove(follow.hop());
-          unbound.remove(follow.hop().edge());
-          unbound.remove(follow.far().variable());
-        }
+      unbound.remove(target(option.move));
+      if (option.move instanceof Move.Follow follow) {
+        hops.remove(follow.hop());
+        unbound.remove(follow.hop().edge());
       }
     }
 
