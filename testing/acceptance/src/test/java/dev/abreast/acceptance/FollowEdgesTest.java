@@ -153,6 +153,7 @@ class FollowEdgesTest extends WithDatabase {
     write(
         "MATCH (b:AbreastFollower) CREATE (:AbreastFollower {id: 'old', lsn: 1, mapping: b.mapping, edited: false, facts: []})");
     expectStop(follow(), "the follower old has the label");
+    expectStop(follow(), "an earlier run stopped");
 
     Program follower = follow("--recopy", "--mapping", depotsAs("Depot"));
 

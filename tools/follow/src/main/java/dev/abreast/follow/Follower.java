@@ -146,7 +146,14 @@ public final class Follower {
     } else if (bookmark.stop() != null) {
       throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
     }
-    requireUnshared(bookmark.labels(), Bookmark::labels);
+    try {
+      requireUnshared(bookmark.labels(), Bookmark::labels);
+    } catch (CannotFollow shared) {
+      // The other's rows stay, even if its vertex is deleted.
+      CannotFollow stop = CannotFollow.withoutNewCopy(String.valueOf(shared.getMessage()));
+      remember(stop);
+      throw stop;
+    }
     Sender sender = new Sender(client, slot.name, bookmark.place(), false);
     try {
       follow(connection, slot, bookmark, sender);
