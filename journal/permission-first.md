@@ -26,4 +26,7 @@ the brim with rows of its own learns of a single step more. So even a cheap filt
   other, the product of both would be built before either was filtered. So only costly conditions wait for it, and only if it is nearer to the claims than their own row
   (see [the bug](bugs/auth-query-builds-product.md) that waiting for more caused). A plain comparison on a row that only such a branch rejects can
   show in the total work, to a caller who fills the budget exactly.
+- **A second permission in a subquery** that doesn't read a claim itself can't be told from a costly filter, and running those first made [ordinary queries fail](bugs/auth-subquery-runs-before-filter.md).
+  For the same reason, a flag is tested before a subquery that is the only permission.
+- **Permissions under an `OR`, and values that mix claims with parameters,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).
 - **A negative cost** on an allowed step could make a path cheapest from any distance, so no answer is right without looking at it.

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -46,7 +47,7 @@ public final class Permission {
     COSTLY_FILTER
   }
 
-  /** More than three times the variables of a query. */
+  /** More than five times the variables of a query. */
   private static final int RANKS_PER_KIND = 1 << 16;
 
   private record Test(Kind kind, Set<Variable> reads, Set<Variable> waitsFor, int rank) {}
@@ -70,7 +71,10 @@ public final class Permission {
       Set<Variable> own = new HashSet<>();
       nodes.forEach(node -> own.add(node.variable()));
       hops.forEach(hop -> own.add(hop.edge()));
-      conditions.forEach(each -> tests.put(each, test(each, own)));
+      List<Expr> keys = conditions.stream().filter(each -> kind(each, own) == Kind.KEY).toList();
+      Set<Expr> joined = Reach.from(this::isTrusted, hops, keys);
+      conditions.forEach(each -> tests.put(each, test(each, own, joined)));
+      hastenFlags(joined);
     }
   }
 
@@ -187,10 +191,10 @@ public final class Permission {
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is the meaning.
-  private Test test(Expr condition, Set<Variable> own) {
+  private Test test(Expr condition, Set<Variable> own, Set<Expr> joined) {
     Set<Variable> reads = untrustedIn(condition);
     boolean isCostly = isCostly(condition);
-    Kind kind = kind(condition, reads, own.containsAll(reads), isCostly);
+    Kind kind = kind(condition, own);
     if (kind == Kind.KEY) {
       return new Test(kind, reads, Set.of(), 0);
     }
@@ -198,9 +202,46 @@ public final class Permission {
     // Of two branches that wait for each other, the one that is there to reject rows goes first.
     boolean rejects =
         !namedById(condition).isEmpty() || reads.stream().allMatch(Variable::isUnnamed);
-    int nearness = 3 * distance + (rejects ? 0 : reads.size() > 1 ? 1 : 2);
-    return new Test(
-        kind, reads, awaited(reads, isCostly), kind.ordinal() * RANKS_PER_KIND + nearness);
+    int rank = kind.ordinal() * RANKS_PER_KIND + (rejects ? 0 : reads.size() > 1 ? 1 : 2);
+    if (isCostlyTie(kind) && !readsClaim(condition) && joined.containsAll(reads)) {
+      // Hops and keys are the permission of these rows, so plain filters may thin them first.
+      rank = Kind.FILTER.ordinal() * RANKS_PER_KIND + (kind == Kind.COSTLY_TIE ? 3 : 4);
+    }
+    return new Test(kind, reads, awaited(reads, isCostly), rank + 5 * distance);
+  }
+
+  private static boolean isCostlyTie(Kind kind) {
+    return kind == Kind.COSTLY_TIE || kind == Kind.COSTLY_STEERED_TIE;
+  }
+
+  /**
+   * Where only a costly tie can accept a vertex, it would run for a whole label. So a test of a
+   * flag goes before it. No caller can steer that, and the work tells how many rows have the flag.
+   */
+  @SuppressWarnings("EnumOrdinal") // The order is the meaning.
+  private void hastenFlags(Set<Expr> joined) {
+    if (tests.values().stream().anyMatch(test -> isCostlyTie(test.kind))) {
+      Set<Expr> excluded = new HashSet<>(joined);
+      conditions.forEach(each -> excluded.addAll(namedById(each)));
+      int rank = Kind.COSTLY_TIE.ordinal() * RANKS_PER_KIND - 1;
+      tests.replaceAll((condition, test) ->
+          test.kind == Kind.FILTER
+                  && isFlag(condition)
+                  && Collections.disjoint(test.reads, excluded)
+              ? new Test(test.kind, test.reads, Set.of(), rank)
+              : test);
+    }
+  }
+
+  /** Whether it only asks if one property is true, false or null. */
+  private static boolean isFlag(Expr condition) {
+    return switch (condition) {
+      case Expr.Property(Variable _, _) -> true;
+      case Expr.Unary(_, Expr operand) -> isFlag(operand);
+      case Expr.Binary(var operator, Expr left, Expr.Literal _) ->
+          operator == BinaryOperator.EQUAL && isFlag(left);
+      default -> false;
+    };
   }
 
   /** A costly condition waits for the other branches off its path too, up to any peer. */
@@ -213,10 +254,12 @@ public final class Permission {
     return all;
   }
 
-  private Kind kind(Expr condition, Set<Variable> reads, boolean readsOnlyOwn, boolean isCostly) {
+  private Kind kind(Expr condition, Set<Variable> own) {
+    Set<Variable> reads = untrustedIn(condition);
+    boolean isCostly = isCostly(condition);
     boolean joins = reads.size() > 1;
     boolean isSteered =
-        !readsOnlyOwn
+        !own.containsAll(reads)
             || Parts.of(condition)
                 .anyMatch(part -> part instanceof Expr.Parameter && !trusted.contains(part));
     if (!isSteered && (joins || readsTrusted(condition))) {
@@ -276,15 +319,8 @@ public final class Permission {
 
   /** The variables of the row that an expression reads, and that are not trusted. */
   private Set<Variable> untrustedIn(Expr expr) {
-    Set<Variable> found = new HashSet<>();
-    expr.children().forEach(child -> found.addAll(untrustedIn(child)));
-    switch (expr) {
-      case Variable variable when !trusted.contains(variable) -> found.add(variable);
-      case Expr.Comprehension loop -> found.remove(loop.element());
-      case Expr.Quantified loop -> found.remove(loop.element());
-      case Expr.Reduce loop -> found.removeAll(Set.of(loop.element(), loop.accumulator()));
-      default -> {}
-    }
+    Set<Variable> found = Parts.freeVariables(expr);
+    found.removeIf(trusted::contains);
     return found;
   }
 }

@@ -54,6 +54,16 @@ final class TenantQueries {
           new Form("MATCH LOAD", "EXISTS { " + ME + "-[:MAY_SEE]->()<-[:AT]-(l) }"),
           new Form("MATCH " + ME + ", LOAD", "(u)-[:MAY_SEE]->()<-[:AT]-(l)"),
           new Form("MATCH " + ME + ", LOAD", "l.carrier = u.carrier"),
+          new Form("MATCH " + ME + ", LOAD MATCH (u)-[:MAY_SEE]->(:Depot)<-[:AT]-(l)", ""),
+          new Form(
+              "MATCH " + ME + " WITH u, coalesce($least, u.least) AS least MATCH LOAD",
+              "l.price >= least AND (u)-[:MAY_SEE]->()<-[:AT]-(l)"),
+          new Form(
+              "WITH [c IN $auth.carriers WHERE c <> $text] AS mine MATCH LOAD",
+              "l.carrier IN mine"),
+          new Form(
+              "MATCH LOAD",
+              "((l.price >= $least AND l.price + 1 > 0 AND l.carrier = $auth.carrier) OR $auth.sub = 'root')"),
           new Form("MATCH LOAD WITH l", "l.carrier = $auth.carrier"),
           new Form("MATCH LOAD MATCH (l)<-[:OWNS]-(:Carrier {id: $auth.carrier})", ""),
           new Form("WITH $auth.carrier AS mine MATCH LOAD", "l.carrier = mine"),
