@@ -35,6 +35,12 @@ final class RecoverCommand implements Callable<Integer> {
   private boolean acceptsReplay;
 
   @Option(
+      names = "--without-set-aside",
+      description =
+          "Stop before a log entry that this voter has set aside, without trying it. If another voter acknowledged it, those commits are lost.")
+  private boolean withoutSetAside;
+
+  @Option(
       names = "--holding",
       paramLabel = "COMMIT",
       description =
@@ -49,11 +55,19 @@ final class RecoverCommand implements Callable<Integer> {
     }
     try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
         Closeable _ = folder::returnToOwner) {
-      NewCluster cluster = NewCluster.recover(folder, acceptsReplay, required);
+      NewCluster cluster = NewCluster.recover(folder, acceptsReplay, withoutSetAside, required);
       cluster.leftOut().forEach(part -> System.err.println("abreast: left out: " + part));
-      for (Path kept : folder.keptBeforeRecovery()) {
+      if (cluster.setAside() != 0) {
         System.err.printf(
-            "abreast: %s has the files from before a recovery that left something out.%n", kept);
+            "abreast: log entry %d was set aside, but it applies here, so it is kept. If the new"
+                + " cluster halts, recover from the old files with --without-set-aside.%n",
+            cluster.setAside());
+      }
+      if (withoutSetAside && cluster.leftOut().isEmpty()) {
+        System.err.println("abreast: this folder's log has no set-aside entry to leave out.");
+      }
+      for (Path kept : folder.keptBeforeRecovery()) {
+        System.err.printf("abreast: %s has the files from before a recovery.%n", kept);
       }
       System.out.printf(
           "%s now starts cluster %s, at revision %d. Its last term was %d, and its last"

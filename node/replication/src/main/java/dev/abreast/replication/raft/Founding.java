@@ -44,9 +44,15 @@ public final class Founding {
    * @param witnessed a revision that the node had reached as a voter, or 0
    * @param isFounding whether the folder starts a cluster, and has logged nothing in it
    * @param isLogMissing whether a voter's checkpoint has no trace of the log that went on from it
+   * @param setAside the index of an entry that was set aside and that the machine holds, or 0
    */
   public record Replayed(
-      List<String> leftOut, long term, long witnessed, boolean isFounding, boolean isLogMissing) {}
+      List<String> leftOut,
+      long term,
+      long witnessed,
+      boolean isFounding,
+      boolean isLogMissing,
+      long setAside) {}
 
   /** An entry that the operator has set aside has failed again, and left the machine unusable. */
   public static final class HaltedException extends IOException {
@@ -63,6 +69,12 @@ public final class Founding {
     }
   }
 
+  /** The index of the entry that this voter has set aside, or {@code Long.MAX_VALUE}. */
+  public static long setAsideIndex(DataFolder folder) throws IOException {
+    SetAsideMark mark = SetAsideMark.read(folder);
+    return mark == null ? Long.MAX_VALUE : mark.index();
+  }
+
   /**
    * Gives the machine the folder's newest intact checkpoint, and every entry after it that can be
    * read. That includes those which this voter has set aside, since another may have acknowledged
@@ -70,7 +82,7 @@ public final class Founding {
    *
    * @param checked whether to throw a {@link ReplayDiffersException} if the entries lead elsewhere
    *     than they did when the voter applied them
-   * @param halting the index that a {@link HaltedException} has named, or {@code Long.MAX_VALUE}
+   * @param halting the index of a set-aside entry to stop before, or {@code Long.MAX_VALUE}
    */
   public static Replayed replay(
       DataFolder folder, StateMachine machine, boolean checked, long halting, Observer observer)
@@ -93,6 +105,7 @@ public final class Founding {
     List<String> leftOut = new ArrayList<>();
     boolean isMadeUpFor = false;
     boolean isLogMissing = false;
+    long setAside = 0;
     LogPosition end = loaded.get();
     if (end != null) {
       var _ = observer.onState(true);
@@ -102,6 +115,8 @@ public final class Founding {
         end = replayLog(disk, machine, checked, halting, observer, leftOut);
         isMadeUpFor = disk.damage() == null && !disk.log().last().equals(LogPosition.NONE);
         isLogMissing = isLogMissing(disk);
+        long marked = setAsideIndex(folder);
+        setAside = marked <= end.index() ? marked : 0;
       }
     }
     if (damage != null && !isMadeUpFor) {
@@ -109,7 +124,12 @@ public final class Founding {
     }
     try (Witness witness = new Witness(RaftDisk.filesOf(folder))) {
       return new Replayed(
-          leftOut, end.term(), witness.revision(), end.equals(LogPosition.FOUNDING), isLogMissing);
+          leftOut,
+          end.term(),
+          witness.revision(),
+          end.equals(LogPosition.FOUNDING),
+          isLogMissing,
+          setAside);
     }
   }
 
@@ -122,7 +142,7 @@ public final class Founding {
       Observer observer,
       List<String> leftOut)
       throws IOException {
-    SetAsideMark mark = SetAsideMark.read(disk.folder());
+    long marked = setAsideIndex(disk.folder());
     LogPosition end = disk.checkpointPosition();
     long committed = Math.max(end.index(), disk.witness().entry().index());
     while (observer.onState(end.index() <= committed) && end.index() < disk.position().index()) {
@@ -131,7 +151,7 @@ public final class Founding {
         leftOut.add(
             "log entry "
                 + i
-                + ", which was set aside and can't be applied, and all that follow it");
+                + ", which was set aside as one that can't be applied, and all that follow it");
         break;
       }
       LogEntry entry = Objects.requireNonNull(disk.log().read(i));
@@ -140,7 +160,7 @@ public final class Founding {
         try {
           machine.apply(entry.getData().slice(), null, () -> {}, () -> {});
         } catch (RuntimeException | Error e) {
-          if (mark == null || i < mark.index()) {
+          if (i < marked) {
             throw e;
           }
           throw new HaltedException(i, e);

@@ -15,28 +15,41 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed the last revision that is known to have committed in the old cluster
  * @param term the old cluster's term in which the log ended, or 0 if no log came last
  * @param leftOut what the folder holds, or once held, that the new cluster may lack
+ * @param setAside the index of a log entry that was set aside and that the new cluster holds, or 0.
+ *     It may halt a voter, which can have less memory than the recovery had
  */
 public record NewCluster(
-    String clusterId, long revision, Milestone confirmed, long term, List<String> leftOut) {
+    String clusterId,
+    long revision,
+    Milestone confirmed,
+    long term,
+    List<String> leftOut,
+    long setAside) {
   /**
    * Founds a cluster on {@linkplain Salvage all that a stopped node holds}. If anything is left
-   * out, the old files are {@linkplain DataFolder#keepBeforeRecovery kept}.
+   * out, or a set-aside entry is not, the old files are {@linkplain DataFolder#keepBeforeRecovery
+   * kept}.
    *
    * @throws IOException if no intact file holds the first commit
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
-    return recover(folder, false, null);
+    return recover(folder, false, false, null);
   }
 
   /**
    * The same, with an operator's choices.
    *
    * @param acceptsReplay whether to go on if the log now leads to other data than the voter had
+   * @param withoutSetAside whether to stop before an entry that was set aside, without trying it
    * @param required a revision that another folder has confirmed, and that this one must hold
    */
   public static NewCluster recover(
-      DataFolder folder, boolean acceptsReplay, @Nullable Milestone required) throws IOException {
-    try (Salvage salvage = new Salvage(folder, acceptsReplay)) {
+      DataFolder folder,
+      boolean acceptsReplay,
+      boolean withoutSetAside,
+      @Nullable Milestone required)
+      throws IOException {
+    try (Salvage salvage = new Salvage(folder, acceptsReplay, withoutSetAside)) {
       Salvage.Found found = salvage.read();
       List<String> leftOut = found.leftOut();
       Lineage lineage = found.lineage();
@@ -46,17 +59,26 @@ public record NewCluster(
                 + ". Recover from another node's folder, or restore a backup");
       }
       if (required != null && !lineage.holds(required)) {
+        String advice =
+            lineage.confirmed().mayShareClusterWith(required)
+                ? "so it would lose acknowledged commits. Recover from another node's folder"
+                : "which is of another cluster. One of the two folders may be from before an earlier recovery. Compare only the folders of the cluster that ran last";
         throw new IOException(
-            "%s reaches revision %d, but lacks the confirmed commit %s, so it would lose acknowledged commits. Recover from another node's folder"
-                .formatted(folder.path(), salvage.graph().revision(), required));
+            "%s reaches revision %d, but lacks the confirmed commit %s, %s"
+                .formatted(folder.path(), salvage.graph().revision(), required, advice));
       }
-      if (!leftOut.isEmpty()) {
+      if (!leftOut.isEmpty() || found.setAside() != 0) {
         folder.keepBeforeRecovery();
       }
       lineage.write(folder);
       String clusterId = found(folder, salvage.graph());
       return new NewCluster(
-          clusterId, salvage.graph().revision(), lineage.confirmed(), lineage.term(), leftOut);
+          clusterId,
+          salvage.graph().revision(),
+          lineage.confirmed(),
+          lineage.term(),
+          leftOut,
+          found.setAside());
     }
   }
 
@@ -69,7 +91,7 @@ public record NewCluster(
     folder.requireNoCluster();
     String clusterId = found(folder, graph);
     return new NewCluster(
-        clusterId, graph.revision(), Milestone.of(graph.head(), clusterId), 0, List.of());
+        clusterId, graph.revision(), Milestone.of(graph.head(), clusterId), 0, List.of(), 0);
   }
 
   private static String found(DataFolder folder, Graph graph) throws IOException {

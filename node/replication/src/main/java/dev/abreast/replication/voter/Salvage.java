@@ -8,9 +8,14 @@ import dev.abreast.replication.storage.DataFolder;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The longest history that a stopped node's folder holds: a checkpoint, then a voter's log, then a
@@ -18,24 +23,33 @@ import java.util.LongSummaryStatistics;
  * may never have committed. Blocks always have, so where the two part ways, the blocks count.
  */
 final class Salvage implements AutoCloseable {
+  /** Native memory for the collector's threads, which end the process if they can't get any. */
+  private static final long RESERVE_BYTES =
+      Math.max(64L, 4L * Runtime.getRuntime().availableProcessors()) << 20;
+
+  private static final int UNMAP_ATTEMPTS = 100;
+  private static final long UNMAP_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final DataFolder folder;
   private final boolean acceptsReplay;
 
   /** The digest at each revision that the graph has passed through. */
   private final Long2LongSortedMap digests = new Long2LongAVLTreeMap();
 
-  private GraphMachine machine = GraphMachine.offline();
+  private @Nullable GraphMachine machine = GraphMachine.offline();
   private Head confirmed = Head.EMPTY;
-  private long halting = Long.MAX_VALUE;
+  private long halting;
 
   /**
    * What a folder turned out to hold.
    *
    * @param leftOut what the graph may lack
+   * @param setAside the index of an entry that was set aside and that the graph holds, or 0
    */
-  record Found(Lineage lineage, List<String> leftOut) {}
+  record Found(Lineage lineage, List<String> leftOut, long setAside) {}
 
-  Salvage(DataFolder folder, boolean acceptsReplay) {
+  Salvage(DataFolder folder, boolean acceptsReplay, boolean withoutSetAside) throws IOException {
+    this.halting = withoutSetAside ? Founding.setAsideIndex(folder) : Long.MAX_VALUE;
     this.acceptsReplay = acceptsReplay;
     this.folder = folder;
   }
@@ -45,10 +59,11 @@ final class Salvage implements AutoCloseable {
     BlockLog blocks = new BlockLog(folder);
     Founding.Replayed log = replayLog(Long.MAX_VALUE);
     List<String> leftOut = new ArrayList<>(log.leftOut());
+    long setAside = log.setAside();
     long fork = firstFork(blocks);
     if (fork < graph().revision()) {
       startAgain();
-      replayLog(fork);
+      setAside = replayLog(fork).setAside();
       leftOut.add(
           ("the log from this node's time as a voter goes on past revision %d with commits that"
                   + " the cluster did not keep, so those that it got as a replica take their place")
@@ -75,23 +90,30 @@ final class Salvage implements AutoCloseable {
     }
     Lineage saved = log.isFounding() ? Lineage.read(folder, graph().head()) : null;
     Milestone last = Milestone.of(confirmed, folder.clusterId());
-    return new Found(saved != null ? saved : new Lineage(last, term, digests), leftOut);
+    return new Found(saved != null ? saved : new Lineage(last, term, digests), leftOut, setAside);
   }
 
   Graph graph() {
-    return machine.graph();
+    return Objects.requireNonNull(machine).graph();
   }
 
   @Override
   public void close() {
-    machine.close();
+    if (machine != null) {
+      machine.close();
+      machine = null;
+    }
   }
 
   private Founding.Replayed replayLog(long lastRevision) throws IOException {
-    try {
+    try (Arena reserve = Arena.ofConfined()) {
+      if (Founding.setAsideIndex(folder) < halting) {
+        // The entry may take all other memory, and starting again needs a collection.
+        var _ = reserve.allocate(RESERVE_BYTES);
+      }
       return Founding.replay(
           folder,
-          machine,
+          Objects.requireNonNull(machine),
           !acceptsReplay,
           halting,
           isCommitted -> {
@@ -111,10 +133,24 @@ final class Salvage implements AutoCloseable {
     confirmed = isCommitted ? head : confirmed;
   }
 
+  /**
+   * The old graph may have taken all that the process is allowed. Its memory is unmapped only after
+   * it has been collected, and by another thread.
+   */
   private void startAgain() {
-    machine.close();
-    machine = GraphMachine.offline();
+    close();
     digests.clear();
+    for (int attempt = 1; machine == null; attempt++) {
+      System.gc();
+      try {
+        machine = GraphMachine.offline();
+      } catch (OutOfMemoryError e) {
+        if (attempt == UNMAP_ATTEMPTS) {
+          throw e;
+        }
+        LockSupport.parkNanos(UNMAP_PAUSE_NANOS);
+      }
+    }
   }
 
   /** The first revision of the log that a block goes on from, to one that the log lacks. */

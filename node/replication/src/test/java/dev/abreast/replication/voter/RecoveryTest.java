@@ -83,9 +83,9 @@ class RecoveryTest extends VotersTestBase {
 
     try (DataFolder folder = DataFolder.open(node.path)) {
       assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, elsewhere))
+          .isThrownBy(() -> NewCluster.recover(folder, false, false, elsewhere))
           .withMessageContaining("lacks the confirmed commit 8-");
-      NewCluster recovered = NewCluster.recover(folder, false, ownEnd);
+      NewCluster recovered = NewCluster.recover(folder, false, false, ownEnd);
       assertThat(recovered.revision()).isEqualTo(23);
       assertThat(recovered.confirmed().revision()).isZero();
     }
@@ -105,9 +105,9 @@ class RecoveryTest extends VotersTestBase {
 
     try (DataFolder folder = DataFolder.open(node.path)) {
       assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, elsewhere))
+          .isThrownBy(() -> NewCluster.recover(folder, false, false, elsewhere))
           .withMessageContaining("lacks the confirmed commit 8-");
-      assertThat(NewCluster.recover(folder, false, inTail))
+      assertThat(NewCluster.recover(folder, false, false, inTail))
           .usingRecursiveComparison()
           .ignoringFields("clusterId")
           .isEqualTo(first);
@@ -127,8 +127,9 @@ class RecoveryTest extends VotersTestBase {
 
     try (DataFolder folder = DataFolder.open(node.path)) {
       assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, elsewhere))
-          .withMessageContaining("lacks the confirmed commit 5-");
+          .isThrownBy(() -> NewCluster.recover(folder, false, false, elsewhere))
+          .withMessageContaining("lacks the confirmed commit 5-")
+          .withMessageContaining("of another cluster");
       assertThat(NewCluster.recover(folder).confirmed().revision()).isEqualTo(11);
     }
   }

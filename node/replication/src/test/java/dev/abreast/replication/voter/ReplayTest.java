@@ -39,7 +39,7 @@ class ReplayTest extends VotersTestBase {
     try (DataFolder folder = DataFolder.open(only.path)) {
       assertThatThrownBy(() -> NewCluster.recover(folder))
           .isInstanceOf(ReplayDiffersException.class);
-      assertThat(NewCluster.recover(folder, true, null).revision()).isEqualTo(10);
+      assertThat(NewCluster.recover(folder, true, false, null).revision()).isEqualTo(10);
     }
 
     only.start();

@@ -44,6 +44,23 @@ class UnfoundedSetAsideTest extends VotersTestBase {
   }
 
   @Test
+  void aRecoveryThatKeepsThemSaysSoAndCanBeDoneAgainWithoutThem() throws IOException {
+    setAside();
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThat(NewCluster.recover(folder).setAside()).isPositive();
+    }
+
+    Path kept = node.path.resolve("before-recovery-1");
+    assertThat(kept).exists();
+    try (DataFolder folder = DataFolder.open(kept)) {
+      NewCluster recovered = NewCluster.recover(folder, false, true, null);
+      assertThat(recovered.revision()).isEqualTo(3);
+      assertThat(recovered.setAside()).isZero();
+      assertThat(recovered.leftOut()).singleElement().asString().contains("set aside");
+    }
+  }
+
+  @Test
   void theMarkIsNoProofOnceAReleaseThatDoesNotKeepItHasRun() throws IOException {
     leaveAsRelease020Does();
 
