@@ -1,4 +1,4 @@
-// --header renames the columns of a file that has a header of its own, which differs in one word. Until f0c3e370 that was refused. Now the header loads as a vertex with exit 0, as in 0.3.0,
+// --header renames the columns of a file that has a header of its own, which differs in one word. The header loads as a vertex with exit 0,
 // even where its word is the column's very name ("id" under id:ID). Good: refused, or two vertices. CONTROL=1 leaves ":ID" out.
 const { run, setUp, log, CONTROL } = require("../lib/import");
 run(async () => {
