@@ -11,6 +11,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.DataFolder;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -41,6 +43,7 @@ final class VoterChanges {
   private final Address self;
   private final NodeImpl node;
   private final RaftDisk disk;
+  private final DataFolder folder;
   private final Transport transport;
   private final Executor workers;
   private final Supplier<CompletableFuture<Void>> handOver;
@@ -51,6 +54,7 @@ final class VoterChanges {
   VoterChanges(RunningRaft.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
     self = parts.config().self();
     disk = parts.disk();
+    folder = parts.config().folder();
     transport = parts.transport();
     workers = parts.workers();
     this.node = node;
@@ -124,8 +128,41 @@ final class VoterChanges {
               _ -> askForRemoval(System.nanoTime() + MILLISECONDS.toNanos(REMOVAL_MILLIS)),
               workers);
     }
+    if (attempt == 1 && alive.contains(voter)) {
+      return inheritEpoch(voter).thenCompose(_ -> change(voter, false, attempt + 1));
+    }
     node.removePeer(Peers.id(voter), done);
     return changed;
+  }
+
+  /**
+   * Stores the epoch of a voter that is about to be removed, and may then be stopped at once. This
+   * leader may have joined too recently to have been told any.
+   */
+  private CompletableFuture<Void> inheritEpoch(Address leaving) {
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    transport.call(
+        leaving,
+        Transport.Channel.CONTROL,
+        RaftMessages.Ask.STATUS,
+        EXPLANATION_MILLIS,
+        answer::complete);
+    return answer.thenAcceptAsync(
+        said -> {
+          // One that has gone on without this voter must not seem to be outgrown by it.
+          if (said instanceof VoterStatus status && status.voters().contains(self)) {
+            try {
+              // There are several voters, so it may be about to announce the next even epoch.
+              folder.raiseEpoch(status.epoch() + status.epoch() % 2);
+            } catch (IOException e) {
+              throw new AbreastException(
+                  ErrorCode.UNAVAILABLE,
+                  "%s was not removed, since the leader can't store its epoch: %s"
+                      .formatted(leaving, e.getMessage()));
+            }
+          }
+        },
+        workers);
   }
 
   /**

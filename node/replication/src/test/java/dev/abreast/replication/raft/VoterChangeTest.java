@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VoterChangeTest extends PlayedVotersTestBase {
   private Played first;
@@ -76,6 +78,29 @@ class VoterChangeTest extends PlayedVotersTestBase {
     assertThat(hasSeenTheChange(first)).isFalse();
   }
 
+  /** An odd epoch is from before the cluster grew, and the next may have been announced. */
+  @ParameterizedTest
+  @ValueSource(ints = {13, 14})
+  void aLeaderStoresAVotersEpochBeforeItRemovesThatVoter(int epoch) throws Exception {
+    startAsLeader();
+    second.epoch = epoch;
+
+    remove(second);
+
+    assertThat(folder.epoch()).isEqualTo(14);
+  }
+
+  @Test
+  void aLeaderTakesNoEpochFromAVoterThatHasGoneOnAlone() throws Exception {
+    startAsLeader();
+    second.isAlone = true;
+    second.epoch = 13;
+
+    remove(second);
+
+    assertThat(folder.epoch()).isZero();
+  }
+
   @Test
   void aVoterThatIsLeavingDoesNotStand() throws Exception {
     startInANewCluster();
@@ -86,6 +111,11 @@ class VoterChangeTest extends PlayedVotersTestBase {
         first.send(first.transport, new JraftOverrides(self, null).orderToStand(1)).join();
 
     assertThat(answer).isInstanceOf(ErrorResponse.class);
+  }
+
+  /** A new leader changes no voter until its first entry has committed, so it is asked again. */
+  private void remove(Played voter) {
+    await(() -> node.removeVoter(voter.address).handle((_, e) -> e == null).join());
   }
 
   private Played newcomer() throws IOException {
