@@ -128,6 +128,10 @@ That step was replaced, and the table above is of the old one.
 So the time of routing is bounded by the cost of starting over, and not by a constant. Sifting for views that are dear to start over still holds up every group, as in 0.3.0.
 Bounding that without harm takes routing off the coordinator.
 
+That the estimate errs towards going on was a wrong guess. A view that its sieves keep asleep has no advances, however much its data grows. The estimate is now scaled by the growth of
+the whole graph before the batch. It can still be too low, as for a join or when other elements were deleted meanwhile, so a view that starts over by routing's choice may take the node's whole limit of work.
+The case of over 65,536 watches now makes the same comparison, for all the key's watchers together. Counting growth by label was not built, since a view does not list the labels that it may reach.
+
 | Option | Verdict |
 | --- | --- |
 | Remove a lost view's watches from the index at once | not built. A view that is on another thread owns its watches, and under overload most are |

@@ -135,6 +135,65 @@ final class FloodTest {
   }
 
   @Test
+  void viewsWhoseDataGrewWhileTheySleptAreNotTakenForCheap() {
+    node.commit(parcel(0, 0));
+    watch("MATCH (p:Parcel) WHERE p.grams + 0 = $i RETURN count(*)");
+    for (int from = 1; from < 5 * WRITES; from += 250) {
+      int first = from;
+      node.commit(each(250, i -> parcel(first + i, -1)));
+    }
+    long advances = node.engine.stats().advances();
+
+    node.commit(each(WRITES, i -> parcel(1 + i, -2)));
+
+    assertThat(node.engine.stats().advances()).isEqualTo(advances);
+  }
+
+  @Test
+  void aViewThatStartsOverToSaveRoutingMayPassTheLimitOfAFirstEvaluation() {
+    String truck = "{'put':['Truck',%1$d],'set':{'n':%1$d}}";
+    node.commit(each(400, truck::formatted));
+    node.commit(parcel(0, 0));
+    Screen other = node.connect();
+    String join =
+        "MATCH (t:Truck) MATCH (p:Parcel) WHERE p.grams % 1000 < 450 AND p.grams % 1000 = t.n"
+            + " RETURN count(*)";
+    other.subscribe(1, Map.of("m", new Member(join)));
+    watch("MATCH (p:Parcel) WHERE p.grams + 0 = $i RETURN count(*)");
+    node.settle();
+
+    IntStream.range(0, 60)
+        .forEach(k -> node.apply(each(WRITES, i -> parcel(1 + k * WRITES + i, 500))));
+    node.settle();
+
+    assertThat(other.isWatching(1)).isTrue();
+    assertThat(other.rows(1, "m")).containsExactly(List.of(1L));
+  }
+
+  @Test
+  void watchersThatAreTooManyToCopyDoNotStartOverIfThatIsDearer() {
+    var pacing = new LiveOptions.Pacing(500, 4_000, 5_000, 16, 64, 2, 50, Tuning.DEFAULT);
+    try (var small = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
+      small.commit(each(2 * WRITES, i -> parcel(i, i < WRITES ? -1 : 5000)));
+      Screen console = small.connect();
+      int sums = 30;
+      for (int i = 1; i <= VIEWS + sums; i++) {
+        String query =
+            i <= VIEWS
+                ? "MATCH (p:Parcel) WHERE p.grams > $i RETURN count(*)"
+                : "MATCH (p:Parcel) RETURN sum(p.grams + $i)";
+        console.subscribe(i, Map.of("m", new Member(query, Map.of("i", (long) i))));
+      }
+      small.settle();
+      long advances = small.engine.stats().advances();
+
+      small.commit(each(WRITES, i -> parcel(i, -2)));
+
+      assertThat(small.engine.stats().advances() - advances).isEqualTo(sums);
+    }
+  }
+
+  @Test
   void aViewThatAFloodPassesByFollowsItToTheEnd() {
     node.commit(each(4 * WRITES, i -> parcel(i, -1)));
     watch("MATCH (p:Parcel) WHERE p.grams > $i RETURN count(*)");

@@ -158,6 +158,11 @@ final class PlannedView implements View {
   }
 
   @Override
+  public void allowAnyGrowth() {
+    pipeline.allowAnyGrowth();
+  }
+
+  @Override
   public Result result() {
     return requireNonNull(result, "no advance has ended");
   }

@@ -85,6 +85,9 @@ public interface View {
   /** Has it do without parts, from the next time that it starts over. */
   void stopSharing();
 
+  /** Lets its next evaluation from nothing take all the work that {@link ViewLimits} allow. */
+  void allowAnyGrowth();
+
   /**
    * As of the last advance that ended whole. It is the same object for as long as it is the same.
    */

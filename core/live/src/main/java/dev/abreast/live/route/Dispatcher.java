@@ -42,6 +42,9 @@ public final class Dispatcher {
   private final Listener listener;
   private final Router[] routers = new Router[STRETCHES];
 
+  /** As of the last batch. What a batch adds costs a view as much to sift as to read. */
+  private long graphSize;
+
   public Dispatcher(Context context, Views views, RecentChanges recent, Listener listener) {
     this.context = context;
     this.pacing = context.options.pacing();
@@ -61,6 +64,8 @@ public final class Dispatcher {
           || new Pass(upTo, true).route(after);
     } catch (AbreastException compacted) {
       return false;
+    } finally {
+      graphSize = Growth.sizeOf(upTo);
     }
   }
 
@@ -70,7 +75,8 @@ public final class Dispatcher {
     private final boolean isMerged;
     private final Excess excess = new Excess(pacing);
     private final Floods floods =
-        new Floods(context.watches, pacing.pieceChanges(), views, excess, listener::lose);
+        new Floods(
+            context.watches, pacing.pieceChanges(), views, graphSize, excess, listener::lose);
 
     Pass(Snapshot upTo, boolean isMerged) {
       this.upTo = upTo;

@@ -34,6 +34,7 @@ final class Floods {
 
   private final WatchIndex watches;
   private final Views views;
+  private final long graphSize;
   private final Excess excess;
   private final Consumer<SharedView> lose;
   private final Long2ObjectOpenHashMap<Costly> byKey = new Long2ObjectOpenHashMap<>(0);
@@ -67,16 +68,22 @@ final class Floods {
       useful++;
       if (watchesByView.addTo(id, 1) >= FEW_WATCHES) {
         toLose.remove(id);
-      } else if (excess.callsForStartingOver(events / sharers, view.workToStartOver)) {
+      } else if (excess.callsForStartingOver(events / sharers, view.workToStartOver(graphSize))) {
         toLose.add(id);
       }
     }
   }
 
   Floods(
-      WatchIndex watches, int mostCopied, Views views, Excess excess, Consumer<SharedView> lose) {
+      WatchIndex watches,
+      int mostCopied,
+      Views views,
+      long graphSize,
+      Excess excess,
+      Consumer<SharedView> lose) {
     this.watches = watches;
     this.views = views;
+    this.graphSize = graphSize;
     this.excess = excess;
     this.lose = lose;
     index = new ThinnedIndex(watches, mostCopied);
@@ -106,7 +113,22 @@ final class Floods {
         && excess.isFlood()
         && survey.useless > survey.useful) {
       // The rest are too many to copy, and most of the work is for nothing.
-      watches.forEachWatch(key, mask, (_, _, view) -> lose(view));
+      loseAllIfCheaper(key, mask);
+    }
+  }
+
+  private void loseAllIfCheaper(long key, long mask) {
+    var watchers = new IntLinkedOpenHashSet();
+    watches.forEachWatch(key, mask, (_, _, view) -> watchers.add(view));
+    long work =
+        watchers
+            .intStream()
+            .mapToObj(views::byId)
+            .mapToLong(
+                view -> view != null && view.keepsChanges() ? view.workToStartOver(graphSize) : 0)
+            .sum();
+    if (excess.callsForStartingOver(work)) {
+      watchers.forEach(this::lose);
       var _ = index.thin(key, mask, this::listens);
     }
   }

@@ -26,18 +26,21 @@ final class HistoryScan {
   private final WatchIndex index;
   private final Router router;
   private final Excess excess;
+  private final long graphSize;
   private long missed;
 
   /** What it would cost if the advances that still keep track gave up. */
   private long workToStartOver;
 
-  private HistoryScan(WatchIndex live, List<Advance> ended, LiveOptions.Pacing pacing) {
+  private HistoryScan(
+      WatchIndex live, List<Advance> ended, long graphSize, LiveOptions.Pacing pacing) {
+    this.graphSize = graphSize;
     this.ended = ended;
     this.pacing = pacing;
     index = live.scratch();
     router = new Router(live.interest, pacing.freeReach());
     excess = new Excess(pacing);
-    workToStartOver = ended.stream().mapToLong(Advance::workToStartOver).sum();
+    workToStartOver = ended.stream().mapToLong(advance -> advance.workToStartOver(graphSize)).sum();
   }
 
   /**
@@ -46,8 +49,9 @@ final class HistoryScan {
    */
   static void run(
       WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
-    boolean isComplete = new HistoryScan(live, ended, pacing).route(newest);
+    boolean isComplete = new HistoryScan(live, ended, Growth.sizeOf(newest), pacing).route(newest);
     for (Advance advance : ended) {
+      advance.wasGivenUp |= !isComplete && !advance.lostTrack;
       advance.lostTrack |= !isComplete;
       advance.checkedThrough = advance.lateThrough();
     }
@@ -88,7 +92,7 @@ final class HistoryScan {
         boolean hasRoom = ++missed <= (long) FULL_INBOXES * limit;
         boolean keptTrack = !advance.lostTrack;
         advance.miss(router.events, event, hasRoom ? limit : Math.min(limit, Inboxes.SMALL));
-        workToStartOver -= keptTrack && advance.lostTrack ? advance.workToStartOver() : 0;
+        workToStartOver -= keptTrack && advance.lostTrack ? advance.workToStartOver(graphSize) : 0;
       }
     }
   }

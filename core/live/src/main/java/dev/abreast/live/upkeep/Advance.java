@@ -3,6 +3,7 @@ package dev.abreast.live.upkeep;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Growth;
 import dev.abreast.live.route.Inbox;
 import dev.abreast.live.route.Reconciler;
 import dev.abreast.model.AbreastException;
@@ -53,6 +54,8 @@ public final class Advance {
   private final @Nullable Version before;
   private final boolean hasConsoles;
   private final long earlierWork;
+  private final boolean savesRouting;
+  final long sizeAtStart;
   private Step step = Step.NEW;
   private boolean sameData;
 
@@ -74,6 +77,9 @@ public final class Advance {
   /** Whether those changes had left history, or were too many to keep. */
   public boolean lostTrack;
 
+  /** Whether it lost track only because the search for them was given up. */
+  public boolean wasGivenUp;
+
   Advance(
       SharedView shared,
       @Nullable Snapshot from,
@@ -93,11 +99,18 @@ public final class Advance {
     wasWhole = shared.unwhole == 0;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
-    earlierWork = from == null ? 0 : shared.workToStartOver;
+    earlierWork = from == null ? 0 : shared.workSinceStart;
+    sizeAtStart = from == null ? Growth.sizeOf(to) : shared.sizeAtStart;
+    savesRouting = from == null && shared.savesRouting;
+    shared.savesRouting &= !savesRouting;
   }
 
   /** As {@link SharedView#workToStartOver}, once this has ended. */
-  public long workToStartOver() {
+  public long workToStartOver(long graphSize) {
+    return Growth.scale(workSinceStart(), sizeAtStart, graphSize);
+  }
+
+  long workSinceStart() {
     return earlierWork + work;
   }
 
@@ -187,6 +200,9 @@ public final class Advance {
     view.touchParts(partsBefore);
     if (stopsSharing) {
       view.stopSharing();
+    }
+    if (savesRouting && before != null) {
+      view.allowAnyGrowth();
     }
     view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
     step = twoSteps ? Step.DATA_ALONE : Step.LAST;

@@ -53,7 +53,8 @@ final class Publisher {
     SharedView view = advance.shared;
     view.lastWork = advance.from == null ? 0 : advance.work;
     view.totalWork += advance.work;
-    view.workToStartOver = advance.workToStartOver();
+    view.workSinceStart = advance.workSinceStart();
+    view.sizeAtStart = advance.sizeAtStart;
     if (advance.from != null && Backlog.isClientsOwn(view)) {
       view.client.addWork(advance.work + Scheduler.WORK_TO_START, frontier.turnMillis);
     }
@@ -125,6 +126,7 @@ final class Publisher {
   private void takeMissed(Advance advance) {
     SharedView view = advance.shared;
     Inbox missed = view.state() == ViewState.FOLLOWING ? advance.missed : null;
+    view.savesRouting |= advance.wasGivenUp;
     if (advance.lostTrack || (missed != null && !backlog.inboxes.addAll(view, missed))) {
       backlog.loseTrack(view);
     }

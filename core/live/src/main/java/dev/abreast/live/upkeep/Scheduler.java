@@ -121,6 +121,7 @@ final class Scheduler implements Dispatcher.Listener {
 
   @Override
   public void lose(SharedView view) {
+    view.savesRouting |= view.keepsChanges();
     backlog.putBehind(view, frontier.previous.revision());
     backlog.loseTrack(view);
   }

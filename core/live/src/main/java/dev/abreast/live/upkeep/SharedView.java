@@ -7,6 +7,7 @@ import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.route.Growth;
 import dev.abreast.live.route.Inbox;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Member;
@@ -99,7 +100,13 @@ public final class SharedView {
   int setbacks;
 
   /** The work of its last evaluation from nothing, and of the advances that may have grown it. */
-  public long workToStartOver;
+  long workSinceStart;
+
+  /** The graph's size at that evaluation. */
+  long sizeAtStart;
+
+  /** Whether it is to start over only to save routing, which must not cost it its groups. */
+  boolean savesRouting;
 
   long lastWork;
   long totalWork;
@@ -126,6 +133,11 @@ public final class SharedView {
   /** If not, it is going to be evaluated from nothing, and has no use for them. */
   public boolean keepsChanges() {
     return state.keepsChanges();
+  }
+
+  /** An estimate, for a graph of this size. */
+  public long workToStartOver(long graphSize) {
+    return Growth.scale(workSinceStart, sizeAtStart, graphSize);
   }
 
   void moveTo(ViewState next) {

@@ -145,6 +145,12 @@ public final class Pipeline {
     growthWork = other.growthWork;
   }
 
+  /** As {@link dev.abreast.view.View#allowAnyGrowth}. */
+  public void allowAnyGrowth() {
+    // Half, so that sums with it cannot overflow.
+    growthWork = Long.MAX_VALUE / 2;
+  }
+
   /** Where an advance goes. */
   public record Target(Snapshot graph, long clockMillis) {}
 
