@@ -66,10 +66,14 @@ final class VoterChanges {
     long end = disk.position().index();
     recentEnds.add(end);
     long earlier = recentEnds.size() > MARGIN_TICKS ? recentEnds.remove() : recentEnds.element();
-    margin = Math.clamp(end - Math.max(earlier, disk.checkpointPosition().index()), 0, MOST_MARGIN);
+    long needed = Math.max(earlier, Math.max(disk.checkpointPosition().index(), 1));
+    margin = Math.clamp(end - needed, 0, MOST_MARGIN);
   }
 
-  /** How many entries a newcomer may lack when it gets its vote. The checkpoint is never one. */
+  /**
+   * How many entries a newcomer may lack when it gets its vote. The checkpoint is never one, nor is
+   * the first entry of a log.
+   */
   int catchUpMargin() {
     return margin;
   }
