@@ -16,10 +16,10 @@ const epoch = (n) =>
 const change = async (n, how, who) => {
   let r;
   if (
-    !(await until(
-      async () => (r = await post(n, `/v1/voters/${how}`, { address: who.name })).voters,
-      15000,
-    ))
+    !(await until(async () => {
+      r = await post(n, `/v1/voters/${how}`, { address: who.name });
+      return r.voters;
+    }, 15000))
   )
     throw Error(JSON.stringify(r));
 };
