@@ -118,10 +118,13 @@ final class Shell implements AutoCloseable {
     return "127.0.0.1:" + port;
   }
 
-  /** The first of 20 ports in a row that are free, below those that the kernel hands out. */
+  /**
+   * The first of 20 ports in a row that are free. No block is used twice, so there must be more of
+   * them than tests. They lie above those that browsers refuse, and below the fault suite's.
+   */
   static int freePorts() {
     return ThreadLocalRandom.current()
-        .ints(10_000, 350, 495)
+        .ints(10_000, 505, 820)
         .map(block -> block * 20)
         .filter(CLAIMED_PORTS::add)
         .filter(first -> Ports.areFree(first, 20))
