@@ -14,11 +14,14 @@ public enum FeatureLevel {
   /** The rules of release 0.3.0. */
   TWO,
 
-  /** The rules from release 0.4.0. */
-  THREE;
+  /** The rules of release 0.4.0. */
+  THREE,
+
+  /** The rules from release 0.5.0. */
+  FOUR;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = THREE;
+  public static final FeatureLevel NEWEST = FOUR;
 
   /**
    * The level with this {@link #number}.

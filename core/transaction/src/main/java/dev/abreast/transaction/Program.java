@@ -14,6 +14,7 @@ import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,11 +82,14 @@ public final class Program {
     try {
       return check.apply(Edition.NEWEST);
     } catch (AbreastException refused) {
-      try {
-        return check.apply(Edition.FIRST);
-      } catch (AbreastException _) {
-        throw refused;
+      for (Edition older : EnumSet.complementOf(EnumSet.of(Edition.NEWEST))) {
+        try {
+          return check.apply(older);
+        } catch (AbreastException _) {
+          // The newest edition's refusal is the one to report.
+        }
       }
+      throw refused;
     }
   }
 

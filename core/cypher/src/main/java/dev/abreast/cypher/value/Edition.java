@@ -10,9 +10,12 @@ public enum Edition {
   FIRST,
 
   /** That of feature level 3. */
-  SECOND;
+  SECOND,
 
-  public static final Edition NEWEST = SECOND;
+  /** That of feature level 4. */
+  THIRD;
+
+  public static final Edition NEWEST = THIRD;
 
   public boolean atLeast(Edition other) {
     return compareTo(other) >= 0;

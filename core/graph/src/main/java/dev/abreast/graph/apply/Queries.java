@@ -135,7 +135,12 @@ final class Queries {
         verdicts = given.objections().iterator();
       }
     }
-    Edition edition = isLevelThree ? Edition.SECOND : Edition.FIRST;
+    Edition edition =
+        switch (store.level) {
+          case ONE, TWO -> Edition.FIRST;
+          case THREE -> Edition.SECOND;
+          case FOUR -> Edition.THIRD;
+        };
     transaction = new Transaction(data, budget, newest + 1, clockMillis, edition);
   }
 
