@@ -12,7 +12,7 @@ Since [an earlier fix](old-lone-voter-outvotes-busy-follower.md), the feed tells
 the lead before that, and then took its lack of an epoch for a new cluster.
 
 ## Fix
-Before a leader removes a voter that is up, it asks for that voter's status and stores its epoch (`VoterChanges.inheritEpoch`). An odd one is
+Before a leader removes a voter that is up, it asks for that voter's status and stores its epoch (now in `ChangeChecks`). An odd one is
 raised to the next even one, which the leaving voter may have announced without having stored it yet. Nothing is taken from a voter whose log
 no longer names the leader, since a deposed leader would then seem to have outgrown it.
 

@@ -4,6 +4,7 @@ import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Outvoted;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Epochs;
 import dev.abreast.replication.raft.Progress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -167,13 +168,8 @@ final class Leadership implements Upstream {
             follower.connection().send(new Outvoted(voters));
           }
         });
-    boolean several = voters.size() > 1;
-    long epoch = Math.max(feed.host.epoch(), feed.downstream.highestEpoch());
-    if (epoch == 0) {
-      epoch = several ? 2 : 1;
-    } else if (several != (epoch % 2 == 0)) {
-      epoch++;
-    }
-    feed.freshness.onConfirmed(hearing.id(), Confirmation.of(feed.ring.head(), epoch), several);
+    long heard = Math.max(feed.host.epoch(), feed.downstream.highestEpoch());
+    Confirmation answer = Confirmation.of(feed.ring.head(), Epochs.suiting(heard, voters.size()));
+    feed.freshness.onConfirmed(hearing.id(), answer, voters.size() > 1);
   }
 }

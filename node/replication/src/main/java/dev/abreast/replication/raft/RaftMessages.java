@@ -85,7 +85,12 @@ final class RaftMessages {
           own(
               SettingAside.class,
               (setting, out) -> out.writeLong(setting.index()),
-              in -> new SettingAside(in.readLong())));
+              in -> new SettingAside(in.readLong())),
+          // And one of version 0.4.0.
+          own(
+              Welcome.class,
+              RaftMessages::writeWelcome,
+              in -> new Welcome(in.readUTF(), in.readLong())));
 
   private RaftMessages() {}
 
@@ -136,6 +141,9 @@ final class RaftMessages {
 
   /** The entry that the sender's {@link SetAsideMark} names, or 0. It is answered in kind. */
   record SettingAside(long index) {}
+
+  /** What a newcomer must have stored before the leader adds it. */
+  record Welcome(String clusterId, long epoch) {}
 
   /**
    * A message as it arrived.
@@ -250,6 +258,11 @@ final class RaftMessages {
   private static void writeClaim(Redeem claim, DataOutputStream out) throws IOException {
     out.writeLong(claim.token());
     out.writeLong(claim.nonce());
+  }
+
+  private static void writeWelcome(Welcome welcome, DataOutputStream out) throws IOException {
+    out.writeUTF(welcome.clusterId());
+    out.writeLong(welcome.epoch());
   }
 
   private static void writeStatus(VoterStatus status, DataOutputStream out) throws IOException {

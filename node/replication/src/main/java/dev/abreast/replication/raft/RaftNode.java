@@ -103,12 +103,13 @@ public final class RaftNode implements AutoCloseable {
     return onLeader(RunningRaft::readIndex);
   }
 
-  public CompletableFuture<Void> addVoter(Address voter) {
-    return onLeader(running -> running.changeVoter(voter, true));
+  /** {@code vet} hears what the newcomer can do, and throws if that is not enough. */
+  public CompletableFuture<Void> addVoter(Address voter, Consumer<Capabilities> vet) {
+    return onLeader(running -> running.addVoter(voter, vet));
   }
 
   public CompletableFuture<Void> removeVoter(Address voter) {
-    return onLeader(running -> running.changeVoter(voter, false));
+    return onLeader(running -> running.removeVoter(voter));
   }
 
   public CompletableFuture<Void> handOver() {
@@ -384,6 +385,8 @@ public final class RaftNode implements AutoCloseable {
         workers.execute(() -> reply.accept(flushedStatus(opened, running)));
       } else if (opened != null && request instanceof VoterStatus other) {
         growthCheck.hear(other);
+      } else if (opened != null && request instanceof RaftMessages.Welcome welcome) {
+        workers.execute(() -> reply.accept(store(welcome)));
       } else if (request instanceof RaftMessages.SettingAside) {
         reply.accept(setAside.answer());
       } else if (running != null) {
@@ -402,6 +405,17 @@ public final class RaftNode implements AutoCloseable {
       RunningRaft running = consensus;
       if (running != null) {
         running.onHangUp(from);
+      }
+    }
+
+    /** The id goes first, since an epoch means nothing to another cluster. */
+    private Object store(RaftMessages.Welcome welcome) {
+      try {
+        config.folder().adopt(welcome.clusterId());
+        config.folder().raiseEpoch(welcome.epoch());
+        return RaftMessages.Done.DONE;
+      } catch (IOException e) {
+        return RaftMessages.refusal(String.valueOf(e.getMessage()));
       }
     }
 

@@ -236,7 +236,7 @@ final class RunningRaft {
     switch (request) {
       case RaftMessages.Ask ask when ask == RaftMessages.Ask.REMOVAL ->
           workers.execute(
-              () -> answer(changeVoter(from, false).thenApply(_ -> RaftMessages.Done.DONE), reply));
+              () -> answer(removeVoter(from).thenApply(_ -> RaftMessages.Done.DONE), reply));
       case RaftMessages.Ask _ -> answer(barrier(), reply);
       case RaftMessages.Deposit deposit ->
           answer(isWhole() && tokens.take(from, deposit, overrides.membership()), reply);
@@ -282,8 +282,12 @@ final class RunningRaft {
     return confirmed;
   }
 
-  CompletableFuture<Void> changeVoter(Address voter, boolean votes) {
-    return changes.change(voter, votes);
+  CompletableFuture<Void> addVoter(Address voter, Consumer<Capabilities> vet) {
+    return changes.add(voter, vet);
+  }
+
+  CompletableFuture<Void> removeVoter(Address voter) {
+    return changes.remove(voter);
   }
 
   /**

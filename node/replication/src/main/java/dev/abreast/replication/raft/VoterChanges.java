@@ -2,7 +2,6 @@ package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -11,16 +10,14 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.replication.peer.Address;
-import dev.abreast.replication.storage.DataFolder;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,6 @@ final class VoterChanges {
 
   private static final int MOST_MARGIN = 1_000;
   private static final long REMOVAL_MILLIS = 5_000;
-  private static final long EXPLANATION_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 50;
 
   /** The first newcomer may start Raft only once it is sent the log, and JRaft soon gives up. */
@@ -43,7 +39,7 @@ final class VoterChanges {
   private final Address self;
   private final NodeImpl node;
   private final RaftDisk disk;
-  private final DataFolder folder;
+  private final ChangeChecks checks;
   private final Transport transport;
   private final Executor workers;
   private final Supplier<CompletableFuture<Void>> handOver;
@@ -54,7 +50,7 @@ final class VoterChanges {
   VoterChanges(RunningRaft.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
     self = parts.config().self();
     disk = parts.disk();
-    folder = parts.config().folder();
+    checks = new ChangeChecks(parts);
     transport = parts.transport();
     workers = parts.workers();
     this.node = node;
@@ -83,47 +79,63 @@ final class VoterChanges {
     return adding.get() > 0;
   }
 
-  CompletableFuture<Void> change(Address voter, boolean votes) {
-    return change(voter, votes, 1);
+  /** {@code vet} throws if the newcomer can't do a voter's work. */
+  CompletableFuture<Void> add(Address voter, Consumer<Capabilities> vet) {
+    return add(voter, vet, 1);
   }
 
-  private CompletableFuture<Void> change(Address voter, boolean votes, int attempt) {
-    Set<Address> next;
-    List<Address> alive;
-    try {
-      next = new LinkedHashSet<>(Peers.addresses(node.listPeers()));
-      alive =
+  CompletableFuture<Void> remove(Address voter) {
+    return asLeader(voters -> {
+      if (!voters.contains(voter)) {
+        return CompletableFuture.completedFuture(null);
+      }
+      List<Address> staying = voters.stream().filter(each -> !each.equals(voter)).toList();
+      List<Address> alive =
           Peers.addresses(node.listAlivePeers()).stream()
               .filter(
                   each -> each.equals(self) || transport.isOpen(each, Transport.Channel.CONTROL))
               .toList();
-    } catch (IllegalStateException notLeader) {
-      return RaftNode.notLeader();
-    }
-    if (votes == next.contains(voter)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    CompletableFuture<Void> changed = new CompletableFuture<>();
-    boolean mayRetry = next.size() == 1 && attempt < FIRST_NEWCOMER_ATTEMPTS;
-    Closure done =
-        status -> {
-          if (status.getRaftError() == RaftError.ECATCHUP) {
-            explainAbsence(
-                voter, status, changed, mayRetry ? () -> change(voter, true, attempt + 1) : null);
-          } else {
-            RunningRaft.settle(changed, status, "the voters may not have changed");
-          }
-        };
-    if (votes) {
-      node.addPeer(Peers.id(voter), done);
-      adding.incrementAndGet();
-      return changed.whenComplete((_, _) -> adding.decrementAndGet());
-    }
-    next.remove(voter);
-    if (next.stream().filter(alive::contains).count() < Peers.majorityOf(next)) {
-      String problem = "without %s, too few voters would be up to commit".formatted(voter);
-      return CompletableFuture.failedFuture(new AbreastException(ErrorCode.BAD_REQUEST, problem));
-    }
+      return checks
+          .beforeRemoving(voter, staying, alive)
+          .thenComposeAsync(_ -> ifUnchanged(voters, () -> removePeer(voter)), workers);
+    });
+  }
+
+  private CompletableFuture<Void> add(Address voter, Consumer<Capabilities> vet, int attempt) {
+    return asLeader(voters -> {
+      if (voters.contains(voter)) {
+        return CompletableFuture.completedFuture(null);
+      }
+      boolean mayRetry = voters.size() == 1 && attempt < FIRST_NEWCOMER_ATTEMPTS;
+      Supplier<CompletableFuture<Void>> retry = () -> add(voter, vet, attempt + 1);
+      return checks
+          .beforeAdding(voter, voters, vet)
+          .thenComposeAsync(
+              _ -> ifUnchanged(voters, () -> addPeer(voter, mayRetry ? retry : null)), workers);
+    });
+  }
+
+  private CompletableFuture<Void> addPeer(
+      Address voter, @Nullable Supplier<CompletableFuture<Void>> retry) {
+    CompletableFuture<Status> ended = new CompletableFuture<>();
+    node.addPeer(Peers.id(voter), ended::complete);
+    adding.incrementAndGet();
+    return ended
+        .whenComplete((_, _) -> adding.decrementAndGet())
+        .thenComposeAsync(
+            status -> {
+              if (status.getRaftError() != RaftError.ECATCHUP) {
+                return outcome(status);
+              }
+              if (retry == null) {
+                throw ChangeChecks.absence(voter, status.getErrorMsg());
+              }
+              return retry.get();
+            },
+            workers);
+  }
+
+  private CompletableFuture<Void> removePeer(Address voter) {
     if (voter.equals(self)) {
       // JRaft's leader would count itself in a read index while it is no longer a voter.
       return handOver
@@ -132,75 +144,37 @@ final class VoterChanges {
               _ -> askForRemoval(System.nanoTime() + MILLISECONDS.toNanos(REMOVAL_MILLIS)),
               workers);
     }
-    if (attempt == 1 && alive.contains(voter)) {
-      return inheritEpoch(voter).thenCompose(_ -> change(voter, false, attempt + 1));
-    }
-    node.removePeer(Peers.id(voter), done);
+    CompletableFuture<Status> ended = new CompletableFuture<>();
+    node.removePeer(Peers.id(voter), ended::complete);
+    return ended.thenCompose(VoterChanges::outcome);
+  }
+
+  private static CompletableFuture<Void> outcome(Status status) {
+    CompletableFuture<Void> changed = new CompletableFuture<>();
+    RunningRaft.settle(changed, status, "the voters may not have changed");
     return changed;
   }
 
-  /**
-   * Stores the epoch of a voter that is about to be removed, and may then be stopped at once. This
-   * leader may have joined too recently to have been told any.
-   */
-  private CompletableFuture<Void> inheritEpoch(Address leaving) {
-    CompletableFuture<Object> answer = new CompletableFuture<>();
-    transport.call(
-        leaving,
-        Transport.Channel.CONTROL,
-        RaftMessages.Ask.STATUS,
-        EXPLANATION_MILLIS,
-        answer::complete);
-    return answer.thenAcceptAsync(
-        said -> {
-          // One that has gone on without this voter must not seem to be outgrown by it.
-          if (said instanceof VoterStatus status && status.voters().contains(self)) {
-            try {
-              // There are several voters, so it may be about to announce the next even epoch.
-              folder.raiseEpoch(status.epoch() + status.epoch() % 2);
-            } catch (IOException e) {
-              throw new AbreastException(
-                  ErrorCode.UNAVAILABLE,
-                  "%s was not removed, since the leader can't store its epoch: %s"
-                      .formatted(leaving, e.getMessage()));
-            }
-          }
-        },
-        workers);
+  /** The checks hold only for the voters that they were made with. */
+  private CompletableFuture<Void> ifUnchanged(
+      List<Address> checked, Supplier<CompletableFuture<Void>> change) {
+    return asLeader(voters ->
+        voters.equals(checked)
+            ? change.get()
+            : CompletableFuture.failedFuture(
+                new AbreastException(
+                    ErrorCode.UNAVAILABLE, "another change of the voters came first: try again")));
   }
 
   /**
-   * Fails a change whose newcomer did not catch up, with the reason if asking it gives one. One
-   * that is there gets the retry, if there is any.
+   * Takes a step with the present voters. JRaft throws if it is asked for them and doesn't lead.
    */
-  private void explainAbsence(
-      Address voter,
-      Status status,
-      CompletableFuture<Void> changed,
-      @Nullable Supplier<CompletableFuture<Void>> retry) {
-    String advice =
-        " must be running on an empty folder, with itself and the present voters as its --voters";
-    transport.call(
-        voter,
-        Transport.Channel.CONTROL,
-        RaftMessages.Ask.STATUS,
-        EXPLANATION_MILLIS,
-        answer -> {
-          if (answer instanceof ErrorResponse refusal) {
-            Status absent = new Status(RaftError.ECATCHUP, "%s", refusal.getErrorMsg());
-            RunningRaft.settle(changed, absent, voter + advice);
-          } else if (retry == null) {
-            RunningRaft.settle(changed, status, voter + advice);
-          } else {
-            workers.execute(() -> {
-              var _ =
-                  retry
-                      .get()
-                      .handle((_, e) ->
-                          e == null ? changed.complete(null) : changed.completeExceptionally(e));
-            });
-          }
-        });
+  private CompletableFuture<Void> asLeader(Function<List<Address>, CompletableFuture<Void>> step) {
+    try {
+      return step.apply(Peers.addresses(node.listPeers()));
+    } catch (IllegalStateException notLeader) {
+      return RaftNode.notLeader();
+    }
   }
 
   /** Has the leader that this voter has handed over to remove it. */

@@ -98,13 +98,8 @@ final class StampRules {
         now.heapBytes());
   }
 
-  /** Fails if a node says that it could not do a voter's work here. */
-  CompletableFuture<Void> vet(Address node) {
-    return raft.ask(node)
-        .thenAccept(answer -> answer.ifPresent(capabilities -> vet(node, capabilities)));
-  }
-
-  private void vet(Address node, Capabilities capabilities) {
+  /** Throws if a node could not do a voter's work here. */
+  void vet(Address node, Capabilities capabilities) {
     if (capabilities.level() < FeatureLevel.NEWEST.number()) {
       throw new AbreastException(
           ErrorCode.BAD_REQUEST, node + " runs an older release than the leader: upgrade it first");

@@ -136,7 +136,7 @@ public final class Voter implements AutoCloseable {
 
   /** Makes a voter of a node that runs with itself among its voters, once it has caught up. */
   public CompletableFuture<Void> addVoter(Address voter) {
-    return rules.vet(voter).thenCompose(_ -> raft.addVoter(voter));
+    return raft.addVoter(voter, capabilities -> rules.vet(voter, capabilities));
   }
 
   /** Takes a voter's vote away, be it up or down. */

@@ -58,6 +58,8 @@ abstract class PlayedVotersTestBase {
       } else if (request instanceof AppendEntriesRequest append) {
         reply.accept(
             AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(true).build());
+      } else if (request instanceof RaftMessages.Welcome) {
+        reply.accept(RaftMessages.Done.DONE);
       }
     }
   }

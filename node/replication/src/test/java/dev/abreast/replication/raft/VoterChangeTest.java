@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -32,7 +33,7 @@ class VoterChangeTest extends PlayedVotersTestBase {
     Played newcomer = newcomer();
     newcomer.obeys = _ -> true;
 
-    CompletableFuture<Void> added = node.addVoter(newcomer.address);
+    CompletableFuture<Void> added = add(newcomer);
     await(() -> hasSeenTheChange(first));
     long heartbeats = heartbeats(newcomer);
     await(() -> heartbeats(newcomer) > heartbeats + 2);
@@ -47,7 +48,8 @@ class VoterChangeTest extends PlayedVotersTestBase {
   void aNewcomerThatAnswersButHoldsNothingGetsNoVote() throws Exception {
     startAsLeader();
     Played newcomer = newcomer();
-    CompletableFuture<Void> added = node.addVoter(newcomer.address);
+    newcomer.obeys = RaftMessages.Welcome.class::isInstance;
+    CompletableFuture<Void> added = add(newcomer);
 
     for (int heartbeats = 0; heartbeats < 5; ) {
       Asked asked = newcomer.await(AppendEntriesRequest.class::isInstance);
@@ -66,8 +68,73 @@ class VoterChangeTest extends PlayedVotersTestBase {
   }
 
   @Test
+  void aNewcomerGetsNoEntryUntilItHasStoredTheEpoch() throws Exception {
+    folder.raiseEpoch(13);
+    startAsLeader();
+    Played newcomer = newcomer();
+
+    CompletableFuture<Void> added = add(newcomer);
+    Asked asked = newcomer.await(_ -> true);
+
+    assertThat(asked.request()).isEqualTo(new RaftMessages.Welcome(folder.clusterId(), 14));
+    asked.reply().accept(RaftMessages.refusal("its disk is full"));
+    assertThatThrownBy(added::join).hasMessageContaining("its disk is full");
+    assertThat(newcomer.requests).isEmpty();
+  }
+
+  @Test
+  void aNewcomerStoresTheEpochThoughItHasNotBeenAdmitted() throws Exception {
+    others.forEach(played -> played.up = false);
+    start();
+    first.awaitRounds(1);
+
+    Object answer = first.send(first.transport, new RaftMessages.Welcome("id", 13)).join();
+
+    assertThat(answer).isEqualTo(RaftMessages.Done.DONE);
+    assertThat(folder.clusterId()).isEqualTo("id");
+    assertThat(folder.epoch()).isEqualTo(13);
+  }
+
+  @Test
+  void aNewcomerThatDoesNotSayWhatItCanDoIsNotAdded() throws Exception {
+    startAsLeader();
+    Played newcomer = newcomer();
+    newcomer.obeys = _ -> true;
+    newcomer.up = false;
+
+    assertThatThrownBy(add(newcomer)::join).hasMessageContaining("must be running");
+    assertThat(newcomer.requests).isEmpty();
+  }
+
+  @Test
+  void aVoterThatAnswersButLacksTheLogDoesNotMakeUpForOneThatIsRemoved() throws Exception {
+    startAsLeader();
+    catchUp(second);
+
+    await(() ->
+        node.removeVoter(second.address)
+            .handle(
+                (_, e) -> e == null || e.getMessage().contains(first.address + " has caught up"))
+            .join());
+
+    assertThat(hasSeenTheChange(first)).isFalse();
+  }
+
+  @Test
+  void aLeaderThatWasLastToldAnOddEpochStoresTheNextBeforeItRemovesAVoter() throws Exception {
+    folder.raiseEpoch(13);
+    startAsLeader();
+
+    remove(second);
+
+    assertThat(folder.epoch()).isEqualTo(14);
+  }
+
+  @Test
   void aLeaderHandsOverRatherThanLogItsOwnRemoval() throws Exception {
     startAsLeader();
+    catchUp(first);
+    catchUp(second);
 
     var _ = node.removeVoter(self);
 
@@ -98,7 +165,7 @@ class VoterChangeTest extends PlayedVotersTestBase {
 
     remove(second);
 
-    assertThat(folder.epoch()).isZero();
+    assertThat(folder.epoch()).isEqualTo(2);
   }
 
   @Test
@@ -115,7 +182,16 @@ class VoterChangeTest extends PlayedVotersTestBase {
 
   /** A new leader changes no voter until its first entry has committed, so it is asked again. */
   private void remove(Played voter) {
+    catchUp(first);
     await(() -> node.removeVoter(voter.address).handle((_, e) -> e == null).join());
+  }
+
+  private CompletableFuture<Void> add(Played voter) {
+    return node.addVoter(voter.address, _ -> {});
+  }
+
+  private static void catchUp(Played voter) {
+    voter.position = new LogPosition(1_000, 1_000);
   }
 
   private Played newcomer() throws IOException {
