@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.graph.apply.QueryGuards;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.RetryKey;
 import java.nio.charset.StandardCharsets;
@@ -70,6 +71,11 @@ public final class CommitFormat {
   /** Whether an encoded commit has a guard by query or a Cypher change. */
   public static boolean hasQueries(byte[] commit) {
     return (commit[Envelope.commitStart(commit) + 1] & HAS_QUERIES) != 0;
+  }
+
+  /** Whether an encoded commit has a guard that only a build from before release 0.3.0 can read. */
+  public static boolean isUnreleased(byte[] commit) {
+    return hasQueries(commit) && QueryGuards.hasShortDigest(commit);
   }
 
   /** Whether the log keeps an encoded commit in order among its writer's. */

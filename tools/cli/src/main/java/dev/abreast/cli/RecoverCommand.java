@@ -57,6 +57,13 @@ final class RecoverCommand implements Callable<Integer> {
         Closeable _ = folder::returnToOwner) {
       NewCluster cluster = NewCluster.recover(folder, acceptsReplay, withoutSetAside, required);
       cluster.leftOut().forEach(part -> System.err.println("abreast: left out: " + part));
+      if (cluster.endsAsReplica()) {
+        System.err.printf(
+            "abreast: this is a replica's data. If the replica was killed or lost power, it may"
+                + " have served commits after revision %d that left no trace in its files. Compare"
+                + " with a voter's folder, if there is one.%n",
+            cluster.revision());
+      }
       if (cluster.setAside() != 0) {
         System.err.printf(
             "abreast: log entry %d was set aside, but it applies here, so it is kept. If the new"

@@ -8,10 +8,14 @@ import dev.abreast.model.Member;
 import dev.abreast.protocol.StoredJson;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads the queries of an encoded commit back. */
 public final class QueryGuards {
+  private static final int DIGEST_DIGITS = 64;
+
   private QueryGuards() {}
 
   /** Its guards by query, in order. */
@@ -22,16 +26,41 @@ public final class QueryGuards {
       int flags = in.readByte();
       if ((flags & CommitFormat.BY_QUERY) != 0) {
         guards.add(guard(flags, member(in), in));
-        continue;
-      }
-      if ((flags & CommitFormat.OF_EDGES) != 0) {
-        new EncodedEdges().read(in);
       } else {
-        in.readVarint();
+        skipPlainGuard(flags, in);
       }
-      PropertyEditor.skip(in);
     }
     return guards;
+  }
+
+  /** Whether it has a digest of 8 bytes, as builds from before release 0.3.0 wrote them. */
+  public static boolean hasShortDigest(byte[] bytes) {
+    Bytes in = open(bytes).in;
+    for (int count = in.readVarint(); count > 0; count--) {
+      int flags = in.readByte();
+      if ((flags & CommitFormat.BY_QUERY) == 0) {
+        skipPlainGuard(flags, in);
+        continue;
+      }
+      skipMember(in);
+      if ((flags & CommitFormat.UNCHANGED) != 0) {
+        in.skipSized();
+        return in.readByte() != DIGEST_DIGITS
+            || in.at + DIGEST_DIGITS > in.length
+            || !IntStream.range(in.at, in.at + DIGEST_DIGITS)
+                .allMatch(at -> HexFormat.isHexDigit(in.data[at]));
+      }
+    }
+    return false;
+  }
+
+  private static void skipPlainGuard(int flags, Bytes in) {
+    if ((flags & CommitFormat.OF_EDGES) != 0) {
+      new EncodedEdges().read(in);
+    } else {
+      in.readVarint();
+    }
+    PropertyEditor.skip(in);
   }
 
   /** Its changes and its guards. */

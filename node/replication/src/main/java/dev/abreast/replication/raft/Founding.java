@@ -142,6 +142,9 @@ public final class Founding {
       Observer observer,
       List<String> leftOut)
       throws IOException {
+    if (checked) {
+      disk.requireReleasedLog(machine);
+    }
     long marked = setAsideIndex(disk.folder());
     LogPosition end = disk.checkpointPosition();
     long committed = Math.max(end.index(), disk.witness().entry().index());

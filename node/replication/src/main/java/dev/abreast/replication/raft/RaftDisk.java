@@ -11,6 +11,7 @@ import dev.abreast.replication.storage.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,6 +130,24 @@ final class RaftDisk implements Closeable {
   /** False if this voter is known to have lost something that it has not got back yet. */
   boolean isWhole() {
     return damage() == null && vote.isWhole();
+  }
+
+  /**
+   * Throws if the log holds an entry that the machine would misread. A log that has a {@link
+   * Witness} is not searched, since a release has applied it.
+   */
+  void requireReleasedLog(StateMachine machine) throws IOException {
+    if (!witness.entry().equals(LogPosition.NONE)) {
+      return;
+    }
+    for (long i = checkpointPosition().index() + 1; i <= position().index(); i++) {
+      LogEntry entry = Objects.requireNonNull(log.read(i));
+      if (!LogRecord.isConfiguration(entry)
+          && !ControlEntry.is(entry.getData())
+          && machine.isUnreleased(entry.getData().slice())) {
+        throw new ReplayDiffersException(i);
+      }
+    }
   }
 
   /** Drops what can't be used, having first recorded the loss. */

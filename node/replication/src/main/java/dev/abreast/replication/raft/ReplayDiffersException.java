@@ -18,4 +18,14 @@ public final class ReplayDiffersException extends IOException {
                 revisionBefore,
                 revisionNow == revisionBefore ? "other data" : "revision " + revisionNow));
   }
+
+  /** For an entry that no release can decide as it was decided. */
+  ReplayDiffersException(long index) {
+    super(
+        ("log entry %d was written by a development build from before release 0.3.0, whose"
+                + " `unchanged` guards this release can't read, so acknowledged commits would be lost."
+                + " The data is intact: start the build that this voter ran before, take a backup"
+                + " with `abreast backup`, and restore that with this release")
+            .formatted(index));
+  }
 }

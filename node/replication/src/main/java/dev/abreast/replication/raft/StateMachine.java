@@ -30,6 +30,11 @@ public interface StateMachine {
       Runnable beforeShowing,
       Runnable beforeAnswering);
 
+  /** Whether an entry is in a form that no release wrote, and would be misread. */
+  default boolean isUnreleased(ByteBuffer entry) {
+    return false;
+  }
+
   /** Where the entries so far have led. */
   Head head();
 

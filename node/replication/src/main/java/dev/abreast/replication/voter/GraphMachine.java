@@ -118,6 +118,11 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
+  public boolean isUnreleased(ByteBuffer entry) {
+    return Entry.decode(entry).commits().stream().anyMatch(CommitFormat::isUnreleased);
+  }
+
+  @Override
   public Head head() {
     return graph().head();
   }

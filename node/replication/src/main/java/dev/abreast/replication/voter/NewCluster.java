@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param leftOut what the folder holds, or once held, that the new cluster may lack
  * @param setAside the index of a log entry that was set aside and that the new cluster holds, or 0.
  *     It may halt a voter, which can have less memory than the recovery had
+ * @param endsAsReplica whether its last commits come from a replica's files. A replica stores a
+ *     commit after it has served it, so a crash can lose some and leave no sign of them
  */
 public record NewCluster(
     String clusterId,
@@ -24,7 +26,8 @@ public record NewCluster(
     Milestone confirmed,
     long term,
     List<String> leftOut,
-    long setAside) {
+    long setAside,
+    boolean endsAsReplica) {
   /**
    * Founds a cluster on {@linkplain Salvage all that a stopped node holds}. If anything is left
    * out, or a set-aside entry is not, the old files are {@linkplain DataFolder#keepBeforeRecovery
@@ -78,7 +81,8 @@ public record NewCluster(
           lineage.confirmed(),
           lineage.term(),
           leftOut,
-          found.setAside());
+          found.setAside(),
+          found.endsAsReplica());
     }
   }
 
@@ -91,7 +95,7 @@ public record NewCluster(
     folder.requireNoCluster();
     String clusterId = found(folder, graph);
     return new NewCluster(
-        clusterId, graph.revision(), Milestone.of(graph.head(), clusterId), 0, List.of(), 0);
+        clusterId, graph.revision(), Milestone.of(graph.head(), clusterId), 0, List.of(), 0, false);
   }
 
   private static String found(DataFolder folder, Graph graph) throws IOException {

@@ -45,8 +45,9 @@ final class Salvage implements AutoCloseable {
    *
    * @param leftOut what the graph may lack
    * @param setAside the index of an entry that was set aside and that the graph holds, or 0
+   * @param endsAsReplica whether its last commits come from a replica's files
    */
-  record Found(Lineage lineage, List<String> leftOut, long setAside) {}
+  record Found(Lineage lineage, List<String> leftOut, long setAside, boolean endsAsReplica) {}
 
   Salvage(DataFolder folder, boolean acceptsReplay, boolean withoutSetAside) throws IOException {
     this.halting = withoutSetAside ? Founding.setAsideIndex(folder) : Long.MAX_VALUE;
@@ -90,7 +91,9 @@ final class Salvage implements AutoCloseable {
     }
     Lineage saved = log.isFounding() ? Lineage.read(folder, graph().head()) : null;
     Milestone last = Milestone.of(confirmed, folder.clusterId());
-    return new Found(saved != null ? saved : new Lineage(last, term, digests), leftOut, setAside);
+    boolean endsAsReplica = revision > withoutBlocks || (term == 0 && !log.isFounding());
+    return new Found(
+        saved != null ? saved : new Lineage(last, term, digests), leftOut, setAside, endsAsReplica);
   }
 
   Graph graph() {

@@ -184,6 +184,18 @@ class RecoveryTest extends VotersTestBase {
   }
 
   @Test
+  void onlyAReplicasDataIsSaidToEndWhereCommitsCanGoMissingUnseen() throws IOException {
+    store(follow(5));
+    assertThat(recover(node.path).endsAsReplica()).isTrue();
+
+    node.start();
+    voters.commit(1, 10);
+    node.stop();
+
+    assertThat(recover(node.path).endsAsReplica()).isFalse();
+  }
+
+  @Test
   void aLookAtAReplicasLogDoesNotHideItsBlocks() throws IOException {
     store(follow(5));
     try (DataFolder folder = DataFolder.open(node.path);

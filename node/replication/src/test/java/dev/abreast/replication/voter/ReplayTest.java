@@ -3,11 +3,16 @@ package dev.abreast.replication.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.Commit;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
 import dev.abreast.replication.raft.ReplayDiffersException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A log that leads elsewhere when it is applied again, as it would under other rules. */
@@ -61,6 +66,45 @@ class ReplayTest extends VotersTestBase {
     only.start();
 
     assertThat(voters.commit(1, 10)).isEqualTo(6);
+  }
+
+  @Test
+  void aLogWithTheDigestsOfADevelopmentBuildIsRefusedWithARemedy() throws IOException {
+    // With its length, this takes the 8 bytes that such a digest did.
+    Node only = stopWithoutAWitnessAfterGuardingBy("1234567");
+
+    only.start();
+    voters.await("a verdict", () -> only.fatal != null || only.leads());
+
+    assertThat(only.fatal).hasMessageContaining("abreast backup");
+    only.stop();
+    only.fatal = null;
+    try (DataFolder folder = DataFolder.open(only.path)) {
+      assertThatThrownBy(() -> NewCluster.recover(folder)).hasMessageContaining("abreast backup");
+    }
+  }
+
+  @Test
+  void aLogWithTheDigestsOfAReleaseOpensWithoutAWitness() throws IOException {
+    stopWithoutAWitnessAfterGuardingBy("0a".repeat(32)).start();
+
+    assertThat(voters.commit(1, 10)).isEqualTo(2);
+  }
+
+  private Node stopWithoutAWitnessAfterGuardingBy(String digest) throws IOException {
+    voters.start(1);
+    Node only = voters.leader();
+    voters.commit(1, 10);
+    Member query = new Member("RETURN 1");
+    List<Guard> guards =
+        List.of(
+            new Guard.Absent(new VertexId("Truck", "none")),
+            new Guard.Some(query),
+            new Guard.Unchanged("m", query, digest));
+    Voters.submit(only.voter, new Commit(guards, voters.nextCommit(10).changes())).join();
+    only.stop();
+    Files.delete(Voters.files(only.path, "witness").getFirst());
+    return only;
   }
 
   /** The graph takes one commit that the log lacks, and then ten that it has. */
