@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ public final class Mentions {
   private final Set<Mention> read = new LinkedHashSet<>();
   private final Set<String> written = new HashSet<>();
 
+  private boolean matchesAnyVertex;
+
   private Mentions() {}
 
   public static Mentions in(Query query) {
@@ -71,6 +74,11 @@ public final class Mentions {
     return written;
   }
 
+  /** Whether it may match a vertex that has no edge, and a label that it doesn't name. */
+  public boolean matchesAnyVertex() {
+    return matchesAnyVertex;
+  }
+
   private void block(Block block) {
     block.clauses().forEach(this::clause);
   }
@@ -79,6 +87,7 @@ public final class Mentions {
     switch (clause) {
       case Clause.Match match -> {
         match.nodes().forEach(this::node);
+        matchesAnyVertex |= match.nodes().stream().anyMatch(node -> isLoose(node, match));
         match.hops().forEach(this::hop);
         match.conditions().forEach(this::expr);
       }
@@ -96,6 +105,15 @@ public final class Mentions {
       case Clause.Union union -> union.branches().forEach(this::block);
       case Clause.Slice _ -> {}
     }
+  }
+
+  private static boolean isLoose(PatternVertex node, Clause.Match match) {
+    return node.label() == null
+        && !node.bound()
+        && match.hops().stream()
+            .filter(hop -> hop.length() == null || hop.length().min() > 0)
+            .flatMap(hop -> Stream.of(hop.left(), hop.right()))
+            .noneMatch(node.variable()::equals);
   }
 
   private void node(PatternVertex node) {

@@ -52,6 +52,29 @@ class CommandsTest extends InShell {
   }
 
   @Test
+  void aCommandFailsIfItsOutputIsLost() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    for (String command :
+        new String[] {"status", "watch 'RETURN 1'", "commit --cypher 'CREATE (:A)'"}) {
+      String full = "exec \"$0\" " + command + " \"$1\" >/dev/full";
+      var run = shell.start("bash", "-c", full, Shell.LAUNCHER, url);
+      assertThat(run.awaitOutput("cannot write").exitCode()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aBackupGoesWhereALinkLeads() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    Path target = Files.createDirectory(shell.folder.resolve("volume")).resolve("backup");
+    Files.createSymbolicLink(shell.folder.resolve("latest"), target);
+    for (int id = 1; id <= 2; id++) {
+      putTruck(id, "Ada");
+      shell.abreast("backup", url, "latest").result();
+      assertThat(shell.abreast("export", "--backup", target).result()).contains(id + "]");
+    }
+  }
+
+  @Test
   void argumentsAreUtf8UnderAnyLocale() throws Exception {
     shell.cluster(port, "--voters", 1);
     String put =

@@ -3,6 +3,7 @@ package dev.abreast.acceptance;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -122,6 +123,77 @@ class ImportRerunTest extends InShell {
     write("seed.jsonl", 2, i -> i == 0 ? once.formatted(key.replace('1', '2')) : PAY.formatted(i));
     assertThat(load("seed.jsonl").awaitOutput("line 1").exitCode()).isEqualTo(3);
     assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
+  }
+
+  @Test
+  void theFirstLinesGuardNeverSeesTheBookmark() throws Exception {
+    write("a.jsonl", 1, _ -> "{'if':[{'some':'MATCH (n) RETURN n'}],'do':[{'put':['A',1]}]}");
+    assertThat(load("a.jsonl").awaitOutput("line 1").exitCode()).isEqualTo(3);
+    Files.writeString(
+        shell.folder.resolve("names.json"),
+        "{\"odd\":{\"query\":\"MATCH (n) WHERE n.id % 2 = 1 RETURN n\"}}");
+    shell.abreast("define", url, "names.json").result();
+    write("a.jsonl", 1, _ -> "{'if':[{'none':{'name':'odd'}}],'do':[{'put':['A',2]}]}");
+    load("a.jsonl").result();
+    assertThat(rows("MATCH (a) RETURN a.id")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void aFirstLineThatNoTokenGuardsIsLateOnlyOnceAnotherRunHasSentIt() throws Exception {
+    write(
+        "once.jsonl",
+        1,
+        _ ->
+            "{'if':[{'none':'MATCH (n {closed: true}) RETURN n'}],'do':[{'put':['Account',1],'add':{'balance':10},'set':{'note':'%s'}}]}"
+                .formatted("x".repeat(50_000)));
+    try (var link = new HoldingLink(port, bytes -> bytes > 20_000)) {
+      killOnceHeld(link, 30_000, "once.jsonl");
+      load("once.jsonl").result();
+      link.deliver();
+      Thread.sleep(2000);
+      assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
+    }
+    try (var link = new HoldingLink(port, bytes -> bytes > 20_000)) {
+      killOnceHeld(link, 30_000, "once.jsonl");
+      Thread.sleep(6000); // A slow upload.
+      link.deliver();
+      Shell.await(() -> rows("MATCH (a:Account) RETURN a.balance").equals("[[20]]"));
+    }
+  }
+
+  @Test
+  void aRunThatEndedJustAfterALineHadDeletedItsBookmarkIsNotRepeated() throws Exception {
+    String sweep =
+        "{'writer':'w','seq':1,'do':[{'cypher':'MATCH (n) WHERE NOT n:Account DELETE n'}]}";
+    commit("{'put':['Stray',1]}");
+    write("night.jsonl", 2, i -> i == 0 ? PAY.formatted(i) : sweep);
+    try (var link = new HoldingLink(port, _ -> rows("MATCH (s:Stray) RETURN s").equals("[]"))) {
+      killOnceHeld(link, 1, "night.jsonl");
+    }
+    assertThat(load("night.jsonl").awaitOutput("just after night.jsonl, line 2").exitCode())
+        .isEqualTo(2);
+    assertThat(rows("MATCH (a:Account) RETURN a.balance")).isEqualTo("[[10]]");
+  }
+
+  @Test
+  void linesThatAreTooMuchForOneCommitEachApplyOnce() throws Exception {
+    // Each line removes 4 MiB of properties.
+    int count = 2 + Limits.REWRITTEN_BYTES_IN_COMMIT / (4 << 20);
+    for (int i = 0; i < count; i++) {
+      Wire.http(
+          port,
+          "/v1/commit",
+          "{\"do\":[{\"put\":[\"Scan\",%d],\"set\":{\"image\":\"%s\"}}]}"
+              .formatted(i, "x".repeat(4 << 20)));
+    }
+    String line = "{'do':[{'put':['Account',1],'add':{'balance':1}},{'delete':['Scan',%d]}]}";
+    write("sweep.jsonl", count, line::formatted);
+    try (var link =
+        new HoldingLink(port, _ -> !rows("MATCH (a:Account) RETURN a.id").equals("[]"))) {
+      killOnceHeld(link, 1, "sweep.jsonl");
+    }
+    load("sweep.jsonl").awaitOutput("not loaded again").result();
+    assertThat(rows(BALANCES)).isEqualTo("[[%d,1]]".formatted(count));
   }
 
   @Test

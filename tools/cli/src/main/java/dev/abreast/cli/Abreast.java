@@ -77,7 +77,7 @@ public final class Abreast {
         .exitCodeListHeading("%nExit codes:%n")
         .exitCodeList(Exit.meanings())
         .footer("  abreast demo", "  abreast cluster --dir data", "  abreast query --help");
-    System.exit(command.execute(args));
+    System.exit(Exit.ifWritten(command.execute(args)));
   }
 
   private static Address address(String text) {

@@ -57,11 +57,22 @@ final class Exit {
     };
   }
 
-  /** Standard output hides its errors, so a full disk would otherwise cut a result short unseen. */
+  /**
+   * For a command that may go on only once its user has been told. Standard output hides errors.
+   */
   static void requireWritten() throws IOException {
     if (System.out.checkError()) {
       throw new IOException("cannot write to standard output");
     }
+  }
+
+  /** The code to exit with, for a command that has returned this one. */
+  static int ifWritten(int code) {
+    if (code == OK && System.out.checkError()) {
+      System.err.println("abreast: the command has run, but cannot write to standard output");
+      return FAILED;
+    }
+    return code;
   }
 
   static int onBadUsage(ParameterException problem, String[] args) {

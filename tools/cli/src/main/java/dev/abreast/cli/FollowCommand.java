@@ -67,7 +67,6 @@ final class FollowCommand implements Callable<Integer> {
     try {
       if (printMapping) {
         System.out.println(Follower.defaultMapping(postgres, System.err::println).toJson());
-        Exit.requireWritten();
       } else if (drop) {
         Follower.drop(postgres, options);
         System.out.println("The database has no slot or publication named " + name + " now.");

@@ -18,17 +18,28 @@ final class OutputFile implements AutoCloseable {
   private final FileChannel channel;
 
   /** The draft, and so the file, can be read only by its owner. */
-  OutputFile(Path file) throws IOException {
-    this.file = file;
+  OutputFile(Path name) throws IOException {
+    if (Files.exists(name) && !Files.isRegularFile(name)) {
+      throw new IOException(name + " is not a regular file");
+    }
+    file = targetOf(name);
     Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IOException(file + " is not a regular file");
-    } else if (!Files.isDirectory(folder)) {
+    if (!Files.isDirectory(folder)) {
       throw new NoSuchFileException(folder.toString());
     }
     draft = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
     draft.toFile().deleteOnExit();
     channel = FileChannel.open(draft, READ, WRITE);
+  }
+
+  /** Where a symbolic link leads, though nothing may be there yet. */
+  private static Path targetOf(Path name) throws IOException {
+    if (!Files.isSymbolicLink(name)) {
+      return name;
+    }
+    return Files.notExists(name)
+        ? targetOf(name.resolveSibling(Files.readSymbolicLink(name)))
+        : name.toRealPath();
   }
 
   FileChannel channel() {

@@ -83,7 +83,6 @@ final class TokenCommand implements Callable<Integer> {
         signingKey
             ? tokens.signingKey(role)
             : tokens.mint(role, subject, Duration.ofSeconds(seconds), values));
-    Exit.requireWritten();
     return Exit.OK;
   }
 }

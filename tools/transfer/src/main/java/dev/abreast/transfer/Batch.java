@@ -34,6 +34,22 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
     return lines.getLong(Math.clamp(change, 0, lines.size() - 1));
   }
 
+  /** The changes before those of this line. */
+  List<Change> before(long line) {
+    long count = lines.longStream().limit(commit.changes().size()).filter(at -> at < line).count();
+    return commit.changes().subList(0, (int) count);
+  }
+
+  /** The rest of a batch of packed lines, from this line on. */
+  Batch from(long line) {
+    int first = before(line).size();
+    int end = commit.changes().size();
+    return new Batch(
+        new Commit(List.of(), commit.changes().subList(first, end)),
+        first == end ? LongList.of(line) : lines.subList(first, end),
+        origin);
+  }
+
   /** Packs the changes of consecutive lines into batches. */
   static final class Packer {
     private final LongFunction<String> origin;

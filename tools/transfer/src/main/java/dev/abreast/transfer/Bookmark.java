@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The first form, which release 0.3.0 wrote, has no {@code run} and none of what follows it.
  *
  * @param batches how many have been applied
+ * @param part the first line that is left of the next batch, if that was too much for one commit
+ *     and has begun. Otherwise it is 0
  * @param files the names of the files with lines that must not apply twice
  * @param refusedLine the first line that is not loaded, or 0 if none was refused
  * @param run the token of the {@link Claim} that holds it
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 record Bookmark(
     String id,
     long batches,
+    long part,
     List<?> files,
     long refusedLine,
     @Nullable String run,
@@ -48,12 +52,21 @@ record Bookmark(
 
   /** One that is not in the graph yet. */
   Bookmark(String id, List<?> files, long refusedLine) {
-    this(id, 0, files, refusedLine, null, "", List.of(), false, false);
+    this(id, 0, 0, files, refusedLine, null, "", List.of(), false, false);
   }
 
   Bookmark forInput(String inputPaths, List<?> inputReach) {
     return new Bookmark(
-        id, batches, files, refusedLine, run, inputPaths, inputReach, isFinished, isOvertaken);
+        id,
+        batches,
+        part,
+        files,
+        refusedLine,
+        run,
+        inputPaths,
+        inputReach,
+        isFinished,
+        isOvertaken);
   }
 
   /** The id for an input, which stands for its content and for all that decides its batches. */
@@ -68,7 +81,7 @@ record Bookmark(
             + LABEL
             + ") RETURN b.id, b.batches, coalesce(b.files, []), coalesce(b.line, 0), b.run,"
             + " coalesce(b.paths, ''), b.finished IS NOT NULL, b.overtaken IS NOT NULL,"
-            + " coalesce(b.reach, [$any])";
+            + " coalesce(b.reach, [$any]), coalesce(b.part, 0)";
     return Loader.rows(client, query, Map.of("any", Reach.ANY)).stream()
         .<Bookmark>mapMulti((row, out) -> {
           if (row.get(0) instanceof String id
@@ -78,10 +91,12 @@ record Bookmark(
               && row.get(5) instanceof String paths
               && row.get(6) instanceof Boolean finished
               && row.get(7) instanceof Boolean overtaken
-              && row.get(8) instanceof List<?> reach) {
+              && row.get(8) instanceof List<?> reach
+              && row.get(9) instanceof Long part) {
             String run = row.get(4) instanceof String token ? token : null;
             out.accept(
-                new Bookmark(id, batches, files, line, run, paths, reach, finished, overtaken));
+                new Bookmark(
+                    id, batches, part, files, line, run, paths, reach, finished, overtaken));
           }
         })
         .toList();
@@ -115,7 +130,7 @@ record Bookmark(
 
   /** Whether it has been claimed, and nothing more. */
   boolean isUnused() {
-    return batches == 0 && !wasRefused();
+    return batches == 0 && part == 0 && !wasRefused();
   }
 
   /**
@@ -137,8 +152,10 @@ record Bookmark(
     return new Guard.Exists(vertex(), with);
   }
 
-  Guard hasCount(long count) {
-    return new Guard.Exists(vertex(), Map.of("batches", count));
+  Guard isStillUnused() {
+    Map<String, @Nullable Object> with = new HashMap<>(Map.of("batches", 0L));
+    with.put("part", null);
+    return new Guard.Exists(vertex(), with);
   }
 
   /** Writes it anew, with no run. */
@@ -164,6 +181,7 @@ record Bookmark(
                 "reach",
                 reach));
     properties.put("run", run);
+    properties.put("part", null);
     properties.put("finished", null);
     return new Change.Put(vertex(), Update.setting(properties));
   }
@@ -176,10 +194,9 @@ record Bookmark(
     return new Change.Delete(vertex());
   }
 
-  /** What a user runs to {@link #delete} these. */
-  static String commandToDelete(List<Bookmark> bookmarks) {
-    return bookmarks.stream()
-        .map(each -> "{\"delete\":[\"%s\",%s]}".formatted(LABEL, TextFile.shown(each.id)))
+  /** What a user runs to delete the vertices with these ids. */
+  static String commandToDelete(Stream<String> ids) {
+    return ids.map(id -> "{\"delete\":[\"%s\",%s]}".formatted(LABEL, TextFile.shown(id)))
         .collect(joining(",", "abreast commit '{\"do\":[", "]}'"));
   }
 }

@@ -7,8 +7,8 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
+import dev.abreast.model.RetryKey;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,17 +30,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A line may delete any vertex, so each batch ends by writing the bookmark anew.
  */
 final class Claim {
-  /** How long a commit that no token guards may take to apply. */
-  private static final Duration UNGUARDED_LIFE = Duration.ofSeconds(5);
+  /** The writer of the commits that no token guards. A later one makes the earlier ones expire. */
+  private static final String UNGUARDED_WRITER = Bookmark.LABEL;
 
-  /** When the bookmark was taken out, by the cluster's clock and by this machine's. */
-  private record Aside(long timeMillis, long nanos) {}
+  /** The first batch, and the record of its refusal. */
+  private static final int MOST_UNGUARDED = 2;
 
   private final Client client;
   private final Bookmark bookmark;
   private final String run;
   private final List<Bookmark> refusal;
-  private @Nullable Aside aside;
+
+  /** The seq of the next commit that no token guards, or 0 unless it has stepped aside. */
+  private long unguardedSeq;
 
   private Claim(Client client, Bookmark bookmark, String run, List<Bookmark> refusal) {
     this.refusal = refusal;
@@ -81,7 +83,7 @@ final class Claim {
       if (replaced.contains(other)) {
         guards.add(other.isUnclaimedSince());
         if (other.isUnused()) {
-          guards.add(other.hasCount(0));
+          guards.add(other.isStillUnused());
         }
         changes.add(other.delete());
       } else if (other.isRepeatable() && !other.id().equals(wanted.id())) {
@@ -109,6 +111,11 @@ final class Claim {
     return bookmark.batches();
   }
 
+  /** Of the next batch, they have also applied the lines before this one. */
+  long earlierPart() {
+    return bookmark.part();
+  }
+
   /** The commit as the batch with this number. Its first guard is that it is the batch's turn. */
   Commit chained(long number, Commit commit) {
     return after(
@@ -120,18 +127,19 @@ final class Claim {
 
   /**
    * Takes the bookmark out until the first batch has applied, so that a guard of that batch, such
-   * as one for an empty graph, doesn't see it. A deadline then stands in for the token, and {@link
-   * #finish} outwaits that of any earlier run.
-   *
-   * @return false if it is out already
+   * as one for an empty graph, doesn't see it. The order of one writer's commits then stands in for
+   * the token: their seqs rise from run to run, since they come from a revision.
    */
-  boolean stepAside() {
-    if (aside != null) {
-      return false;
-    }
+  void stepAside() {
     Committed done = commit(client, new Commit(List.of(isAt(0)), List.of(bookmark.delete())));
-    aside = new Aside(done.timeMillis(), System.nanoTime());
-    return true;
+    unguardedSeq = done.revision() * MOST_UNGUARDED;
+  }
+
+  /** Commits what is left of the batch with this number before the line {@code part}. */
+  void applyPart(long number, List<Change> changes, long part) {
+    List<Change> counted = with(writeAll(number - 1), bookmark.set(Map.of("part", part)));
+    List<Change> all = Stream.concat(changes.stream(), counted.stream()).toList();
+    commit(client, after(number - 1, List.of(), all, Commit.NO_DEADLINE));
   }
 
   /**
@@ -150,10 +158,7 @@ final class Claim {
   }
 
   /** Returns a revision that holds every batch. */
-  long finish(long batches) throws InterruptedException {
-    if (aside != null) {
-      Thread.sleep(UNGUARDED_LIFE.minusNanos(System.nanoTime() - aside.nanos()));
-    }
+  long finish(long batches) {
     Change mark = bookmark.set(Map.of("finished", true));
     return commit(client, new Commit(List.of(isAt(batches)), List.of(mark))).revision();
   }
@@ -171,20 +176,21 @@ final class Claim {
     } catch (AbreastException e) {
       report.accept(
           "All is loaded, but the _Import vertex may be left (%s). Delete it with:%n  %s"
-              .formatted(e.code().wireName(), Bookmark.commandToDelete(deleted)));
+              .formatted(
+                  e.code().wireName(),
+                  Bookmark.commandToDelete(deleted.stream().map(Bookmark::id))));
     }
   }
 
   /** A commit that applies only in this run, and only at this count. */
   private Commit after(long count, List<Guard> guards, List<Change> changes, long deadlineMillis) {
-    Guard turn = isAt(count);
-    long deadline = deadlineMillis;
-    if (count == 0 && aside != null) {
-      turn = new Guard.Absent(bookmark.vertex());
-      deadline = Math.min(deadline, aside.timeMillis() + UNGUARDED_LIFE.toMillis());
-    }
+    boolean isAside = count == 0 && unguardedSeq > 0;
+    Guard turn = isAside ? new Guard.Absent(bookmark.vertex()) : isAt(count);
     return new Commit(
-        Stream.concat(Stream.of(turn), guards.stream()).toList(), changes, null, deadline);
+        Stream.concat(Stream.of(turn), guards.stream()).toList(),
+        changes,
+        isAside ? new RetryKey(UNGUARDED_WRITER, unguardedSeq++, 0) : null,
+        deadlineMillis);
   }
 
   private List<Change> writeAll(long count) {

@@ -6,13 +6,16 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Update;
 import dev.abreast.protocol.RequestJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** JSON Lines, with the body of a commit on each. Lines that have only changes share commits. */
 final class CommitFile implements Source {
@@ -26,6 +29,7 @@ final class CommitFile implements Source {
   private final Reach reach;
   private long commits;
   private long changes;
+  private long firstLine = Long.MAX_VALUE;
   private long firstUnrepeatableLine = Long.MAX_VALUE;
 
   /** {@link #check} adds to {@code reach}. */
@@ -40,6 +44,7 @@ final class CommitFile implements Source {
         line -> parse(line, true),
         parsed -> {
           commits++;
+          firstLine = Math.min(firstLine, parsed.number());
           changes += parsed.commit().changes().size();
           if (!isRepeatable(parsed.commit())) {
             firstUnrepeatableLine = Math.min(firstUnrepeatableLine, parsed.number());
@@ -47,6 +52,25 @@ final class CommitFile implements Source {
           }
         });
     return changes;
+  }
+
+  /** The number of the first line that has one of these {@link Receipt}s, if any has. */
+  OptionalLong lineWith(List<String> receipts) throws IOException {
+    LongStream.Builder found = LongStream.builder();
+    forEachLine(
+        line -> parse(line, false),
+        line -> {
+          if (line.commit().retryKey() != null
+              && receipts.contains(Receipt.of(line.commit()).vertex().id())) {
+            found.add(line.number());
+          }
+        });
+    return found.build().findFirst();
+  }
+
+  /** After {@link #check}: the number of the first line that is not blank. */
+  long firstLine() {
+    return firstLine;
   }
 
   TextFile file() {
@@ -68,13 +92,13 @@ final class CommitFile implements Source {
     readFrom(1, out);
   }
 
-  void readFrom(long firstLine, Consumer<Batch> out) throws IOException {
+  void readFrom(long start, Consumer<Batch> out) throws IOException {
     var packer = new Batch.Packer(file::at, out);
     forEachLine(
         line -> parse(line, false),
         line -> {
           Commit commit = line.commit();
-          if (line.number() < firstLine) {
+          if (line.number() < start) {
             return;
           }
           if (hasOnlyChanges(commit)) {
@@ -121,13 +145,27 @@ final class CommitFile implements Source {
       if (commit.stage() != null) {
         throw file.fault(line.number(), "an import can't resume a stage; use 'abreast commit'");
       }
+      if (commit.namedWrite() != null) {
+        throw file.fault(
+            line.number(),
+            "an import can't call a named write; spell out its changes, or use 'abreast commit'");
+      }
       if (checkLimits) {
-        CommitCodec.encode(commit);
+        CommitCodec.encode(withoutNames(commit));
       }
       return new Parsed(line.number(), json.length, commit);
     } catch (AbreastException e) {
       throw file.fault(line.number(), e.failure().message().replace("(line 1, ", "("));
     }
+  }
+
+  /** Only the cluster knows what a guard's name stands for. */
+  private static Commit withoutNames(Commit commit) {
+    List<Guard> spelt =
+        commit.guards().stream()
+            .filter(guard -> !(guard instanceof Guard.ByQuery by && by.query().name() != null))
+            .toList();
+    return new Commit(spelt, commit.changes(), commit.retryKey(), commit.deadlineMillis());
   }
 
   private void forEachLine(Function<Line, Parsed> parser, Consumer<Parsed> out) throws IOException {

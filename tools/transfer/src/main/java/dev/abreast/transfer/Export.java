@@ -6,6 +6,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.Vertex;
 import dev.abreast.protocol.RequestJson;
@@ -18,8 +19,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class Export {
   /** At least what a name or a number takes in JSON. */
   private static final int CHARS_OF_SCALAR = 24;
+
+  /** The most that a worker makes of a chunk. */
+  private static final int COMMITS_AHEAD = 2;
 
   private final Graph graph;
   private final Snapshot snapshot;
@@ -68,8 +74,7 @@ public final class Export {
     return compressed.toByteArray();
   }
 
-  private static byte[] lineOf(Commit commit) {
-    byte[] json = RequestJson.encodeCommit(commit);
+  private static byte[] lineOf(byte[] json) {
     byte[] line = Arrays.copyOf(json, json.length + 1);
     line[json.length] = '\n';
     return line;
@@ -80,7 +85,7 @@ public final class Export {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Line(byte[] bytes, int changes) {}
     forEachCommit(
-        commit -> new Line(encoding.apply(lineOf(commit)), commit.changes().size()),
+        (commit, json) -> new Line(encoding.apply(lineOf(json)), commit.changes().size()),
         line -> {
           try {
             out.write(line.bytes());
@@ -104,9 +109,12 @@ public final class Export {
     return new Progress(graph.stats().vertices() + graph.stats().edges(), report);
   }
 
-  /** Runs {@code prepare} on other cores, and {@code out} on this one, in order. */
-  <T> void forEachCommit(Function<Commit, T> prepare, Consumer<T> out) {
-    var work = new InOrder<List<T>>(results -> results.forEach(out));
+  /**
+   * Runs {@code prepare} on each commit and its JSON, mostly on other cores, and {@code out} on
+   * this one, in order.
+   */
+  <T> void forEachCommit(BiFunction<Commit, byte[], T> prepare, Consumer<T> out) {
+    var work = new InOrder<Run<T>>(run -> run.handOn(out));
     var puts = new Chunks<>(vertex -> (int) vertex, this::put, prepare, work);
     Cursor vertices = new Cursor();
     for (snapshot.vertices(null, vertices); vertices.next(); ) {
@@ -186,15 +194,15 @@ public final class Export {
   private final class Chunks<T> {
     private final LongToIntFunction coldVertexOf;
     private final LongFunction<Change> changeOf;
-    private final Function<Commit, T> prepare;
-    private final InOrder<List<T>> work;
+    private final BiFunction<Commit, byte[], T> prepare;
+    private final InOrder<Run<T>> work;
     private LongList handles = new LongArrayList();
 
     Chunks(
         LongToIntFunction coldVertexOf,
         LongFunction<Change> changeOf,
-        Function<Commit, T> prepare,
-        InOrder<List<T>> work) {
+        BiFunction<Commit, byte[], T> prepare,
+        InOrder<Run<T>> work) {
       this.coldVertexOf = coldVertexOf;
       this.changeOf = changeOf;
       this.prepare = prepare;
@@ -213,23 +221,70 @@ public final class Export {
       handles = new LongArrayList(Batch.MAX_CHANGES);
       work.submit(() -> {
         graph.prefetch(chunk.longStream().mapToInt(coldVertexOf).toArray());
-        List<T> results = new ArrayList<>();
-        var packer = new Batch.Packer(_ -> "", batch -> results.add(prepare.apply(batch.commit())));
-        for (int i = 0; i < chunk.size(); i++) {
-          Change change = omissions.withoutEmptyNames(changeOf.apply(chunk.getLong(i)));
-          if (change == null) {
-            continue;
-          }
-          int chars = chars(change);
-          if (chars <= Batch.MAX_CHARS) {
-            packer.add(0, List.of(change), chars);
-          } else {
-            byProperty(change).forEach(part -> packer.add(0, List.of(part), chars(part)));
-          }
-        }
-        packer.flush();
-        return results;
+        Run<T> run = new Run<>(chunk.longStream().mapToObj(changeOf).iterator(), prepare);
+        run.fill();
+        return run;
       });
+    }
+  }
+
+  /** The commits of one chunk. They are made a few at a time, since values may be large. */
+  private final class Run<T> {
+    private final Iterator<Change> changes;
+    private final BiFunction<Commit, byte[], T> prepare;
+    private final Batch.Packer packer = new Batch.Packer(_ -> "", this::add);
+    private final List<T> ready = new ArrayList<>();
+
+    Run(Iterator<Change> changes, BiFunction<Commit, byte[], T> prepare) {
+      this.changes = changes;
+      this.prepare = prepare;
+    }
+
+    void fill() {
+      while (ready.size() < COMMITS_AHEAD && changes.hasNext()) {
+        Change change = omissions.withoutEmptyNames(changes.next());
+        if (change == null) {
+          continue;
+        }
+        int chars = chars(change);
+        if (chars <= Batch.MAX_CHARS) {
+          packer.add(0, List.of(change), chars);
+        } else {
+          byProperty(change).forEach(part -> packer.add(0, List.of(part), chars(part)));
+        }
+      }
+      if (!changes.hasNext()) {
+        packer.flush();
+      }
+    }
+
+    void handOn(Consumer<T> out) {
+      while (!ready.isEmpty()) {
+        ready.forEach(out);
+        ready.clear();
+        fill();
+      }
+    }
+
+    private void add(Batch batch) {
+      addFitting(batch.commit().changes());
+    }
+
+    /**
+     * Characters are only a guess at a commit's length. An interrupted restore counts on the cuts
+     * that the guess makes, so more are made only in a commit that no request could hold.
+     */
+    private void addFitting(List<Change> packed) {
+      Commit commit = new Commit(List.of(), packed);
+      byte[] json = RequestJson.encodeCommit(commit);
+      if (json.length <= Limits.REQUEST_BYTES) {
+        ready.add(prepare.apply(commit, json));
+      } else if (packed.size() == 1) {
+        byProperty(packed.getFirst()).forEach(part -> addFitting(List.of(part)));
+      } else {
+        addFitting(packed.subList(0, packed.size() / 2));
+        addFitting(packed.subList(packed.size() / 2, packed.size()));
+      }
     }
   }
 }

@@ -217,6 +217,11 @@ public final class Import {
     }
     List<Bookmark> replaced =
         hasBegun(existing) ? List.of() : Reruns.replacedBy(bookmark, existing);
+    if (!hasBegun(existing) && !bookmark.isRepeatable()) {
+      List<String> unused =
+          Stream.concat(Stream.of(bookmark), replaced.stream()).map(Bookmark::id).toList();
+      reruns.refuseAfter(Receipt.findOrphans(client, unused));
+    }
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
     Claim claim = Claim.take(client, bookmark, existing, canGoOn(existing), replaced, refusal);
     Progress progress = new Progress(changes, report);

@@ -3,7 +3,6 @@ package dev.abreast.transfer;
 import static dev.abreast.transfer.TextFile.shown;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,7 +37,7 @@ final class LaterHeaders {
       return Optional.of(places);
     }
     long named = Arrays.stream(places).filter(i -> i >= 0 && !fields.get(i).isBlank()).count();
-    boolean mayBeChance = isGiven && named == 1 && Collections.disjoint(header, fields);
+    boolean mayBeChance = isGiven && named == 1 && fields.stream().noneMatch(this::isExactWord);
     if (!mayBeChance && 2 * named >= Math.min(header.size(), fields.size())) {
       throw new IllegalArgumentException(
           "this looks like a header, but differs from the table's, %s. Give the file an option of its own, or if this is a row, put the header above it"
@@ -50,6 +49,11 @@ final class LaterHeaders {
   /** Whether a row further down is the header, as in files that were joined. */
   boolean isRepeated(List<String> fields) {
     return words.contains(fields.getFirst().strip()) && isWhole(fields, places(fields));
+  }
+
+  private boolean isExactWord(String field) {
+    return !field.isBlank()
+        && headings.stream().anyMatch(own -> own.text().equals(field) || own.name().equals(field));
   }
 
   /** A single word in another case may well be a row, as ID is in a list of states. */

@@ -1,6 +1,8 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Mentions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -25,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,12 @@ final class Loader {
    *     null if the input can't be corrected
    */
   private record Step(
-      long number, Batch batch, Commit commit, @Nullable LongFunction<List<Change>> atRefusal) {}
+      long number, Batch batch, Commit commit, @Nullable LongFunction<List<Change>> atRefusal) {
+    Step from(long line) {
+      Batch rest = batch.from(line);
+      return new Step(number, rest, rest.commit(), atRefusal);
+    }
+  }
 
   /**
    * @param isFirstInFlight whether every batch before it had been acknowledged when it was sent
@@ -94,30 +102,32 @@ final class Loader {
 
   /** If the data refuses a line, {@code atRefusal}'s changes commit with the lines before it. */
   void add(Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {
-    Step step = new Step(++batches, batch, batch.commit(), atRefusal);
+    Step whole = new Step(++batches, batch, batch.commit(), atRefusal);
     if (batches <= claim.earlierBatches()) {
-      earlierChanges += batch.commit().changes().size();
-      progress.add(batch.commit().changes().size());
+      passOver(batch.commit().changes().size());
       return;
     }
+    boolean hasBegun = batches == claim.earlierBatches() + 1 && claim.earlierPart() > 0;
+    Step step = hasBegun ? whole.from(claim.earlierPart()) : whole;
+    passOver(batch.commit().changes().size() - step.commit().changes().size());
+    if (batches == 1 && batch.commit().guards().stream().anyMatch(Loader::maySeeClaim)) {
+      claim.stepAside();
+    }
     if (batch.commit().retryKey() != null) {
-      if (maySeeClaim(step)) {
-        claim.stepAside(); // Its key would remember a refusal, so it has only one try.
-      }
       Receipt receipt = Receipt.of(batch.commit());
       sendAlone(step, () -> applyOnce(receipt), Commit.of(receipt.delete()));
       return;
     }
     awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
-    if (isTooLarge(send(step)) && CommitFile.isRepeatable(batch.commit())) {
+    if (isTooLarge(send(step)) && CommitFile.isRepeatable(step.commit())) {
       // A line may fill a request, and leave no room for the bookmark.
       inFlight.removeLast();
-      sendAlone(step, () -> post(batch.commit()), Commit.of());
+      sendAlone(step, () -> post(step.commit()), Commit.of());
     }
   }
 
   /** Waits for every batch, and returns a revision that holds them all. */
-  long finish() throws InterruptedException {
+  long finish() {
     awaitFewerThan(1);
     return claim.finish(batches);
   }
@@ -132,6 +142,11 @@ final class Loader {
     return new AbreastException(
         failure.code(),
         failure.message() + ". Run the same command again to go on where this stopped");
+  }
+
+  private void passOver(int changes) {
+    earlierChanges += changes;
+    progress.add(changes);
   }
 
   /** Applies a line that has its own key, unless it has applied. Returns its refusal, or null. */
@@ -224,31 +239,45 @@ final class Loader {
             }
             claim.putBack(oldest.step().number(), Receipt.of(line));
           }
-          sendAllAgain();
+          sendAllAgain(oldest.step());
         }
-        case Failure failure
-            when failure.code() == ErrorCode.GUARD_FAILED
-                && maySeeClaim(oldest.step())
-                && claim.stepAside() ->
-            sendAllAgain();
+        case Failure failure when failure.code() == ErrorCode.TOO_LARGE ->
+            sendAllAgain(applyLinesBefore(oldest.step(), failure));
         case Failure failure -> throw stop(oldest.step(), failure);
       }
     }
   }
 
-  /** Whether it is the first, with a guard that may take the bookmark for the user's data. */
-  private static boolean maySeeClaim(Step step) {
-    return step.number() == 1
-        && step.commit().guards().stream().anyMatch(Guard.ByQuery.class::isInstance);
+  /** Whether it may take the bookmark for the user's data. Only the cluster knows a name's text. */
+  private static boolean maySeeClaim(Guard guard) {
+    return guard instanceof Guard.ByQuery byQuery
+        && (byQuery.query().name() != null
+            || Mentions.in(Cypher.parse(byQuery.query().query())).matchesAnyVertex());
+  }
+
+  /**
+   * Lines that share a commit share its limits, so one is too large only if it comes first.
+   *
+   * @return what is left of the step
+   */
+  private Step applyLinesBefore(Step step, Failure failure) {
+    long line = step.batch().lineOf(failure.index());
+    List<Change> before = step.batch().before(line);
+    if (before.isEmpty()) {
+      throw stop(step, failure);
+    }
+    claim.applyPart(step.number(), before, line);
+    progress.add(before.size());
+    return step.from(line);
   }
 
   /** The oldest was refused, so the others in flight are refused too. */
-  private void sendAllAgain() {
-    List<Sent> refused = List.copyOf(inFlight);
-    refused.forEach(sent -> sent.outcome().join());
+  private void sendAllAgain(Step oldest) {
+    inFlight.forEach(sent -> sent.outcome().join());
+    List<Step> later = inFlight.stream().skip(1).map(Sent::step).toList();
     inFlight.clear();
-    for (Sent sent : refused) {
-      var _ = send(sent.step());
+    for (Step step : Stream.concat(Stream.of(oldest), later.stream()).toList()) {
+      var _ = send(step);
     }
   }
 
@@ -256,7 +285,14 @@ final class Loader {
   private AbreastException stop(Step step, Failure failure) {
     Batch batch = step.batch();
     ErrorCode code = failure.code();
-    if (code.isTransient() || code == ErrorCode.UNAUTHORIZED || code == ErrorCode.FORBIDDEN) {
+    boolean wasOvertaken =
+        code == ErrorCode.EXPIRED
+            && batch.commit().deadlineMillis() == Commit.NO_DEADLINE
+            && batch.commit().retryKey() == null;
+    if (wasOvertaken
+        || code.isTransient()
+        || code == ErrorCode.UNAUTHORIZED
+        || code == ErrorCode.FORBIDDEN) {
       return interruption(failure);
     }
     if (step.atRefusal() == null) {
@@ -266,8 +302,7 @@ final class Loader {
               .formatted(failure.message(), batch.origin().apply(batch.lineOf(0))));
     }
     long line = batch.lineOf(code == ErrorCode.GUARD_FAILED ? 0 : failure.index());
-    List<Change> before = batch.commit().changes().subList(0, batch.lines().indexOf(line));
-    List<Change> last = new ArrayList<>(before);
+    List<Change> last = new ArrayList<>(batch.before(line));
     last.addAll(step.atRefusal().apply(line));
     claim.stopAt(step.number(), last);
     return new AbreastException(

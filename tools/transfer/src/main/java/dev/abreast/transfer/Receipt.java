@@ -6,6 +6,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.protocol.RequestJson;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -19,9 +20,30 @@ import java.util.stream.Stream;
  * outcomes. A receipt depends on nothing but its line.
  */
 record Receipt(Commit line, VertexId vertex) {
+  private static final String PREFIX = "line ";
+
   static Receipt of(Commit line) {
     UUID id = UUID.nameUUIDFromBytes(RequestJson.encodeCommit(line));
-    return new Receipt(line, new VertexId(Bookmark.LABEL, "line " + id));
+    return new Receipt(line, new VertexId(Bookmark.LABEL, PREFIX + id));
+  }
+
+  /**
+   * The ids of the receipts whose import has no bookmark, since the line deleted it and the run
+   * ended before it had put it back.
+   *
+   * @param notOwners the ids of bookmarks that are known to count no line
+   */
+  static List<String> findOrphans(Client client, List<String> notOwners) {
+    String query =
+        """
+        MATCH (r:%s) WHERE r.batches IS NULL AND r.id STARTS WITH $prefix AND NOT EXISTS {
+          MATCH (b:%1$s) WHERE b.line = 0 AND size(b.files) > 0 AND NOT b.id IN $notOwners
+        } RETURN r.id
+        """
+            .formatted(Bookmark.LABEL);
+    return Loader.rows(client, query, Map.of("prefix", PREFIX, "notOwners", notOwners)).stream()
+        .map(row -> String.valueOf(row.getFirst()))
+        .toList();
   }
 
   /** The line, with a last change that writes this. */

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -163,7 +164,35 @@ final class Reruns {
                     ? "an earlier release began it, whose count of batches doesn't fit this input"
                     : "this input differs from what that loaded",
                 isOld ? " to its end with that release's abreast command," : "",
-                Bookmark.commandToDelete(related)));
+                Bookmark.commandToDelete(related.stream().map(Bookmark::id))));
+  }
+
+  /**
+   * Throws if an import has ended just after a line that deleted its bookmark. The line's receipt
+   * doesn't say what came before it, so only an import that begins with that line can go on.
+   */
+  void refuseAfter(List<String> orphans) throws IOException {
+    if (orphans.isEmpty()) {
+      return;
+    }
+    String where = "a line of other input";
+    for (Part part : parts) {
+      OptionalLong line = part.commits().lineWith(orphans);
+      if (line.isPresent()) {
+        if (part.source() == 0 && line.getAsLong() == part.commits().firstLine()) {
+          return;
+        }
+        where = part.commits().file().at(line.getAsLong());
+        break;
+      }
+    }
+    throw new IllegalArgumentException(
+        """
+        an import was interrupted just after %s, and the _Import vertex that kept its place is gone, so lines could apply twice. \
+        Take out that line and all input before it, and first run:
+          %s\
+        """
+            .formatted(where, Bookmark.commandToDelete(orphans.stream())));
   }
 
   private static String describe(Bookmark bookmark) {

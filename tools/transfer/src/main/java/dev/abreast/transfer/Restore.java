@@ -70,7 +70,7 @@ public final class Restore {
             : unused.stream().filter(other -> !other.id().equals(bookmark.id())).toList();
     Claim claim = Claim.take(client, bookmark, existing, earlier.isPresent(), others, List.of());
     Loader loader = new Loader(client, http, claim, export.newProgress());
-    export.forEachCommit(commit -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
+    export.forEachCommit((commit, _) -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
     long revision = loader.finish();
     long after = countVertices() - 1; // The bookmark is still there.
     long sent = graph.stats().vertices() - export.omissions().vertices();

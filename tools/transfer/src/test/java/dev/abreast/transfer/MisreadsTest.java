@@ -89,6 +89,18 @@ class MisreadsTest extends WithFiles {
   }
 
   @Test
+  void aFilesOwnHeaderIsNoRowUnderAGivenOne() throws IOException {
+    vertices.add(new Import.Csv("A", List.of(write("id,title\n1,p")), List.of("id:ID", "name")));
+    assertRefused("line 1", "looks like a header");
+  }
+
+  @Test
+  void aCallOfANamedWriteIsRefusedAsThat() throws IOException {
+    commits.add(write("{\"name\":\"trip\",\"params\":{}}"));
+    assertRefused("line 1", "named write");
+  }
+
+  @Test
   void theTextOfPostgresCopyIsReadWithItsEscapes() throws IOException {
     addVertices("A", "id\ts\n1\tC:\\\\in\n2\ta\\nb\n3\t\"H\"\n4\t\"\n5\t\"\n6\t\\N\n7\t\\\\N\n");
     assertThat(loaded())
