@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -88,6 +89,7 @@ final class CsvTable {
     private int[] places = {};
 
     private boolean isHeaderQuoted;
+    private boolean isFileQuoted;
     private boolean isAtTopOfPart;
     private boolean beganWithComments;
     private long comments;
@@ -128,6 +130,7 @@ final class CsvTable {
       comments += preamble.comments();
       beganWithComments |= file.equals(files.getFirst()) && preamble.comments() > 0;
       isAtTopOfPart = true;
+      isFileQuoted = !header.isEmpty() && (isHeaderQuoted || quotesEveryField(file, preamble));
       places = IntStream.range(0, header.size()).toArray();
       syntax.read(
           file,
@@ -137,6 +140,19 @@ final class CsvTable {
             blame(file, line, () -> take(file, line, withoutMark(fields)));
             return true;
           });
+    }
+
+    /** For a file with no header, or with one that has quotes too. */
+    private boolean quotesEveryField(TextFile file, Preamble preamble) throws IOException {
+      AtomicBoolean all = new AtomicBoolean(!syntax.hasEscapes());
+      syntax.read(
+          file,
+          preamble.lines(),
+          (_, fields, literal) -> {
+            all.compareAndSet(true, used(fields) == 0 || literal.nextClearBit(0) >= fields.size());
+            return all.get();
+          });
+      return all.get();
     }
 
     /** Files that were joined may each have begun with a byte-order mark. */
@@ -192,6 +208,7 @@ final class CsvTable {
         throw new IllegalArgumentException("the header has single quotes; " + SingleQuotes.ADVICE);
       }
       isHeaderQuoted = quoted.nextClearBit(0) >= fields.size();
+      isFileQuoted = isHeaderQuoted;
       setHeader(fields);
     }
 
@@ -212,7 +229,7 @@ final class CsvTable {
 
     private Row row(TextFile file, long line, List<String> fields) {
       // Where every field is quoted, "" is the only way to write no value.
-      boolean isAllQuoted = isHeaderQuoted && quoted.nextClearBit(0) >= header.size();
+      boolean isAllQuoted = isFileQuoted && quoted.nextClearBit(0) >= header.size();
       List<@Nullable String> values = new ArrayList<>(header.size());
       BitSet inQuotes = quoted.isEmpty() ? NONE_QUOTED : new BitSet();
       Row row = new Row(file, line, values, inQuotes);

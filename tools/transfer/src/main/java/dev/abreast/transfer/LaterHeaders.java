@@ -34,11 +34,14 @@ final class LaterHeaders {
   Optional<int[]> atTop(List<String> fields) {
     int[] places = places(fields);
     if (isWhole(fields, places)) {
+      if (!isGiven) {
+        headings.forEach(own -> requireNoMore(own, fields.get(places[own.index()])));
+      }
       return Optional.of(places);
     }
     long named = Arrays.stream(places).filter(i -> i >= 0 && !fields.get(i).isBlank()).count();
     boolean mayBeChance = isGiven && named == 1 && fields.stream().noneMatch(this::isExactWord);
-    if (!mayBeChance && 2 * named >= Math.min(header.size(), fields.size())) {
+    if (namesKey(fields) || (!mayBeChance && 2 * named >= Math.min(header.size(), fields.size()))) {
       throw new IllegalArgumentException(
           "this looks like a header, but differs from the table's, %s. Give the file an option of its own, or if this is a row, put the header above it"
               .formatted(shown(String.join(",", header))));
@@ -49,6 +52,32 @@ final class LaterHeaders {
   /** Whether a row further down is the header, as in files that were joined. */
   boolean isRepeated(List<String> fields) {
     return words.contains(fields.getFirst().strip()) && isWhole(fields, places(fields));
+  }
+
+  /** The table is read by its first header, so a later one may only leave things out. */
+  private static void requireNoMore(Heading own, String field) {
+    Heading later = Heading.parse(own.index(), field);
+    boolean addsType = own.type().isEmpty() && !later.type().isEmpty() && !isId(later);
+    boolean hasOtherOptions =
+        !later.options().isBlank()
+            && !later.options().replace(" ", "").equals(own.options().replace(" ", ""));
+    if (addsType || hasOtherOptions) {
+      throw new IllegalArgumentException(
+          "this header has %s, but the table's first has %s. Make them the same, or give the file an option of its own"
+              .formatted(shown(later.text()), shown(own.text())));
+    }
+  }
+
+  /** No id is its own column's name, whatever else differs. */
+  private boolean namesKey(List<String> fields) {
+    return headings.stream()
+        .filter(own -> isId(own) || own.isCalled("id") || own.index() == 0)
+        .filter(own -> own.index() < fields.size() && !own.name().isEmpty())
+        .anyMatch(own -> List.of(own.name(), own.text()).contains(fields.get(own.index())));
+  }
+
+  private static boolean isId(Heading heading) {
+    return heading.type().equals("id");
   }
 
   private boolean isExactWord(String field) {

@@ -94,6 +94,35 @@ class MisreadsTest extends WithFiles {
     assertRefused("line 1", "looks like a header");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,due:datetime{timezone:America/New_York},note",
+        "id:ID{label:Van},due,note",
+        "id,due,note:IGNORE",
+        "id,due,note:string[]"
+      })
+  void aLaterHeaderMayNotSayMoreThanTheFirst(String later) throws IOException {
+    Path first = write("id,due:datetime{timezone:Europe/Berlin},note\n");
+    vertices.add(new Import.Csv("A", List.of(first, write(later + "\n")), List.of()));
+    assertRefused("1, line 1", "the table's first has");
+  }
+
+  @Test
+  void aLaterHeaderWithMostNamesChangedIsNoRow() throws IOException {
+    var files = List.of(write("id,a,b,c,d\n1,2,3,4,5"), write("id,w,x,y,z\n2,3,4,5,6"));
+    vertices.add(new Import.Csv("A", files, List.of()));
+    assertRefused("1, line 1", "looks like a header");
+  }
+
+  @Test
+  void aFileWithNoHeaderMayQuoteEveryField() throws IOException {
+    List<String> header = List.of("id", "name");
+    vertices.add(new Import.Csv("A", List.of(write("\"1\",\"\"\n\"2\",\"p\"\n")), header));
+    vertices.add(new Import.Csv("B", List.of(write("\"1\",\"\"\n2,p\n")), header));
+    assertThat(loaded()).contains("{'put':['A',1]}", "['B',1],'set':{'name':''}");
+  }
+
   @Test
   void aCallOfANamedWriteIsRefusedAsThat() throws IOException {
     commits.add(write("{\"name\":\"trip\",\"params\":{}}"));
