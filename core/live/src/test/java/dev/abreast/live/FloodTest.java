@@ -150,6 +150,42 @@ final class FloodTest {
   }
 
   @Test
+  void norAreTheyIfOtherDataWentMeanwhile() {
+    node.commit(each(5 * WRITES, "{'put':['Old',%d]}"::formatted));
+    node.commit(parcel(0, 0));
+    watch("MATCH (p:Parcel) WHERE p.grams + 0 = $i RETURN count(*)");
+    node.commit(each(5 * WRITES, "{'delete':['Old',%d]}"::formatted));
+    for (int from = 1; from < 5 * WRITES; from += 250) {
+      int first = from;
+      node.commit(each(250, i -> parcel(first + i, -1)));
+    }
+    long advances = node.engine.stats().advances();
+    node.commit(each(WRITES, i -> parcel(1 + i, -2)));
+    assertThat(node.engine.stats().advances()).isEqualTo(advances);
+  }
+
+  @Test
+  void dearConditionsAreLeftToTheirViewsOnceTheyHaveCostABatchMuch() {
+    int notes = 100;
+    node.commit(each(notes, "{'put':['Parcel',%d],'set':{'note':''}}"::formatted));
+    for (int i = 1; i <= FEW; i++) {
+      String query = "MATCH (p:Parcel) WHERE p.note =~ $words RETURN p.id";
+      String words = "(?i).*(urgent|late|no " + i + "x).*";
+      screen.subscribe(i, Map.of("m", new Member(query, Map.of("words", words))));
+    }
+    node.settle();
+    long before = routing().sifts();
+    String note = "{'put':['Parcel',%d],'set':{'note':'" + "soon ".repeat(50) + "no %1$dx'}}";
+    node.commit(each(notes, i -> note.formatted(notes - 1 - i)));
+    assertThat(routing().sifts() - before).isBetween(1L, (long) FEW * notes / 2);
+    assertThat(screen.rows(7, "m")).containsExactly(List.of(7L));
+
+    long advances = node.engine.stats().advances();
+    node.commit(note.formatted(notes));
+    assertThat(node.engine.stats().advances()).isEqualTo(advances);
+  }
+
+  @Test
   void aViewThatStartsOverToSaveRoutingMayPassTheLimitOfAFirstEvaluation() {
     String truck = "{'put':['Truck',%1$d],'set':{'n':%1$d}}";
     node.commit(each(400, truck::formatted));

@@ -8,6 +8,7 @@ import dev.abreast.graph.index.Indexes;
 import dev.abreast.model.Member;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +34,24 @@ final class IndexUpkeepTest {
     assertThat(screen.rows(1, "m")).containsExactly(List.of(1L), List.of(2L));
     node.pass(2000);
     assertThat(node.indexes()).isEqualTo(1);
+  }
+
+  @Test
+  void aViewThatCostsTooMuchWithoutAnIndexWaitsForIt() {
+    var options = new LiveOptions(100, 1 << 28, 1 << 26, 100_000, LiveOptions.Pacing.DEFAULT);
+    try (var small = new TestNode(options)) {
+      Screen console = small.connect();
+      String join =
+          "MATCH (l:Load) WITH l.kg AS kg, count(*) AS n"
+              + " MATCH (t:Truck) WHERE t.fuel >= kg AND t.fuel <= kg RETURN count(*)";
+      console.subscribe(1, Map.of("m", new Member(join)));
+      small.settle();
+      small.commit(
+          IntStream.range(0, 400)
+              .mapToObj(id -> truck(id, id) + "," + load(id, id, id))
+              .toArray(String[]::new));
+      assertThat(console.isWatching(1)).isTrue();
+      assertThat(console.rows(1, "m")).containsExactly(List.of(400L));
+    }
   }
 }

@@ -5,9 +5,12 @@ import static dev.abreast.live.Freight.loads;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,25 @@ final class StartingOverTest {
       node.commit(weigh(2 * INBOX, 1000));
 
       assertThat(IntStream.rangeClosed(1, groups)).allMatch(large::isWatching);
+    }
+  }
+
+  @Test
+  void aGroupOpensAfterRefusedCommitsHaveFilledTheHistory() {
+    var graph = new GraphOptions(GraphOptions.DEFAULT.historyMillis(), 1 << 20, Long.MAX_VALUE);
+    try (var node = new TestNode(new Random(1), TestNode.OPTIONS, graph)) {
+      String text = "x".repeat(1000);
+      node.commit(each(1000, "{'put':['Load',%d],'set':{'kg':1,'text':'" + text + "'}}"));
+      String refused =
+          String.join(",", each(1000, "{'put':['Load',%d],'add':{'kg':1}}"))
+              + ",{'link':[['Load',0],'ON',['Truck',404]]}";
+      Snapshot pinned = node.pinNewest();
+      for (int i = 0; i < 1000 && pinned.isReadable(); i++) {
+        node.commit(refused);
+      }
+      assertThat(pinned.isReadable()).isFalse();
+
+      assertThat(watch(node, Map.of("m", Freight.LOADS)).isWatching(1)).isTrue();
     }
   }
 

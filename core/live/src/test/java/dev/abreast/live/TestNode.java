@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Outcome;
@@ -65,6 +66,10 @@ final class TestNode implements AutoCloseable {
 
   long revision() {
     return graph.revision();
+  }
+
+  Snapshot pinNewest() {
+    return graph.pinNewest();
   }
 
   int indexes() {

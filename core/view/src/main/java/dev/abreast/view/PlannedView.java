@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Pipeline;
 import dev.abreast.view.operator.Plan;
@@ -33,6 +34,10 @@ final class PlannedView implements View {
 
   private boolean isAlone;
   private boolean hasStoppedSharing;
+  private boolean hasBegun;
+
+  /** Whether the advance in progress may cost more than a new view's first would. */
+  private boolean hasSecondTry;
 
   /** Whether advances that were not whole may have changed the rows. */
   private boolean mayHaveChanged;
@@ -77,6 +82,11 @@ final class PlannedView implements View {
   }
 
   @Override
+  public List<IndexDefinition> missedIndexes() {
+    return pipeline.missedIndexes();
+  }
+
+  @Override
   public Plan plan() {
     return (isAlone ? planning.alone : planning.sharing).plan();
   }
@@ -107,6 +117,8 @@ final class PlannedView implements View {
 
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
+    hasSecondTry = hasBegun || pipeline.isHinted();
+    hasBegun = true;
   }
 
   @Override
@@ -127,6 +139,10 @@ final class PlannedView implements View {
         return false;
       }
     } catch (AbreastException failure) {
+      if (hasSecondTry && failure.failure().code() == ErrorCode.TOO_EXPENSIVE) {
+        tryAfresh(requireNonNull(pipeline.target()));
+        return false;
+      }
       pipeline.clear();
       throw failure;
     }
@@ -203,9 +219,18 @@ final class PlannedView implements View {
     }
   }
 
+  /** The limits are on the query, and not on the way from an old state or with an old plan. */
+  private void tryAfresh(Pipeline.Target target) {
+    hasSecondTry = false;
+    fanOuts = Map.of();
+    pipeline.clear();
+    startOver(planner.plans(key, target.graph()), target);
+    pipeline.dropHint();
+  }
+
   private void startOver(Planning next, Pipeline.Target target) {
     restart(next);
-    pipeline.begin(null, target.graph(), target.clockMillis(), NO_TOUCHES, Map.of());
+    pipeline.begin(null, target.graph(), target.clockMillis(), NO_TOUCHES, target.parts());
   }
 
   private void restart(Planning next) {

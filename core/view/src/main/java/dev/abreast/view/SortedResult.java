@@ -62,12 +62,12 @@ final class SortedResult extends Output implements Result {
 
   @Override
   public Diff diffFrom(Result older) {
-    RowTree old = ((SortedResult) older).tree();
+    var old = (SortedResult) older;
     IntList removed = new IntArrayList(2);
     IntList addedAt = new IntArrayList(2);
     List<List<@Nullable Object>> added = new ArrayList<>(2);
     TreeDiff.between(
-        old,
+        old.tree(),
         tree(),
         order(),
         (row, position, weight) -> {
@@ -91,16 +91,21 @@ final class SortedResult extends Output implements Result {
     if (tree().size() != other.tree().size()) {
       return false;
     }
-    return !differsFrom(other) || (hasHiddenKeys() && diffFrom(other).isEmpty());
+    return !differsFrom(other) || (mayHideChanges(other) && diffFrom(other).isEmpty());
   }
 
   private boolean differsFrom(SortedResult other) {
     return TreeDiff.any(other.tree(), tree(), order());
   }
 
+  /** One plan may hide a key that another shows as a column. */
+  private boolean mayHideChanges(SortedResult other) {
+    return hasHiddenKeys() || other.hasHiddenKeys();
+  }
+
   /** A hidden sort key can change, and even move its row, while the list of rows stays the same. */
-  private boolean looksTheSame(RowTree old, IntList removed, IntList addedAt) {
-    if (removed.size() != addedAt.size() || removed.isEmpty() || !hasHiddenKeys()) {
+  private boolean looksTheSame(SortedResult old, IntList removed, IntList addedAt) {
+    if (removed.size() != addedAt.size() || removed.isEmpty() || !mayHideChanges(old)) {
       return removed.isEmpty() && addedAt.isEmpty();
     }
     // Outside these spans, as many rows have gone as have come, so the rest are where they were.
@@ -108,7 +113,7 @@ final class SortedResult extends Output implements Result {
     for (int i = 0; i < removed.size(); i++) {
       at = Math.max(at, Math.min(removed.getInt(i), addedAt.getInt(i)));
       for (; at <= Math.max(removed.getInt(i), addedAt.getInt(i)); at++) {
-        if (!visible(old.rowAt(at)).equals(visible(tree().rowAt(at)))) {
+        if (!old.visible(old.tree().rowAt(at)).equals(visible(tree().rowAt(at)))) {
           return false;
         }
       }

@@ -27,6 +27,9 @@ public interface View {
   /** Indexes to build before the first advance. Without them the view scans, and is still exact. */
   List<IndexDefinition> indexes();
 
+  /** Those that an advance which has failed had to do without. */
+  List<IndexDefinition> missedIndexes();
+
   /**
    * Whether there is a better plan, which it takes when it next starts over. Any thread may ask.
    */
@@ -65,8 +68,9 @@ public interface View {
    * Works until the advance ends or about {@code budget} units are spent, and says whether it has
    * ended. A unit is about one read of the graph, or one row.
    *
-   * @throws dev.abreast.model.AbreastException {@code too_expensive} past the {@link ViewLimits},
-   *     or {@code compacted} if a pin was cancelled. The next advance then starts over.
+   * @throws dev.abreast.model.AbreastException {@code too_expensive} if an evaluation from nothing
+   *     passes the {@link ViewLimits}, or {@code compacted} if a pin was cancelled. The next
+   *     advance then starts over.
    */
   boolean proceed(long budget);
 

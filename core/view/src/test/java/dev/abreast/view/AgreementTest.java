@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.Claims;
@@ -32,6 +34,7 @@ class AgreementTest {
   private static final int PATH_QUERIES = Integer.getInteger("pathQueries", 8);
   private static final int ADVANCES = 30;
   private static final int CROWD = 8;
+  private static final ViewLimits AMPLE = new ViewLimits(0, 100_000_000, 1L << 30);
 
   /** Queries for the paths that random ones seldom take. Each seed runs some of them. */
   private static final List<String> RARE =
@@ -103,6 +106,17 @@ class AgreementTest {
     }
   }
 
+  /** An advance that passes a limit is left at any point, and its view starts over. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeWhereAdvancesPassTheLimits(long seed) {
+    try (Graph graph = new Graph()) {
+      long work = seed % 2 == 0 ? 64L << (seed / 2 % 4) : AMPLE.work();
+      long memoryBytes = seed % 2 == 0 ? AMPLE.memoryBytes() : 2048L << (seed / 2 % 4);
+      new Trial(seed, graph, work, memoryBytes).run(members(seed), 1);
+    }
+  }
+
   private static List<Member> members(long seed) {
     List<Member> members = new ArrayList<>();
     Stream.generate(new RandomQueries(seed)::next).limit(QUERIES).forEach(members::add);
@@ -121,6 +135,7 @@ class AgreementTest {
     private final Graph graph;
     private final Random random;
     private final int rowLimit;
+    private final boolean isTight;
     private final Planner planner;
     private final NaiveStore naive = new NaiveStore();
 
@@ -128,13 +143,17 @@ class AgreementTest {
     private long timeMillis = Instant.parse("2027-10-31T00:59:56Z").toEpochMilli();
 
     Trial(long seed, Graph graph) {
+      this(seed, graph, AMPLE.work(), AMPLE.memoryBytes());
+    }
+
+    Trial(long seed, Graph graph, long work, long memoryBytes) {
+      this.isTight = work < AMPLE.work() || memoryBytes < AMPLE.memoryBytes();
       this.seed = seed;
       this.graph = graph;
       this.random = new Random(seed * 7919);
       this.rowLimit = seed % 5 == 0 ? 6 : ViewLimits.DEFAULT.rows();
       this.planner =
-          new Planner(
-              new ViewLimits(rowLimit, 100_000_000, 1L << 30), tuning(seed), new Interest());
+          new Planner(new ViewLimits(rowLimit, work, memoryBytes), tuning(seed), new Interest());
     }
 
     /** Most seeds bring the thresholds down to where a graph of a dozen vertices meets them. */
@@ -179,6 +198,7 @@ class AgreementTest {
       final Watched twin;
 
       Result last;
+      boolean hasEnded;
 
       Subject(Member member, int copies) {
         this.member = member;
@@ -193,6 +213,9 @@ class AgreementTest {
       }
 
       void check() {
+        if (hasEnded) {
+          return;
+        }
         Snapshot snapshot = graph.pinNewest();
         try {
           MemberResult expected = NaiveEvaluator.evaluate(member, naive.newest(), rowLimit);
@@ -210,7 +233,13 @@ class AgreementTest {
           }
           last = live;
         } catch (RuntimeException | Error failure) {
-          throw new AssertionError(describe(snapshot) + failure, failure);
+          hasEnded =
+              isTight
+                  && failure instanceof AbreastException refusal
+                  && refusal.failure().code() == ErrorCode.TOO_EXPENSIVE;
+          if (!hasEnded) {
+            throw new AssertionError(describe(snapshot) + failure, failure);
+          }
         }
       }
 

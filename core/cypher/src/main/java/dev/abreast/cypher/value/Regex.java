@@ -3,6 +3,7 @@ package dev.abreast.cypher.value;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.abreast.model.Cache;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,12 +66,14 @@ public final class Regex {
     return known;
   }
 
-  /** About what a match would cost now, in units of one graph read. */
-  public static long work(String text, String regex) {
+  /** The same, but if it has to be compiled, the work of that is charged first. */
+  public static Regex of(String regex, LongConsumer charge) {
     Regex known = compiled.get(regex);
-    return known != null
-        ? known.workToMatch(text)
-        : workToCompile(regex) + Price.of(regex).toMatch(text);
+    if (known != null) {
+      return known;
+    }
+    charge.accept(workToCompile(regex));
+    return of(regex);
   }
 
   /** What the log charges in the first edition, which takes no account of counted repeats. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -57,9 +58,18 @@ final class RegexTest {
   @Test
   void compilingCountsAsWorkOnlyOnce() {
     String regex = "(?i)[一-龥][가-힣]";
-    assertThat(Regex.work("", regex)).isGreaterThan(10_000);
-    assertThat(Regex.matches("", regex)).isFalse();
-    assertThat(Regex.work("", regex)).isZero();
+    List<Long> charges = new ArrayList<>();
+    assertThat(Regex.of(regex, charges::add).matches("")).isFalse();
+    assertThat(Regex.of(regex, charges::add).workToMatch("")).isZero();
+    assertThat(charges).singleElement().matches(work -> work > 10_000);
+  }
+
+  @Test
+  void aMalformedExpressionIsChargedAndRefusedBeforeAnyMatchIsPriced() {
+    String regex = "a,b{9}" + "[".repeat(1980);
+    List<Long> charges = new ArrayList<>();
+    assertThatThrownBy(() -> Regex.of(regex, charges::add)).isInstanceOf(QueryError.class);
+    assertThat(charges).containsExactly(Regex.workToCompile(regex));
   }
 
   @Test
@@ -124,9 +134,10 @@ final class RegexTest {
               .mapToObj(piece -> PIECES[piece])
               .collect(Collectors.joining());
       try {
-        assertThat(Regex.work("a-a", regex)).as(regex).isNotNegative();
+        assertThat(Regex.workToCompile(regex)).as(regex).isNotNegative();
         RegexHazards.check(regex);
         assertThat(Pattern.compile(regex).programSize()).as(regex).isLessThan(8000);
+        assertThat(Regex.of(regex).workToMatch("a-a")).as(regex).isNotNegative();
       } catch (QueryError | PatternSyntaxException refused) {
         // Most random text is no regular expression.
       }

@@ -76,11 +76,20 @@ public final class Dispatcher {
     private final Excess excess = new Excess(pacing);
     private final Floods floods =
         new Floods(
-            context.watches, pacing.pieceChanges(), views, graphSize, excess, listener::lose);
+            context.watches,
+            pacing.pieceChanges(),
+            views,
+            this::workToStartOver,
+            excess,
+            listener::lose);
 
     Pass(Snapshot upTo, boolean isMerged) {
       this.upTo = upTo;
       this.isMerged = isMerged;
+    }
+
+    private long workToStartOver(SharedView view) {
+      return view.workToStartOver(upTo, graphSize);
     }
 
     /** Returns false if it gave up. */

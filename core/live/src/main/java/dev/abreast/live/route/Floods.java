@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Cuts the cost of the keys that many events of one merged batch have, and many views watch.
@@ -34,7 +35,7 @@ final class Floods {
 
   private final WatchIndex watches;
   private final Views views;
-  private final long graphSize;
+  private final ToLongFunction<SharedView> workToStartOver;
   private final Excess excess;
   private final Consumer<SharedView> lose;
   private final Long2ObjectOpenHashMap<Costly> byKey = new Long2ObjectOpenHashMap<>(0);
@@ -68,7 +69,7 @@ final class Floods {
       useful++;
       if (watchesByView.addTo(id, 1) >= FEW_WATCHES) {
         toLose.remove(id);
-      } else if (excess.callsForStartingOver(events / sharers, view.workToStartOver(graphSize))) {
+      } else if (excess.callsForStartingOver(events / sharers, workToStartOver.applyAsLong(view))) {
         toLose.add(id);
       }
     }
@@ -78,12 +79,12 @@ final class Floods {
       WatchIndex watches,
       int mostCopied,
       Views views,
-      long graphSize,
+      ToLongFunction<SharedView> workToStartOver,
       Excess excess,
       Consumer<SharedView> lose) {
     this.watches = watches;
     this.views = views;
-    this.graphSize = graphSize;
+    this.workToStartOver = workToStartOver;
     this.excess = excess;
     this.lose = lose;
     index = new ThinnedIndex(watches, mostCopied);
@@ -125,7 +126,7 @@ final class Floods {
             .intStream()
             .mapToObj(views::byId)
             .mapToLong(
-                view -> view != null && view.keepsChanges() ? view.workToStartOver(graphSize) : 0)
+                view -> view != null && view.keepsChanges() ? workToStartOver.applyAsLong(view) : 0)
             .sum();
     if (excess.callsForStartingOver(work)) {
       watchers.forEach(this::lose);

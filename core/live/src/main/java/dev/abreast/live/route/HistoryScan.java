@@ -26,6 +26,7 @@ final class HistoryScan {
   private final WatchIndex index;
   private final Router router;
   private final Excess excess;
+  private final Snapshot newest;
   private final long graphSize;
   private long missed;
 
@@ -33,14 +34,16 @@ final class HistoryScan {
   private long workToStartOver;
 
   private HistoryScan(
-      WatchIndex live, List<Advance> ended, long graphSize, LiveOptions.Pacing pacing) {
-    this.graphSize = graphSize;
+      WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
+    this.newest = newest;
+    graphSize = Growth.sizeOf(newest);
     this.ended = ended;
     this.pacing = pacing;
     index = live.scratch();
     router = new Router(live.interest, pacing.freeReach());
     excess = new Excess(pacing);
-    workToStartOver = ended.stream().mapToLong(advance -> advance.workToStartOver(graphSize)).sum();
+    workToStartOver =
+        ended.stream().mapToLong(advance -> advance.workToStartOver(newest, graphSize)).sum();
   }
 
   /**
@@ -49,7 +52,7 @@ final class HistoryScan {
    */
   static void run(
       WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
-    boolean isComplete = new HistoryScan(live, ended, Growth.sizeOf(newest), pacing).route(newest);
+    boolean isComplete = new HistoryScan(live, ended, newest, pacing).route();
     for (Advance advance : ended) {
       advance.wasGivenUp |= !isComplete && !advance.lostTrack;
       advance.lostTrack |= !isComplete;
@@ -57,7 +60,7 @@ final class HistoryScan {
     }
   }
 
-  private boolean route(Snapshot newest) {
+  private boolean route() {
     long after = Long.MAX_VALUE;
     long upTo = 0;
     for (int i = 0; i < ended.size(); i++) {
@@ -92,7 +95,8 @@ final class HistoryScan {
         boolean hasRoom = ++missed <= (long) FULL_INBOXES * limit;
         boolean keptTrack = !advance.lostTrack;
         advance.miss(router.events, event, hasRoom ? limit : Math.min(limit, Inboxes.SMALL));
-        workToStartOver -= keptTrack && advance.lostTrack ? advance.workToStartOver(graphSize) : 0;
+        workToStartOver -=
+            keptTrack && advance.lostTrack ? advance.workToStartOver(newest, graphSize) : 0;
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Version;
@@ -7,6 +8,7 @@ import dev.abreast.live.route.Growth;
 import dev.abreast.live.route.Inbox;
 import dev.abreast.live.route.Reconciler;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
@@ -55,7 +57,7 @@ public final class Advance {
   private final boolean hasConsoles;
   private final long earlierWork;
   private final boolean savesRouting;
-  final long sizeAtStart;
+  @Nullable Growth growth;
   private Step step = Step.NEW;
   private boolean sameData;
 
@@ -63,6 +65,10 @@ public final class Advance {
   @Nullable Version version;
 
   public @Nullable Failure failure;
+
+  /** Whether it cost too much without an index that a newer revision has. */
+  boolean mayDoBetter;
+
   List<ViewKey> partKeys = List.of();
   long thresholdMillis;
   long work;
@@ -100,14 +106,14 @@ public final class Advance {
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
     earlierWork = from == null ? 0 : shared.workSinceStart;
-    sizeAtStart = from == null ? Growth.sizeOf(to) : shared.sizeAtStart;
+    growth = shared.growth;
     savesRouting = from == null && shared.savesRouting;
     shared.savesRouting &= !savesRouting;
   }
 
   /** As {@link SharedView#workToStartOver}, once this has ended. */
-  public long workToStartOver(long graphSize) {
-    return Growth.scale(workSinceStart(), sizeAtStart, graphSize);
+  public long workToStartOver(Snapshot graph, long graphSize) {
+    return growth == null ? graphSize : growth.scale(workSinceStart(), graph, graphSize);
   }
 
   long workSinceStart() {
@@ -181,6 +187,13 @@ public final class Advance {
     }
   }
 
+  /** If it has cost too much: the indexes that it had to do without. */
+  List<IndexDefinition> indexesToBlame() {
+    return failure != null && failure.code() == ErrorCode.TOO_EXPENSIVE
+        ? runner.view(to).missedIndexes()
+        : List.of();
+  }
+
   /** Makes the bytes that consoles will most likely need, to spare their socket threads. */
   void encodeAhead() {
     if (version != null && failure == null && hasConsoles) {
@@ -205,6 +218,9 @@ public final class Advance {
       view.allowAnyGrowth();
     }
     view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
+    if (from == null) {
+      growth = Growth.from(to, view.plan().extent());
+    }
     step = twoSteps ? Step.DATA_ALONE : Step.LAST;
   }
 

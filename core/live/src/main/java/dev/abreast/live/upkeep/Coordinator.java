@@ -62,7 +62,13 @@ public final class Coordinator {
     views = new Views(context);
     scheduler =
         new Scheduler(
-            context, frontier, views, new Returns(this::askForTurn), this::fail, this::release);
+            context,
+            frontier,
+            views,
+            indexes,
+            new Returns(this::askForTurn),
+            this::fail,
+            this::release);
     housekeeper = new Housekeeper(context, indexes, () -> submit(scheduler::replan));
     finishedMillis = context.nowMillis();
   }
@@ -148,7 +154,7 @@ public final class Coordinator {
     }
     Graph graph = context.graph;
     boolean replaced = graph != frontier.graph;
-    if (!replaced && graph.revision() == frontier.revision()) {
+    if (!replaced && graph.revision() == frontier.revision() && frontier.newest.isReadable()) {
       return true;
     }
     Snapshot newest = pinNewest(graph);
@@ -156,6 +162,11 @@ public final class Coordinator {
       return false;
     }
     long after = frontier.revision();
+    if (!replaced && newest.revision() == after) {
+      // Refused commits have filled the history, so the graph has pinned this revision anew.
+      frontier.newest = newest;
+      return true;
+    }
     frontier.graph = graph;
     frontier.previous = frontier.newest;
     frontier.newest = newest;

@@ -1,7 +1,10 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.live.Context;
 import dev.abreast.live.LiveOptions;
+import dev.abreast.live.read.Call;
+import dev.abreast.live.read.IndexBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +31,7 @@ final class Offloader {
 
   private final Context context;
   private final LiveOptions.Pacing pacing;
+  private final IndexBuilder indexes;
   private final Executor pool;
   private final Consumer<List<Advance>> handBack;
   private final AtomicInteger chunksOut = new AtomicInteger();
@@ -41,8 +45,10 @@ final class Offloader {
   /**
    * Makes an offloader that calls {@code handBack} from any thread, at least once for each chunk.
    */
-  Offloader(Context context, Executor pool, Consumer<List<Advance>> handBack) {
+  Offloader(
+      Context context, IndexBuilder indexes, Executor pool, Consumer<List<Advance>> handBack) {
     this.context = context;
+    this.indexes = indexes;
     this.pacing = context.options.pacing();
     this.pool = pool;
     this.handBack = handBack;
@@ -102,9 +108,25 @@ final class Offloader {
   private boolean slice(Advance advance) {
     boolean done = advance.run(pacing.sliceWork());
     if (done) {
-      finish(List.of(advance));
+      finishWithIndexes(advance);
     }
     return done;
+  }
+
+  /** An advance that cost too much without some indexes stays away until they are built. */
+  private void finishWithIndexes(Advance advance) {
+    var call = new Call(_ -> {}, () -> finish(List.of(advance)));
+    call.step(() -> {
+      List<IndexDefinition> lacking = advance.indexesToBlame();
+      indexes.ensure(
+          lacking,
+          call,
+          () -> {
+            advance.mayDoBetter =
+                lacking.stream().anyMatch(index -> context.graph.pinNewest().indexes().has(index));
+            var _ = call.end();
+          });
+    });
   }
 
   private void finish(List<Advance> ended) {

@@ -54,7 +54,9 @@ final class Publisher {
     view.lastWork = advance.from == null ? 0 : advance.work;
     view.totalWork += advance.work;
     view.workSinceStart = advance.workSinceStart();
-    view.sizeAtStart = advance.sizeAtStart;
+    if (advance.from == null) {
+      view.growth = advance.growth;
+    }
     if (advance.from != null && Backlog.isClientsOwn(view)) {
       view.client.addWork(advance.work + Scheduler.WORK_TO_START, frontier.turnMillis);
     }
@@ -63,14 +65,14 @@ final class Publisher {
     context.counters.advances.increment();
     if (advance.failure == null) {
       publish(advance, wasAway);
-    } else if (advance.failure.code() == ErrorCode.COMPACTED) {
+    } else if (advance.failure.code() == ErrorCode.COMPACTED || advance.mayDoBetter) {
       setBack(view);
     } else {
       fail.accept(view, advance.failure);
     }
   }
 
-  /** A revision that the view needed has left history. */
+  /** A revision that the view needed has left history, or is older than its indexes. */
   void setBack(SharedView view) {
     if (++view.setbacks > MOST_SETBACKS) {
       fail.accept(view, Refusals.overloaded("it takes longer than this node keeps history"));

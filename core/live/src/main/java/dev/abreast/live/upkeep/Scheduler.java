@@ -7,6 +7,7 @@ import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cutter;
 import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inbox;
@@ -89,6 +90,7 @@ final class Scheduler implements Dispatcher.Listener {
       Context context,
       Frontier frontier,
       Views views,
+      IndexBuilder indexes,
       Returns returns,
       BiConsumer<SharedView, Failure> fail,
       Consumer<SharedView> release) {
@@ -101,9 +103,9 @@ final class Scheduler implements Dispatcher.Listener {
     backlog = new Backlog(context.options, frontier);
     reconciler = new Reconciler(context, frontier, returns::add);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this);
-    toWorkers = new Offloader(context, context.host.workers(), returns::add);
-    toBulk = new Offloader(context, context.host.bulk(), returns::add);
-    toSlowLane = new Offloader(context, context.slowLane, returns::add);
+    toWorkers = new Offloader(context, indexes, context.host.workers(), returns::add);
+    toBulk = new Offloader(context, indexes, context.host.bulk(), returns::add);
+    toSlowLane = new Offloader(context, indexes, context.slowLane, returns::add);
     cutter = new Cutter(context, frontier, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);

@@ -2,6 +2,7 @@ package dev.abreast.live.upkeep;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
@@ -102,8 +103,8 @@ public final class SharedView {
   /** The work of its last evaluation from nothing, and of the advances that may have grown it. */
   long workSinceStart;
 
-  /** The graph's size at that evaluation. */
-  long sizeAtStart;
+  /** From that evaluation on, or null before the first. */
+  @Nullable Growth growth;
 
   /** Whether it is to start over only to save routing, which must not cost it its groups. */
   boolean savesRouting;
@@ -135,9 +136,9 @@ public final class SharedView {
     return state.keepsChanges();
   }
 
-  /** An estimate, for a graph of this size. */
-  public long workToStartOver(long graphSize) {
-    return Growth.scale(workSinceStart, sizeAtStart, graphSize);
+  /** An estimate, for the graph when it had this size. */
+  public long workToStartOver(Snapshot graph, long graphSize) {
+    return growth == null ? graphSize : growth.scale(workSinceStart, graph, graphSize);
   }
 
   void moveTo(ViewState next) {

@@ -57,7 +57,9 @@ public final class Scalars {
         Object text = left.eval(frame);
         Object pattern = right.eval(frame);
         if (text instanceof String a && pattern instanceof String b) {
-          frame.charge(Regex.work(a, b));
+          Regex regex = Regex.of(b, frame::charge);
+          frame.charge(regex.workToMatch(a));
+          return regex.matches(a);
         }
         return operator.apply(text, pattern);
       };

@@ -52,11 +52,15 @@ final class Hub {
   static final class Unfinished extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private Unfinished() {
+    final long copy;
+
+    private Unfinished(long copy) {
       super(null, null, false, false);
+      this.copy = copy;
     }
   }
 
+  private final long number;
   final Family family;
   final int vertex;
   final Snapshot graph;
@@ -83,7 +87,8 @@ final class Hub {
   private int named;
   private final Map<Measure, Column> columns = new HashMap<>();
 
-  Hub(Family family, int vertex, Snapshot graph) {
+  Hub(long number, Family family, int vertex, Snapshot graph) {
+    this.number = number;
     this.family = family;
     this.vertex = vertex;
     this.graph = graph;
@@ -117,7 +122,7 @@ final class Hub {
     Column column = columns.computeIfAbsent(measure, Column::new);
     if (!column.isSorted()) {
       fill(column, measure.load());
-      throw new Unfinished();
+      throw new Unfinished(number);
     }
     return column;
   }
@@ -171,7 +176,7 @@ final class Hub {
       vertices.add(cursor.vertex());
       edges.add(cursor.edge());
     }
-    throw new Unfinished();
+    throw new Unfinished(number);
   }
 
   /** The positions that may have a value for a load, or null for all. */
@@ -182,7 +187,7 @@ final class Hub {
     }
     if (named < vertices.size()) {
       nameSome();
-      throw new Unfinished();
+      throw new Unfinished(number);
     }
     IntArrayList some = holders.getOrDefault(load.name(), new IntArrayList(0));
     return some == dense ? null : some;

@@ -41,6 +41,9 @@ public final class Hubs {
   private static final int CHANGE_BYTES = 32;
   private static final int MOST_ASKED = 1 << 16;
 
+  /** About what a copy takes, with one column. */
+  private static final int BYTES_AN_EDGE = 24;
+
   /** Changes to a far end with more edges than this are not followed. */
   private static final int MOST_EDGES_BACK = 1024;
 
@@ -68,10 +71,11 @@ public final class Hubs {
   /** The edges. */
   public record Selected(Selection selection) implements Answer {}
 
-  /** The answers that give no edges. */
+  /** A slice of work was done on the copy with this number, which is positive. Ask again. */
+  public record NotYet(long copy) implements Answer {}
+
+  /** The answer that leaves the edges to the asker. */
   public enum Other implements Answer {
-    /** A slice of work was done. Ask again. */
-    NOT_YET,
     /** There is no copy. Walk the hub. */
     NO_COPY
   }
@@ -92,6 +96,7 @@ public final class Hubs {
   private @Nullable Snapshot followed;
 
   private long nowMillis;
+  private long copiesMade;
   private volatile long bytes;
 
   public Hubs(long limitBytes) {
@@ -126,8 +131,8 @@ public final class Hubs {
       return changed == null
           ? Other.NO_COPY
           : new Selected(new Selection(hub, graph, changed, positions, order, ask.descends));
-    } catch (Hub.Unfinished _) {
-      return Other.NOT_YET;
+    } catch (Hub.Unfinished unfinished) {
+      return new NotYet(unfinished.copy);
     } catch (AbreastException compacted) {
       clear();
       return Other.NO_COPY;
@@ -166,10 +171,13 @@ public final class Hubs {
       if (asked.size() == MOST_ASKED) {
         asked.clear();
       }
-      if (asked.add(key) || newest.revision() - graph.revision() > FAR || bytes > limitBytes) {
+      long degree = graph.estimates().degree(key.vertex, key.family.type(), key.family.direction());
+      if (asked.add(key)
+          || newest.revision() - graph.revision() > FAR
+          || Math.max(bytes, degree * BYTES_AN_EDGE) > limitBytes) {
         return null;
       }
-      hub = new Hub(key.family, key.vertex, graph);
+      hub = new Hub(++copiesMade, key.family, key.vertex, graph);
       hub.since = newest.revision();
       families.computeIfAbsent(key.family, _ -> new Int2ObjectOpenHashMap<>()).put(key.vertex, hub);
     } else if (hub.since - graph.revision() > FAR) {
@@ -183,7 +191,8 @@ public final class Hubs {
       hub.since = graph.revision();
       hub.oldest = graph;
     }
-    return hub;
+    // Following the changes may have dropped it.
+    return hubs.get(key);
   }
 
   /** The edges that changed in some aspects, or null if the hub has been dropped. */

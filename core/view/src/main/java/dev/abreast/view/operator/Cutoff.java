@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
  * many have come that a new start has been paid for.
  */
 final class Cutoff {
+  static final double FIRST_YIELD = 1.5;
+
+  /** One view's needs are passed on to the next only up to this yield. */
+  private static final double MOST_HINTED = 64;
+
   private static final int MOST_WANTED = 1 << 28;
   private static final double LEAST_GROWTH = 2;
   private static final double MOST_GROWTH = 16;
@@ -24,6 +29,12 @@ final class Cutoff {
   /** How many rows the lookup has let through and not taken back. */
   long admitted;
 
+  /** Whether it began with a larger yield, which other views have needed. */
+  boolean isHinted;
+
+  /** How many rows the last pass found, if they were too few, and else -1. */
+  private long starvedRows = -1;
+
   private @Nullable String origin;
   private double yield;
   private long mostAdmitted = Long.MAX_VALUE;
@@ -31,6 +42,13 @@ final class Cutoff {
   Cutoff(Screen screen) {
     this.screen = screen;
     this.yield = screen.yield;
+    isHinted = yield > FIRST_YIELD;
+  }
+
+  void dropHint() {
+    yield = FIRST_YIELD;
+    screen.yield = FIRST_YIELD;
+    isHinted = false;
   }
 
   /**
@@ -61,10 +79,16 @@ final class Cutoff {
     return (int) Math.min(MOST_WANTED, Math.ceil(ranking(run).capacity(run) * yield));
   }
 
+  /** Whether a shortlist of that many is affordable. If not, the view does without a bound. */
+  boolean canShortlist(Run run) {
+    return Shortlist.bytesFor(wanted(run)) <= run.pipeline.setting.limits().memoryBytes() / 2;
+  }
+
   /** Once an advance has nothing left to do: whether the view has to start over. */
   boolean isSpent(Run run) {
     Sort ranking = ranking(run);
     if (bound == Screen.NO_BOUND || ranking.isFull()) {
+      starvedRows = -1;
       if (run.fromScratch) {
         settle(run, ranking);
       }
@@ -72,8 +96,12 @@ final class Cutoff {
     }
     if (run.fromScratch) {
       double lack = MARGIN * ranking.capacity(run) / (ranking.rows() + 1);
-      yield *= Math.clamp(lack, LEAST_GROWTH, MOST_GROWTH);
-      screen.yield = Math.min(yield, LEAST_GROWTH * screen.yield);
+      // If more candidates have brought no more rows, there may be none. Each pass may be a scan.
+      boolean isStuck = ranking.rows() == starvedRows;
+      starvedRows = ranking.rows();
+      yield *= isStuck ? MOST_GROWTH : Math.clamp(lack, LEAST_GROWTH, MOST_GROWTH);
+      screen.yield = Math.min(Math.min(yield, MOST_HINTED), LEAST_GROWTH * screen.yield);
+      run.excusedWork = run.work();
     } else {
       run.pipeline.keepMoreSpares();
     }

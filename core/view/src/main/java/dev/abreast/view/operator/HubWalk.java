@@ -56,7 +56,14 @@ final class HubWalk {
             return moved;
           };
     }
-    run.charge(answer == Hubs.Other.NOT_YET ? SLICE_WORK : 0);
-    return answer != Hubs.Other.NOT_YET;
+    // If the copy that it has waited for was dropped, the next would be too.
+    if (answer instanceof Hubs.NotYet(long copy)
+        && (walk.awaitedCopy == 0 || walk.awaitedCopy == copy)) {
+      walk.awaitedCopy = copy;
+      run.excusedWork += SLICE_WORK;
+      run.charge(SLICE_WORK);
+      return false;
+    }
+    return true;
   }
 }

@@ -42,7 +42,7 @@ final class IndexSearch {
   static boolean has(Run run, IndexDefinition index) {
     boolean has = run.graph().indexes().has(index);
     if (!has) {
-      run.graph().indexes().miss(index, run.watches != null);
+      run.miss(index);
     }
     return has;
   }

@@ -26,6 +26,7 @@ final class LookupTask extends Task {
   /** Vertices whose watch may have to begin or end when the advance does. */
   private @Nullable IntArrayList unsettled;
 
+  private boolean shortlists;
   private @Nullable Shortlist shortlist;
 
   /** While the shortlist is being made: the input that has been through. */
@@ -70,9 +71,12 @@ final class LookupTask extends Task {
   void accept(Run run, long weight) {
     Object source = Scalar.valueOf(step.source.scalar(), run);
     if (source != null) {
-      queue = queue == null ? new ArrayDeque<>(4) : queue;
+      if (queue == null) {
+        queue = new ArrayDeque<>(4);
+        shortlists = run.fromScratch && lookup.cutoff != null && lookup.cutoff.canShortlist(run);
+      }
       queue.add(new Input(source, inputs++, run, step.input, weight));
-      unflushed = run.fromScratch && lookup.cutoff != null;
+      unflushed = shortlists;
       busy = !unflushed;
       run.hold(unflushed ? WAITING_BYTES : 0);
     } else if (step.keepsUnmatched()) {
@@ -245,7 +249,10 @@ final class LookupTask extends Task {
   }
 
   private boolean advance(Run run, Walk walk, Input input) {
-    if (input.walked++ == input.surprisingAt && step.site != null) {
+    // A scan for lack of an index says nothing about how much its row leads to.
+    if (input.walked++ == input.surprisingAt
+        && step.site != null
+        && !(walk.scans && walk.listed == null && !lookup.admitsAll(walk, run.graph()))) {
       run.surprise = new Surprise(step.site, input.surprisingAt);
       input.surprisingAt *= Surprise.GROWTH;
     }

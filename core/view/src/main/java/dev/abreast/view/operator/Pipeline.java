@@ -3,6 +3,7 @@ package dev.abreast.view.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -119,7 +120,7 @@ public final class Pipeline {
       while (workOneSlice(current)) {
         current.beginSlice();
         current.charge(1);
-        if (current.work() > mostWork(current.graph())) {
+        if (current.work() - current.excusedWork > mostWork(current.graph())) {
           throw tooMuchWork(current.graph());
         }
         if (current.work() - startWork >= budget) {
@@ -145,6 +146,18 @@ public final class Pipeline {
     growthWork = other.growthWork;
   }
 
+  /** Whether its ranking began with as many candidates as other views have needed. */
+  public boolean isHinted() {
+    return cutoff != null && cutoff.isHinted;
+  }
+
+  /** Has its ranking, and those of later views, begin with few candidates. */
+  public void dropHint() {
+    if (cutoff != null) {
+      cutoff.dropHint();
+    }
+  }
+
   /** As {@link dev.abreast.view.View#allowAnyGrowth}. */
   public void allowAnyGrowth() {
     // Half, so that sums with it cannot overflow.
@@ -152,11 +165,11 @@ public final class Pipeline {
   }
 
   /** Where an advance goes. */
-  public record Target(Snapshot graph, long clockMillis) {}
+  public record Target(Snapshot graph, long clockMillis, Map<ViewKey, ? extends Output> parts) {}
 
   /** That of the advance in progress, if there is one. */
   public @Nullable Target target() {
-    return run == null ? null : new Target(run.graph(), run.clockMillis());
+    return run == null ? null : new Target(run.graph(), run.clockMillis(), run.parts);
   }
 
   /** The latest of the advance in progress that has not been taken, if any. */
@@ -166,6 +179,11 @@ public final class Pipeline {
       run.surprise = null;
     }
     return surprise;
+  }
+
+  /** Those that the unfinished advance has had to do without. */
+  public List<IndexDefinition> missedIndexes() {
+    return run == null ? List.of() : run.missedIndexes;
   }
 
   /** Whether the advance that has just ended came as far as the result. */
@@ -264,6 +282,11 @@ public final class Pipeline {
     mayHaveChanged = true;
   }
 
+  /** How much more it may hold. */
+  long bytesLeft() {
+    return setting.limits().memoryBytes() - memoryBytes;
+  }
+
   void hold(long bytes) {
     memoryBytes += bytes;
     if (memoryBytes > setting.limits().memoryBytes()) {
@@ -309,6 +332,7 @@ public final class Pipeline {
   }
 
   private void startOver(Run current) {
+    current.dropTables();
     clear();
     current.mustStartOver = false;
     current.fromScratch = true;
@@ -331,6 +355,7 @@ public final class Pipeline {
       throw new AbreastException(
           ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
     }
+    current.dropTables();
     for (Task task : current.tasks) {
       if (task != null) {
         task.end(current);

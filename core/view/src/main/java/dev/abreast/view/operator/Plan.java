@@ -22,6 +22,7 @@ public final class Plan {
   final int width;
 
   private final List<IndexDefinition> indexes;
+  private final Extent extent;
   private final long bytes;
 
   /**
@@ -54,6 +55,7 @@ public final class Plan {
       stateful[i].stateIndex = i;
     }
     this.indexes = steps.stream().flatMap(step -> step.indexes().stream()).distinct().toList();
+    this.extent = new Extent(steps);
     this.bytes =
         steps.size() * (BYTES_A_STEP + (long) BYTES_A_STEP_AND_SLOT * width)
             + (long) BYTES_A_CHAR * chars;
@@ -86,6 +88,10 @@ public final class Plan {
   /** An estimate of the heap that it takes, from half to ten times the truth. */
   public long bytes() {
     return bytes;
+  }
+
+  public Extent extent() {
+    return extent;
   }
 
   public List<IndexDefinition> indexes() {

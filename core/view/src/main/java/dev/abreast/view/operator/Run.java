@@ -3,12 +3,16 @@ package dev.abreast.view.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.watch.Watches;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One advance of one view: all that is needed only while it lasts. */
@@ -36,6 +40,13 @@ final class Run extends Frame {
   boolean mustStartOver;
 
   @Nullable Surprise surprise;
+
+  /** The work that went into a shortcut, and so doesn't show that the query has run away. */
+  long excusedWork;
+
+  List<IndexDefinition> missedIndexes = List.of();
+
+  private @Nullable Map<IndexDefinition, ValueTable> tables;
 
   Run(
       Pipeline pipeline,
@@ -70,6 +81,27 @@ final class Run extends Frame {
       tasks[step.stateIndex] = task;
     }
     return task;
+  }
+
+  /** Notes that it has to do without an index, and tells the node. */
+  void miss(IndexDefinition index) {
+    graph().indexes().miss(index, watches != null);
+    if (!missedIndexes.contains(index)) {
+      missedIndexes = Stream.concat(missedIndexes.stream(), Stream.of(index)).toList();
+    }
+  }
+
+  /** What takes the place of a missing index. */
+  ValueTable tableFor(IndexDefinition index) {
+    tables = tables == null ? new HashMap<>(2) : tables;
+    return tables.computeIfAbsent(index, ValueTable::new);
+  }
+
+  void dropTables() {
+    if (tables != null) {
+      tables.values().forEach(table -> table.release(this));
+      tables = null;
+    }
   }
 
   void holdGrowth(RowColumn rows) {

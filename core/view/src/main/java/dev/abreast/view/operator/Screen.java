@@ -49,7 +49,7 @@ final class Screen {
    * About how many elements a view of this plan has had to admit for each row of its ranking. It is
    * only a hint for the next view, so races don't matter.
    */
-  double yield = 1.5;
+  double yield = Cutoff.FIRST_YIELD;
 
   private final int key;
   private final boolean descends;

@@ -67,11 +67,16 @@ final class Seek extends Lookup {
     if (step.mode == Mode.VISIT || (step.mode == Mode.ID && !source.equals(SeekStep.EVERY))) {
       return true;
     }
-    if (step.mode == Mode.PROPERTY
-        && !source.equals(SeekStep.EVERY)
-        && IndexSearch.has(run, step.indexOfValues())) {
-      graph.indexes().verticesWith(step.indexOfValues(), source, walk.cursor);
-      return true;
+    if (step.mode == Mode.PROPERTY && !source.equals(SeekStep.EVERY)) {
+      if (IndexSearch.has(run, step.indexOfValues())) {
+        graph.indexes().verticesWith(step.indexOfValues(), source, walk.cursor);
+        return true;
+      }
+      ValueTable table = run.tableFor(step.indexOfValues());
+      if (table.pays(run)) {
+        walk.scans = table.open(run, walk, source);
+        return walk.scans;
+      }
     }
     if (!step.choice().equals(IndexChoice.NONE)
         && new IndexSearch(run, walk, step, best == null ? bound() : best.bound())

@@ -33,6 +33,11 @@ final class Shortlist {
     cutAt = 2L * wanted;
   }
 
+  /** About the most memory that one takes. */
+  static long bytesFor(int wanted) {
+    return 2L * ENTRY_BYTES * wanted;
+  }
+
   /** It only tightens. */
   long bound() {
     return bound;

@@ -188,8 +188,8 @@ final class Sifter implements Sieve.Test {
   private boolean differs(Event event, Sieve sieve) {
     Element before = event.before();
     Element after = event.after();
+    var frame = new Frame(width, sieve.arguments, event.graph(), 0, LIMITS) {};
     try {
-      var frame = new Frame(width, sieve.arguments, event.graph(), 0, LIMITS) {};
       frame.restore(rowSlots, sieve.row);
       @Nullable Object[] old =
           before != null && binder.bind(frame, before, sieve.bound) ? frame.capture(seen) : null;
@@ -198,6 +198,8 @@ final class Sifter implements Sieve.Test {
     } catch (RuntimeException _) {
       // The view meets the same trouble when it advances, and ends alone.
       return true;
+    } finally {
+      event.charge(Math.min(frame.work(), Frame.mostWorkAtOnce(LIMITS)));
     }
   }
 

@@ -41,11 +41,14 @@ final class Walk implements Element {
   /** The values of the element, if another view has read them. */
   @Nullable Element known;
 
-  /** For a seek: whether it goes through a whole label for lack of an index. */
+  /** For a seek: whether it comes to vertices that it must test, for lack of an index. */
   boolean scans;
 
   /** Whether it has given its advance a chance to move to another thread. */
   boolean hasPaused;
+
+  /** The number of the hub's copy that it waits for, or 0. */
+  long awaitedCopy;
 
   @Nullable Snapshot graph;
   int vertex;
@@ -65,6 +68,7 @@ final class Walk implements Element {
     known = null;
     scans = false;
     hasPaused = false;
+    awaitedCopy = 0;
     passed = 0;
     prefetches = false;
     edge = Lookup.NO_EDGE;

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where each variable is in a sorted row. That follows from the query alone, so that the results of
- * different plans can be compared.
+ * Where each variable is in a sorted row. The places of the keys follow from the query alone, so
+ * that the results of different plans can be compared. Those of the columns may differ.
  */
 final class Layout {
   private final List<Variable> variables;

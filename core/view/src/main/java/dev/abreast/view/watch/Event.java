@@ -16,6 +16,9 @@ public final class Event {
   private final Snapshot newest;
   private long names;
 
+  /** What sieves have spent on it. */
+  long work;
+
   /** Reads each value once, however many sieves ask. */
   private final class Side implements Element {
     private static final int REMEMBERED = 8;
@@ -58,6 +61,11 @@ public final class Event {
     int flags = events.flags(index);
     before = (flags & Events.ARRIVES) != 0 ? null : side(newest.at(events.before(index)), flags);
     after = (flags & Events.LEAVES) != 0 ? null : side(newest.at(events.after(index)), flags);
+  }
+
+  /** Counts the work of a sieve. */
+  public void charge(long units) {
+    work += units;
   }
 
   public long mask() {

@@ -17,6 +17,7 @@ public final class Probe {
   public long sifts;
 
   final IntArrayList views = new IntArrayList();
+  SiftingBudget budget = new SiftingBudget();
   long key;
   long mask;
 
@@ -107,10 +108,14 @@ public final class Probe {
   }
 
   private boolean passes(@Nullable Sieve sieve, int watchers) {
-    if (sieve == null || !sieve.test.isWorthAsking(mask, watchers)) {
+    if (sieve == null || !budget.allows(sieve) || !sieve.test.isWorthAsking(mask, watchers)) {
       return true;
     }
     sifts++;
-    return sieve.test.passes(event(), sieve);
+    Event opened = event();
+    long workBefore = opened.work;
+    boolean passes = sieve.test.passes(opened, sieve);
+    budget.charge(sieve, opened.work - workBefore);
+    return passes;
   }
 }

@@ -144,6 +144,7 @@ public final class Router {
     Batch piece = requireNonNull(batch);
     dropHits();
     probe.overflows = false;
+    probe.budget = index.budget;
     costlyEvents.clear();
     excessProbes = 0;
     excessEdges = 0;

@@ -38,6 +38,9 @@ public final class Sieve {
 
   int holders;
 
+  /** Whether its last verdict was dear. It is only a hint, so races don't matter. */
+  boolean isDear;
+
   public Sieve(
       Test test, @Nullable Object[] arguments, @Nullable Object[] row, long bound, Region region) {
     this.test = test;

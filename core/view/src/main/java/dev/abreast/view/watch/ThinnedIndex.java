@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 public final class ThinnedIndex {
   final WatchIndex whole;
   private final Long2ObjectOpenHashMap<Copy> copies = new Long2ObjectOpenHashMap<>(0);
+  final SiftingBudget budget = new SiftingBudget();
   private int room;
 
   private record Copy(long mask, int size, Crowd crowd) {}

@@ -1,0 +1,19 @@
+# One client's text searches stopped every group on a node
+
+## Who found it
+The tester of load and stress, a model.
+
+## How it showed
+300 searches by `=~` and a commit of 20,000 notes left a bystander without a push for 40 s.
+
+## Cause
+Sieves run during routing, which every group waits for. Each had a limit, but their sum had none.
+
+## Fix
+A sieve whose last verdict took over 64 steps is dear. Once dear sieves have cost a batch four million steps, they let its changes through, and their views test them on other threads, within their own limits.
+
+## Test
+`FloodTest.dearConditionsAreLeftToTheirViewsOnceTheyHaveCostABatchMuch`.
+
+## Cost
+Such views are woken by bulk writes that don't concern them. One that is then too expensive to evaluate from nothing ends, where it used to live at the cost of all the others. Not measured.
