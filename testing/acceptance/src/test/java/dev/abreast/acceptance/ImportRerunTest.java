@@ -7,6 +7,8 @@ import dev.abreast.model.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +54,26 @@ class ImportRerunTest extends InShell {
       Thread.sleep(2000);
       assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
     }
+  }
+
+  @Test
+  void aRerunLoadsNothingIfTheEarlierRunEndsBeforeItsClaim() throws Exception {
+    interrupt("pay.jsonl");
+    var rerun = new CompletableFuture<Shell.Program>();
+    var hasEnded = new AtomicBoolean();
+    // The earlier run is played by one that goes through just as the rerun has checked its files.
+    HoldingLink.Moment checked =
+        _ -> {
+          if (rerun.join().out().contains("commits with") && !hasEnded.getAndSet(true)) {
+            load("pay.jsonl").result();
+          }
+          return false;
+        };
+    try (var link = new HoldingLink(port, checked)) {
+      rerun.complete(loadThrough(link.url(), "pay.jsonl", "--timeout=300"));
+      assertThat(rerun.join().awaitOutput("has ended since").exitCode()).isEqualTo(2);
+    }
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
   }
 
   @Test

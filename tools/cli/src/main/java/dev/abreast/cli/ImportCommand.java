@@ -2,6 +2,7 @@ package dev.abreast.cli;
 
 import dev.abreast.client.Client;
 import dev.abreast.transfer.FileList;
+import dev.abreast.transfer.FirstLook;
 import dev.abreast.transfer.IdType;
 import dev.abreast.transfer.Import;
 import java.io.IOException;
@@ -99,24 +100,34 @@ final class ImportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("name a file; see 'abreast import --help'");
     }
     long startNanos = System.nanoTime();
-    System.err.println("Checking the files");
-    Import job = new Import(input());
-    job.describe().forEach(System.out::println);
-    if (!dryRun) {
-      try (Client client = connection.client()) {
-        job.load(
-            client,
-            connection,
-            System.err::println,
-            revision -> {
-              System.out.printf(
-                  "Loaded %,d changes in %.1f s, up to revision %d%n",
-                  job.changes(), (System.nanoTime() - startNanos) / 1e9, revision);
-              Exit.requireWritten();
-            });
-      }
+    Import.Input input = input();
+    if (dryRun) {
+      var _ = check(input);
+      return Exit.OK;
+    }
+    try (Client client = connection.client()) {
+      FirstLook look = new FirstLook(client);
+      Import job = check(input);
+      job.load(
+          client,
+          look,
+          connection,
+          System.err::println,
+          revision -> {
+            System.out.printf(
+                "Loaded %,d changes in %.1f s, up to revision %d%n",
+                job.changes(), (System.nanoTime() - startNanos) / 1e9, revision);
+            Exit.requireWritten();
+          });
     }
     return Exit.OK;
+  }
+
+  private static Import check(Import.Input input) throws IOException {
+    System.err.println("Checking the files");
+    Import job = new Import(input);
+    job.describe().forEach(System.out::println);
+    return job;
   }
 
   private Import.Input input() throws IOException {

@@ -72,6 +72,7 @@ final class Claim {
             .findIn(existing)
             .map(Bookmark::isUnclaimedSince)
             .orElse(new Guard.Absent(wanted.vertex())));
+    refusal.forEach(from -> guards.add(new Guard.Exists(from.vertex(), Map.of())));
     if (!goesOn) {
       changes.add(wanted.put());
     }

@@ -179,6 +179,10 @@ final class CsvTable {
       if (header.isEmpty()) {
         takeHeader(fields.subList(0, used));
       } else if ((!fits || beganWithComments) && isComment(fields, fits)) {
+        if (fields.stream().anyMatch(field -> field.lines().count() > 1)) {
+          throw new IllegalArgumentException(
+              "this looks like a comment, but a quote in it takes in the lines below; name its first character with --comment");
+        }
         comments++;
         return;
       } else if (!takeLaterHeader(fields.subList(0, fits ? header.size() : used))) {

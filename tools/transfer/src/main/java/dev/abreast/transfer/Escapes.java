@@ -46,7 +46,8 @@ final class Escapes {
       file.read(text -> {
         long at = 0;
         for (String line; !signs.isRuledOut && (line = text.readLine()) != null; ) {
-          if (++at > skipped && !line.isBlank()) {
+          boolean isComment = dialect.comment() != null && line.indexOf(dialect.comment()) == 0;
+          if (++at > skipped && !line.isBlank() && !isComment) {
             signs.observe(file, at, line);
           }
         }

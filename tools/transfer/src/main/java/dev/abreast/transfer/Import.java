@@ -193,7 +193,8 @@ public final class Import {
    *
    * @param report takes lines of progress
    */
-  public void load(Client client, Http http, Consumer<String> report, Announcement done)
+  public void load(
+      Client client, FirstLook look, Http http, Consumer<String> report, Announcement done)
       throws IOException, InterruptedException {
     Lookup graph = (label, ids) -> existing(client, label, ids);
     List<Bookmark> first = Bookmark.readAll(client);
@@ -208,6 +209,13 @@ public final class Import {
     if (hasBegun(existing)) {
       report.accept("Going on where an earlier run stopped");
     } else {
+      if (start == null
+          && !bookmark.isRepeatable()
+          && (canGoOn(look.bookmarks) || canGoOn(first))
+          && !canGoOn(existing)) {
+        throw new IllegalArgumentException(
+            "another run of this import has ended since this one began, so this one has loaded nothing. Look at what that run printed: if it has loaded all, running the command again would load it a second time");
+      }
       reruns.refuseRepeats(bookmark, existing, start);
       if (start == null) {
         catalog.labels().forEach(label -> refuseTwins(graph, label));

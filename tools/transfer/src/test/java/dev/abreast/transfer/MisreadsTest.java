@@ -124,6 +124,19 @@ class MisreadsTest extends WithFiles {
   }
 
   @Test
+  void aQuoteInACommentHidesNoRow() throws IOException {
+    addVertices("A", "# sizes\nid,a\n1,p\n# wide,\"3\n2,q\n3,4\"\n");
+    assertRefused("line 4", "--comment");
+  }
+
+  @Test
+  void aCommentSaysNothingOfEscapes() throws IOException {
+    addVertices("A", "id\ts\n1\tC:\\\\in\n% note\n2\t\\N\n");
+    dialect = new Dialect(null, null, '%', ';', List.of(), false, false);
+    assertThat(loaded()).contains("'s':'C:\\\\in'");
+  }
+
+  @Test
   void aCallOfANamedWriteIsRefusedAsThat() throws IOException {
     commits.add(write("{\"name\":\"trip\",\"params\":{}}"));
     assertRefused("line 1", "named write");
