@@ -9,4 +9,10 @@ public interface MemoryCharge {
 
   /** Throws to stop the work, if it may not have this much more. A negative amount is freed. */
   void add(long bytes);
+
+  /**
+   * Throws if the work could never have this much more, even alone. It is for memory that a later
+   * step charges by itself, while this work's is still held.
+   */
+  default void expect(long bytes) {}
 }

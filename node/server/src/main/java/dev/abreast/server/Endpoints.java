@@ -104,7 +104,10 @@ final class Endpoints {
         RequestJson.decodeCommit(
             body.bytes(), replication.clusterId(), body.charge(), encoder::add);
     RetryKey key = body.retryKey();
-    encoder.finish(key == null || rest.retryKey() != null ? rest : rest.withRetryKey(key));
+    Backend.finish(
+        encoder,
+        key == null || rest.retryKey() != null ? rest : rest.withRetryKey(key),
+        body.charge());
     // A console's commit may wait for its turn, and then needs a thread to start on.
     Executor thread = body.grant().caller().isConfined() ? backend.background() : Runnable::run;
     return replyTo(answer -> backend.commit(encoder, thread, () -> true, answer));

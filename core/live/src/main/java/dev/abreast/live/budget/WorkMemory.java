@@ -67,18 +67,24 @@ public final class WorkMemory {
     @Override
     public void add(long more) {
       bytes += more;
-      if (bytes - chargedBytes < STEP_BYTES) {
+      if (Math.abs(bytes - chargedBytes) < STEP_BYTES) {
         return;
       }
       long total = totalBytes.addAndGet(bytes - chargedBytes);
       chargedBytes = bytes;
-      if (bytes > limitBytes) {
+      expect(0);
+      if (more > 0 && total > roomBytes()) {
+        throw new AbreastException(Refusals.outOfMemory());
+      }
+    }
+
+    @Override
+    public void expect(long more) {
+      if (Math.max(bytes, chargedBytes) + more > limitBytes) {
         throw new AbreastException(
             ErrorCode.TOO_LARGE,
             "the message needs more than this node's %d MiB of memory for queries"
                 .formatted(limitBytes >> 20));
-      } else if (total > roomBytes()) {
-        throw new AbreastException(Refusals.outOfMemory());
       }
     }
 

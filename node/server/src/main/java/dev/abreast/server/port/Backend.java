@@ -7,9 +7,11 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.read.Call;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
 import dev.abreast.server.access.AccessCheck;
@@ -68,6 +70,15 @@ public record Backend(
   public CommitEncoder encoder(CommitCodec codec, Grant grant) {
     return new CommitEncoder(
         codec, grant, engine.context.graph.definitions(), engine.context.graph.level());
+  }
+
+  /**
+   * Finishes a client's commit. It is sent while its decoding is still charged, so it is {@code
+   * too_large} unless the node could hold both.
+   */
+  public static CommitEncoder finish(CommitEncoder encoder, Commit rest, MemoryCharge decoding) {
+    decoding.expect((long) COMMIT_COPIES * encoder.finish(rest).bytes().length);
+    return encoder;
   }
 
   /**

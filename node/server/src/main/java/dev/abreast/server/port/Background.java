@@ -62,11 +62,19 @@ public final class Background implements Executor {
       BiConsumer<T, @Nullable Throwable> then) {
     WorkMemory.Charge charge = account.newCharge();
     MemoryCharge limited =
-        more -> {
-          if (bulky != null && charge.bytes() + more > bulkyBytes) {
-            throw new Bulky();
+        new MemoryCharge() {
+          @Override
+          public void add(long more) {
+            if (bulky != null && charge.bytes() + more > bulkyBytes) {
+              throw new Bulky();
+            }
+            charge.add(more);
           }
-          charge.add(more);
+
+          @Override
+          public void expect(long more) {
+            charge.expect(more);
+          }
         };
     var _ =
         CompletableFuture.supplyAsync(() -> job.apply(limited), first)

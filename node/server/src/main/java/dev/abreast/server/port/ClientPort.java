@@ -37,6 +37,9 @@ public final class ClientPort implements AutoCloseable {
   /** Connections past a full node's limit that are still answered, with a refusal or a status. */
   public static final int SPARE_CONNECTIONS = 200;
 
+  /** Connections past those, which wait for a thread to close a stranger in their favour. */
+  private static final int ARRIVING_CONNECTIONS = 32;
+
   /** Unsent bytes, in the kernel and again in Netty, past which a console's pushes are merged. */
   private static final int BACKLOG_BYTES = 16 << 10;
 
@@ -86,6 +89,10 @@ public final class ClientPort implements AutoCloseable {
             .group(group)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new Acceptor(
+                    backend.traffic().counts.capacity() + SPARE_CONNECTIONS + ARRIVING_CONNECTIONS))
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, ReadControl.shortReads())
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(BACKLOG_BYTES / 2, BACKLOG_BYTES))
@@ -116,7 +123,8 @@ public final class ClientPort implements AutoCloseable {
       channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
-    ReadControl readControl = new ReadControl(channel, backend.traffic().requests, thread);
+    ReadControl readControl =
+        new ReadControl(channel, backend.traffic().requests, backend.traffic().beginnings, thread);
     channel
         .pipeline()
         .addLast(

@@ -97,6 +97,10 @@ final class ConnectionCounts {
     }
   }
 
+  int capacity() {
+    return capacity;
+  }
+
   synchronized int open() {
     return open;
   }

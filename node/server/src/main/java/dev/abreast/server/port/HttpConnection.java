@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -46,6 +47,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
   private @Nullable CompletableFuture<Reply> running;
 
+  /** How much of the answer was unsent when the connection was last looked at. */
+  private long lastUnsentBytes;
+
   HttpConnection(
       Backend backend, List<Route> routes, SocketThread thread, ReadControl readControl) {
     this.backend = backend;
@@ -67,9 +71,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && (running == null || running.isDone())) {
+    if (event instanceof Failure refusal && running == null) {
+      readControl.discardTheRest();
+      running = CompletableFuture.completedFuture(Reply.of(refusal));
+      send(context, running.join(), null, false);
+    } else if (event instanceof Failure || (event instanceof IdleStateEvent && isIdle(context))) {
       var _ = context.close();
     }
+  }
+
+  /** Netty sees a write only once it has ended, which on a slow link may take many minutes. */
+  private boolean isIdle(ChannelHandlerContext context) {
+    long before = lastUnsentBytes;
+    lastUnsentBytes = unsentBytes(context);
+    boolean isBeingRead = lastUnsentBytes > 0 && lastUnsentBytes < before;
+    return !isBeingRead && (running == null || running.isDone());
+  }
+
+  private static long unsentBytes(ChannelHandlerContext context) {
+    ChannelOutboundBuffer held = context.channel().unsafe().outboundBuffer();
+    return held == null ? 0 : held.totalPendingWriteBytes() - held.currentProgress();
   }
 
   @Override
@@ -178,7 +199,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                       ? started.complete(reply)
                       : started.completeExceptionally(problem);
             });
-    return started.thenCompose(reply -> reply);
+    CompletableFuture<Reply> whole = started.thenCompose(reply -> reply);
+    // A composed future does not pass its cancelling on.
+    var _ =
+        whole.whenComplete((_, _) -> {
+          if (whole.isCancelled()) {
+            var _ = started.thenAccept(reply -> reply.cancel(false));
+          }
+        });
+    return whole;
   }
 
   private CompletableFuture<Reply> refuseUnknown(String path) {
@@ -222,6 +251,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void afterReply(ChannelHandlerContext context, ChannelFuture sent, boolean keepAlive) {
+    lastUnsentBytes = unsentBytes(context);
     var _ =
         sent.addListener(written -> {
           if (!written.isSuccess()) {

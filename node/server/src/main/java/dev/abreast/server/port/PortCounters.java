@@ -18,6 +18,9 @@ public final class PortCounters {
   final MessageMemory requests =
       new MessageMemory(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
 
+  /** These are in direct buffers too, which may have twice the room that they use. */
+  final Beginnings beginnings = new Beginnings(Runtime.getRuntime().maxMemory() / 4);
+
   /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
   final MessageMemory answers = new MessageMemory(Runtime.getRuntime().maxMemory() / 4);
 

@@ -2,11 +2,15 @@ package dev.abreast.server.port;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.abreast.live.Refusals;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.RecvByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,31 +20,55 @@ import org.jspecify.annotations.Nullable;
  * reading a paused connection for as long as they hold part of a message.
  *
  * <p>A request is read past its first bytes only with a share of the node's {@link MessageMemory}
- * that would cover the largest, so a request that has a share can always finish. Its socket thread
+ * that would cover the largest, so a request that has a share can always finish. Those first bytes
+ * count among the node's {@link Beginnings}, and are fewer while those are many. Its socket thread
  * owns it.
  */
 final class ReadControl extends ChannelDuplexHandler {
   /** What a client may send of one request before it has shown a token. */
   static final int STRANGER_BYTES = 16 << 10;
 
+  /** The event that tells the handlers to refuse a request and close, since it cannot even wait. */
+  static final Failure NO_ROOM = Refusals.overloaded("too many large requests wait on this node");
+
   private static final int FREE_BYTES = 128 << 10;
+
+  /** A request of up to this size is never counted, and never waits. */
+  private static final int SHORT_BYTES = 16 << 10;
+
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
+  private static final long RETRY_IN_A_CROWD_NANOS = MILLISECONDS.toNanos(100);
 
   private final Channel channel;
   private final MessageMemory memory;
+  private final Beginnings beginnings;
   private final SocketThread thread;
   private final List<MessageMemory.Share> ofWholeRequests = new ArrayList<>(0);
   private MessageMemory.@Nullable Share ofPartialRequest;
   private @Nullable Runnable refuseStranger;
   private long partialBytes;
+
+  /** What it has among the beginnings: of the partial request, and of the whole ones. */
+  private long countedPartialBytes;
+
+  private long countedWholeBytes;
   private boolean paused;
   private boolean awaitsShare;
   private boolean discarding;
 
-  ReadControl(Channel channel, MessageMemory memory, SocketThread thread) {
+  ReadControl(Channel channel, MessageMemory memory, Beginnings beginnings, SocketThread thread) {
     this.channel = channel;
     this.memory = memory;
+    this.beginnings = beginnings;
     this.thread = thread;
+  }
+
+  /** A connection is stopped only after a read, so that must not bring much. */
+  static RecvByteBufAllocator shortReads() {
+    return new AdaptiveRecvByteBufAllocator(
+        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+        AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+        SHORT_BYTES);
   }
 
   @Override
@@ -54,8 +82,14 @@ final class ReadControl extends ChannelDuplexHandler {
     context.fireChannelRead(bytes);
     if (refuseStranger != null && partialBytes > STRANGER_BYTES) {
       refuseStranger.run();
-    } else if (partialBytes > FREE_BYTES && !awaitsShare) {
-      askForShare();
+    } else if (partialBytes > SHORT_BYTES && ofPartialRequest == null) {
+      countPartial(partialBytes);
+      if (!awaitsShare) {
+        askForShare();
+        if (awaitsShare && beginnings.isFull()) {
+          context.fireUserEventTriggered(NO_ROOM);
+        }
+      }
     }
   }
 
@@ -80,6 +114,8 @@ final class ReadControl extends ChannelDuplexHandler {
   /** The decoders have handed on a whole request, which keeps its share until {@link #release}. */
   void requestRead() {
     partialBytes = 0;
+    countedWholeBytes += countedPartialBytes;
+    countedPartialBytes = 0;
     if (ofPartialRequest != null) {
       ofWholeRequests.add(ofPartialRequest);
       ofPartialRequest = null;
@@ -93,6 +129,10 @@ final class ReadControl extends ChannelDuplexHandler {
 
   /** The whole requests have been dealt with. */
   void release() {
+    if (countedWholeBytes > 0) {
+      beginnings.add(-countedWholeBytes);
+      countedWholeBytes = 0;
+    }
     if (!ofWholeRequests.isEmpty()) {
       ofWholeRequests.forEach(MessageMemory.Share::release);
       ofWholeRequests.clear();
@@ -122,14 +162,22 @@ final class ReadControl extends ChannelDuplexHandler {
   }
 
   private void askForShare() {
-    boolean needsShare = partialBytes > FREE_BYTES && ofPartialRequest == null;
+    boolean isCrowded = beginnings.isShort();
+    boolean needsShare =
+        partialBytes > (isCrowded ? SHORT_BYTES : FREE_BYTES) && ofPartialRequest == null;
     if (needsShare) {
       ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES);
+      countPartial(ofPartialRequest == null ? partialBytes : 0);
     }
     awaitsShare = needsShare && ofPartialRequest == null;
     channel.config().setAutoRead(mayRead());
     if (awaitsShare) {
-      thread.schedule(RETRY_NANOS, this::askForShare);
+      thread.schedule(isCrowded ? RETRY_IN_A_CROWD_NANOS : RETRY_NANOS, this::askForShare);
     }
+  }
+
+  private void countPartial(long bytes) {
+    beginnings.add(bytes - countedPartialBytes);
+    countedPartialBytes = bytes;
   }
 }

@@ -101,7 +101,8 @@ final class Session {
     Request request = RequestJson.decode(json, 0, length, cluster, charge, encoder::add);
     try {
       return new Decoded(
-          request, request instanceof Request.Commit c ? encoder.finish(c.commit()) : null);
+          request,
+          request instanceof Request.Commit c ? Backend.finish(encoder, c.commit(), charge) : null);
     } catch (AbreastException e) {
       return new Decoded(new Request.Invalid(request.id(), null, e.failure()), null);
     }

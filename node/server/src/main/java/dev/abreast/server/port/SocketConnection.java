@@ -209,6 +209,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Failure refusal) {
+      session.fail(refusal, WebSocketCloseStatus.TRY_AGAIN_LATER);
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
     outlet.end();

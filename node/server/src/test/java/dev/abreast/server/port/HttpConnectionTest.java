@@ -1,0 +1,196 @@
+package dev.abreast.server.port;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Host;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.live.budget.WorkMemory;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.server.ReplicationBridge;
+import dev.abreast.server.access.AccessCheck;
+import dev.abreast.server.access.Grant;
+import dev.abreast.server.warm.ScratchCluster;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.DefaultChannelId;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Long requests and answers, on connections whose threads and sockets the test steps. */
+class HttpConnectionTest {
+  private static final int PIECE_BYTES = 16 << 10;
+  private static final long BEGINNINGS_BYTES = 1 << 20;
+
+  private final Executor idle = _ -> {};
+  private final PortCounters traffic = new PortCounters(100, 100, new PrometheusRegistry());
+  private final ReplicationBridge bridge =
+      new ReplicationBridge(LiveOptions.forHeap(16 << 20), traffic);
+  private final ScratchCluster cluster = new ScratchCluster(bridge, Runnable::run);
+  private final LiveEngine engine =
+      bridge.startEngine(cluster, new Host(idle, idle, 1, idle, 1, () -> 0, () -> 0), idle);
+  private final Backend backend =
+      new Backend(
+          "test",
+          cluster,
+          engine,
+          new AccessCheck(null, Set.of()),
+          traffic,
+          new Background(Runnable::run, Runnable::run, Runnable::run, engine.context.work));
+  private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
+  private final Beginnings beginnings = new Beginnings(BEGINNINGS_BYTES);
+  private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
+  private final List<EmbeddedChannel> channels = new ArrayList<>();
+
+  @AfterEach
+  void close() {
+    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    cluster.close();
+    assertThat(shares.usedBytes()).isZero();
+    beginnings.add(BEGINNINGS_BYTES / 4);
+    assertThat(beginnings.isShort()).as("whether anything is still counted").isFalse();
+  }
+
+  @Test
+  void aLargeRequestIsCancelledWhenItsClientLeaves() {
+    EmbeddedChannel channel = post(100_000, 100_000);
+
+    var _ = channel.close();
+
+    assertThat(replies.getFirst()).isCancelled();
+  }
+
+  @Test
+  void aLongAnswerIsCutOnlyOnceItsClientHasStoppedReading() {
+    EmbeddedChannel channel = post(0, 0);
+    replies.getFirst().complete(Reply.json(new byte[1 << 20]));
+    channel.runPendingTasks();
+
+    for (int minutes = 2; minutes <= 6; minutes += 2) {
+      unsent(channel).removeBytes(100_000);
+      channel.pipeline().fireUserEventTriggered(IdleStateEvent.ALL_IDLE_STATE_EVENT);
+      assertThat(channel.isOpen()).isTrue();
+    }
+    channel.pipeline().fireUserEventTriggered(IdleStateEvent.ALL_IDLE_STATE_EVENT);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aCrowdOfLongRequestsIsReadOnlyAsFarAsItsMemoryGoes() {
+    int length = 20 * PIECE_BYTES;
+    List<Integer> read = new ArrayList<>();
+    while (!beginnings.isFull() && channels.size() < 100) {
+      read.add(send(post(length, 0), length - 1));
+    }
+    assertThat(read.getFirst()).as("the one with a share").isEqualTo(length - 1);
+    assertThat(read.get(1)).as("before the crowd").isGreaterThan(100_000);
+    assertThat(read.subList(5, read.size() - 1)).hasSizeGreaterThan(20).containsOnly(PIECE_BYTES);
+    ByteBuf refusal = (ByteBuf) unsent(channels.getLast()).current();
+    assertThat(refusal.toString(US_ASCII)).startsWith("HTTP/1.1 429");
+    assertThat(unsent(channels.get(5)).isEmpty()).isTrue();
+    post(1000, 1000);
+    assertThat(replies).as("a short request").hasSize(1);
+
+    var _ = channels.getFirst().close();
+    EmbeddedChannel waiting = channels.get(5);
+    waiting.advanceTimeBy(1, TimeUnit.SECONDS);
+    waiting.runScheduledPendingTasks();
+    send(waiting, length - PIECE_BYTES);
+    assertThat(replies).hasSize(2);
+  }
+
+  @Test
+  void aCommitThatFitsOnlyWithoutItsDecodingIsTooLarge() {
+    CommitEncoder encoder = backend.encoder(new CommitCodec(), Grant.UNRESTRICTED);
+    encoder.add(
+        new Change.Put(new VertexId("A", 1), Update.setting(Map.of("a", "x".repeat(1 << 20)))));
+    WorkMemory.Charge decoding = engine.context.work.newCharge();
+    decoding.add(6 << 20);
+
+    assertThatExceptionOfType(AbreastException.class)
+        .isThrownBy(() -> Backend.finish(encoder, Commit.of(), decoding))
+        .satisfies(refused -> assertThat(refused.code()).isEqualTo(ErrorCode.TOO_LARGE));
+  }
+
+  @Test
+  void whatDecodingHasFreedLeavesRoomForItsCommit() {
+    WorkMemory.Charge decoding = engine.context.work.newCharge();
+    decoding.add(6 << 20);
+    decoding.add(-(6 << 20));
+
+    engine.context.work.newCharge().add(3 << 20);
+
+    assertThat(engine.context.work.bytes()).isEqualTo(3 << 20);
+  }
+
+  /** Opens a connection, and sends a request's head and so much of its body. */
+  private EmbeddedChannel post(int length, int sent) {
+    var channel = new EmbeddedChannel(DefaultChannelId.newInstance());
+    channels.add(channel);
+    var thread = new SocketThread(channel.eventLoop(), backend);
+    var control = new ReadControl(channel, shares, beginnings, thread);
+    Route.Endpoint waits =
+        _ -> {
+          replies.add(new CompletableFuture<>());
+          return replies.getLast();
+        };
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            },
+            control,
+            new HttpServerCodec(),
+            new BodyAggregator(backend.gate()),
+            new HttpConnection(
+                backend, List.of(new Route(HttpMethod.POST, "/", null, waits)), thread, control));
+    String head = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + length + "\r\n\r\n";
+    channel.writeInbound(Unpooled.copiedBuffer(head, US_ASCII));
+    send(channel, sent);
+    return channel;
+  }
+
+  /** What the node has written. The socket takes none of it by itself. */
+  private static ChannelOutboundBuffer unsent(EmbeddedChannel channel) {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    unsent.addFlush();
+    return unsent;
+  }
+
+  /** Sends bytes for as long as the connection is read, and says how many. */
+  private static int send(EmbeddedChannel channel, int bytes) {
+    int sent = 0;
+    while (sent < bytes && channel.config().isAutoRead() && unsent(channel).isEmpty()) {
+      int piece = Math.min(PIECE_BYTES, bytes - sent);
+      channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(new byte[piece]));
+      sent += piece;
+    }
+    return sent;
+  }
+}
