@@ -152,7 +152,7 @@ public final class Console {
   }
 
   private void subscribe(Request.Subscribe request) {
-    Failure refusal = lane.engine.reasonToRefuseGroups();
+    Failure refusal = account.isForGuards ? null : lane.engine.reasonToRefuseGroups();
     if (refusal != null) {
       send(Refusals.answer(lane.engine.context, request.id(), refusal));
       return;

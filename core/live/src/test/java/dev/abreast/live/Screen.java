@@ -7,6 +7,7 @@ import dev.abreast.kit.check.GroupChecker.State;
 import dev.abreast.kit.check.Replay;
 import dev.abreast.kit.check.Seen;
 import dev.abreast.kit.check.Verdict;
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
@@ -66,6 +67,10 @@ final class Screen implements Outlet {
         new Request.Subscribe(
             id, held.members(), Protocol.NONE, held.revision(), held.fingerprint(), 2000),
         held);
+  }
+
+  void chargeTo(Account account) {
+    console.account = account;
   }
 
   void setWritable(boolean now) {

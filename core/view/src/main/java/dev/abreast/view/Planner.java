@@ -7,6 +7,7 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
+import dev.abreast.view.eval.Scratch;
 import dev.abreast.view.hub.Hubs;
 import dev.abreast.view.operator.Censuses;
 import dev.abreast.view.operator.Setting;
@@ -17,11 +18,9 @@ import dev.abreast.view.plan.SearchRules;
 import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.watch.Interest;
 import dev.abreast.view.watch.Watches;
-import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,10 @@ public final class Planner {
   private final Map<Planning, Integer> running = new ConcurrentHashMap<>();
 
   /** Every shape that anything still holds, so that a query in use is never planned twice. */
-  private final Map<Shape, WeakReference<Shape>> inUse = new WeakHashMap<>();
+  private final Interner<Shape> inUse = new Interner<>();
+
+  /** Binding copies lists and maps, and no request is charged for a definition's or a token's. */
+  private final Interner<Object> collections = new Interner<>();
 
   private final PlannedShapes planned;
   private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
@@ -80,6 +82,7 @@ public final class Planner {
             tuning,
             new Hubs(limits.memoryBytes() / 2),
             new Surges(limits.memoryBytes()),
+            new Scratch(limits.memoryBytes()),
             new Censuses());
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
@@ -91,10 +94,15 @@ public final class Planner {
    */
   public ViewKey key(Member member) {
     Query query = Cypher.parse(member.query());
+    @Nullable Object[] arguments = query.arguments(member.params()).toArray();
+    for (int i = 0; i < arguments.length; i++) {
+      Object value = arguments[i];
+      if (value instanceof List || value instanceof Map) {
+        arguments[i] = collections.intern(value);
+      }
+    }
     return new ShapeKey(
-        shapeOf(query.shape(), member.query().length()),
-        query.columns(),
-        query.arguments(member.params()).toArray());
+        shapeOf(query.shape(), member.query().length()), query.columns(), arguments);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -132,19 +140,10 @@ public final class Planner {
       }
       shape =
           shapes.computeIfAbsent(
-              tree, _ -> interned(new Shape(SearchRules.withSearches(tree), false)));
+              tree, _ -> inUse.intern(new Shape(SearchRules.withSearches(tree), false)));
       shapesByInstance.put(new Instance(tree), shape);
     }
     return shape;
-  }
-
-  private synchronized Shape interned(Shape shape) {
-    WeakReference<Shape> known = inUse.get(shape);
-    Shape same = known == null ? null : known.get();
-    if (same == null) {
-      inUse.put(shape, new WeakReference<>(shape));
-    }
-    return same == null ? shape : same;
   }
 
   /** The indexes that a view of this key would start from. */
@@ -230,7 +229,7 @@ public final class Planner {
         || known.isOutdated
         || !known.isRightFor(graph)
         || !known.basis.holds(graph, interest)) {
-      known = shape.plan(statisticsOf(graph), limits.rows(), this::interned);
+      known = shape.plan(statisticsOf(graph), limits.rows(), inUse::intern);
       planned.add(known);
     }
     return known;

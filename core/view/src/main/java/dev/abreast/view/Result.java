@@ -4,6 +4,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,19 @@ public interface Result {
    */
   Diff diffFrom(Result older);
 
+  /** Its rows are copied only while they are gone through, since equal ones are stored once. */
   default MemberResult toMemberResult() {
     Failure failure = failure();
-    return failure != null ? failure : new Rows(columns(), rows());
+    return failure != null ? failure : new Rows(columns(), new LazyRows(this));
   }
 
   /** An estimate of the heap that its rows take, which costs no walk over them. */
   long bytes();
+
+  /**
+   * The part of that which it shares with no result that was given the same set before.
+   *
+   * @param counted a set by identity, which only this method fills
+   */
+  long bytesBesides(Set<Object> counted);
 }

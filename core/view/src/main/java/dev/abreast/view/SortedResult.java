@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
@@ -48,6 +49,11 @@ final class SortedResult extends Output implements Result {
   @Override
   public long bytes() {
     return tree().bytes();
+  }
+
+  @Override
+  public long bytesBesides(Set<Object> counted) {
+    return tree().bytesBesides(counted);
   }
 
   @Override

@@ -23,6 +23,11 @@ final class Threads {
   /** No account counts the values of the row that a thread is at, and those may be large. */
   private static final long HEAP_BYTES_PER_SLOW_LANE_THREAD = 256L << 20;
 
+  /** A thread decodes a whole property before it can claim room for it. */
+  private static final long HEAP_BYTES_PER_WORKER = 128L << 20;
+
+  private static final int FEW_WORKERS = 4;
+
   private final int cores;
   private final List<ExecutorService> pools = new ArrayList<>();
   private volatile boolean closed;
@@ -43,8 +48,8 @@ final class Threads {
   Host host(LongSupplier wallMillis) {
     return new Host(
         pool("coordinator", 1),
-        pool("worker", cores),
-        cores,
+        pool("worker", workers()),
+        workers(),
         pool(Priorities.lowered(named("bulk")), bulkThreads()),
         pool("slow-lane", slowLaneThreads()),
         Math.min(half(), slowLaneThreads()),
@@ -97,7 +102,12 @@ final class Threads {
 
   /** A hot commit's sockets need the other cores, and are the slower half of it. */
   private int bulkThreads() {
-    return Math.max(Math.min(cores, FEW_BULK_THREADS), cores / 3);
+    return Math.min(workers(), Math.max(FEW_BULK_THREADS, cores / 3));
+  }
+
+  private int workers() {
+    long forHeap = Math.max(FEW_WORKERS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER);
+    return (int) Math.min(cores, forHeap);
   }
 
   private int half() {

@@ -39,6 +39,11 @@ public final class Bounds {
     }
   }
 
+  /** The same for a list of so many strings, with so many characters in all. */
+  static void checkStrings(long count, long chars) {
+    checkChars(count * CHARS_PER_ELEMENT + chars);
+  }
+
   static QueryError tooLarge() {
     return new QueryError(
         "a value is too large: the limits are "

@@ -12,4 +12,7 @@ public interface GraphReader {
 
   /** A vertex's labels besides the one in its id, sorted. */
   List<String> otherLabels(VertexHandle vertex);
+
+  /** A list of so many strings is about to be built. A reader that has no room for it throws. */
+  default void expectStrings(long count, long chars) {}
 }

@@ -239,7 +239,7 @@ public enum ScalarFunction {
       case SUBSTRING ->
           Strings.substring(in.text(0), in.count(1), in.has(2) ? in.count(2) : Long.MAX_VALUE);
       case REPLACE -> Strings.replace(in.text(0), in.text(1), in.text(2));
-      case SPLIT -> Bounds.checked(Strings.split(in.text(0), in.text(1)));
+      case SPLIT -> Strings.split(in.text(0), in.text(1), in.graph());
 
       case TO_STRING, TO_STRING_OR_NULL -> Conversions.toText(in.get(0));
       case TO_INTEGER, TO_INTEGER_OR_NULL -> Conversions.toInteger(in.get(0));

@@ -65,19 +65,38 @@ final class Strings {
   }
 
   static String replace(String text, String search, String replacement) {
-    List<String> parts = split(text, search);
-    long gaps = parts.size() + (search.isEmpty() ? 1L : -1L);
-    Bounds.checkChars(text.length() + gaps * (replacement.length() - search.length()));
-    String joined = String.join(replacement, parts);
-    if (!search.isEmpty()) {
-      return joined;
-    }
-    return text.isEmpty() ? replacement : replacement + joined + replacement;
+    long gaps = forEachPart(text, search, (_, _) -> {}) + (search.isEmpty() ? 1L : -1L);
+    long length = text.length() + gaps * (replacement.length() - search.length());
+    Bounds.checkChars(length);
+    var replaced = new StringBuilder((int) length).append(search.isEmpty() ? replacement : "");
+    forEachPart(
+        text,
+        search,
+        (from, to) ->
+            replaced
+                .append(text, from, to)
+                .append(to < text.length() || search.isEmpty() ? replacement : ""));
+    return replaced.toString();
   }
 
-  /** An empty delimiter splits into code points. */
-  static List<String> split(String text, String delimiter) {
-    List<String> parts = new ArrayList<>();
+  /** The list can be twenty times the text's size, so it is measured before it is built. */
+  static List<String> split(String text, String delimiter, GraphReader reader) {
+    int count = forEachPart(text, delimiter, (_, _) -> {});
+    long chars = text.length() - (count - 1L) * delimiter.length();
+    Bounds.checkStrings(count, chars);
+    reader.expectStrings(count, chars);
+    List<String> parts = new ArrayList<>(count);
+    forEachPart(text, delimiter, (from, to) -> parts.add(text.substring(from, to)));
+    return parts;
+  }
+
+  private interface PartVisitor {
+    void visit(int from, int to);
+  }
+
+  /** Returns how many parts there are. An empty delimiter splits into code points. */
+  private static int forEachPart(String text, String delimiter, PartVisitor visitor) {
+    int count = 0;
     int from = 0;
     while (from < text.length()) {
       int to =
@@ -85,15 +104,16 @@ final class Strings {
       if (to < 0) {
         break;
       }
-      if (parts.size() == Bounds.ELEMENTS) {
+      if (count++ == Bounds.ELEMENTS) {
         throw Bounds.tooLarge();
       }
-      parts.add(text.substring(from, to));
+      visitor.visit(from, to);
       from = to + delimiter.length();
     }
     if (!delimiter.isEmpty()) {
-      parts.add(text.substring(from));
+      visitor.visit(from, text.length());
+      count++;
     }
-    return parts;
+    return count;
   }
 }

@@ -13,6 +13,9 @@ public final class Account {
 
   private static final long HALF_LIFE_MILLIS = 500;
 
+  /** Whether it is the node's own, for the guards of commits. Consoles cannot crowd those out. */
+  public final boolean isForGuards;
+
   private final AtomicLong bytes = new AtomicLong();
 
   /** Its reads that wait or run. */
@@ -25,6 +28,18 @@ public final class Account {
   private long work;
 
   private long halvedMillis;
+
+  public Account() {
+    this(false);
+  }
+
+  private Account(boolean isForGuards) {
+    this.isForGuards = isForGuards;
+  }
+
+  public static Account forGuards() {
+    return new Account(true);
+  }
 
   /** The memory of its views and running reads. Any thread may ask. */
   public long bytes() {

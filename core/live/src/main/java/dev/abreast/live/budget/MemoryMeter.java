@@ -34,9 +34,10 @@ public final class MemoryMeter {
     return bytes() > limitBytes;
   }
 
-  /** The last quarter is kept for the clients that hold little. */
+  /** The last quarter is kept for the clients that hold little. Guards may go past it. */
   public boolean isFullFor(Account client) {
-    return bytes() > (client.bytes() > limitBytes / MODEST_SHARE ? limitBytes / 4 * 3 : limitBytes);
+    return !client.isForGuards
+        && bytes() > (client.bytes() > limitBytes / MODEST_SHARE ? limitBytes / 4 * 3 : limitBytes);
   }
 
   /** As {@link #charge(long, long)}, for a holder that is one client's. */

@@ -12,6 +12,7 @@ import dev.abreast.protocol.ValueJson;
 import dev.abreast.view.Planner;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -130,8 +131,7 @@ public record Roster(List<Panel> panels) {
   public String fingerprint(String clusterId) {
     var members = new TreeMap<String, Object>();
     for (Panel panel : panels) {
-      members.put(
-          panel.name(), List.of(panel.member().query(), sortedMap(panel.member().params())));
+      members.put(panel.name(), textAndParameters(panel.member()));
     }
     byte[] all =
         ValueJson.encode(List.of(clusterId, SEMANTICS, (long) Limits.ROWS_IN_MEMBER, members));
@@ -141,6 +141,21 @@ public record Roster(List<Panel> panels) {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform has SHA-256", e);
     }
+  }
+
+  /** Sorting copies the parameters, so it waits until they are written. */
+  private static List<Object> textAndParameters(Member member) {
+    return new AbstractList<>() {
+      @Override
+      public Object get(int index) {
+        return index == 0 ? member.query() : sortedMap(member.params());
+      }
+
+      @Override
+      public int size() {
+        return 2;
+      }
+    };
   }
 
   private static Map<String, @Nullable Object> sortedMap(Map<?, ? extends @Nullable Object> map) {

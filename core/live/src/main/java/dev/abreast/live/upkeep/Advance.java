@@ -181,6 +181,7 @@ public final class Advance {
       return step == Step.ENDED;
     } catch (RuntimeException e) {
       failure = Refusals.of(e);
+      version = null;
       return true;
     } finally {
       runner.indexNewWatches();

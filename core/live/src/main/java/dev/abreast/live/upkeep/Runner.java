@@ -5,6 +5,7 @@ import dev.abreast.live.Context;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.cut.Version;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
@@ -143,9 +144,15 @@ final class Runner implements Watches {
             + memberBytes
             + watches * BYTES_A_WATCH
             + (long) sieves * BYTES_A_SIEVE;
-    chargedBytes =
-        context.memory.charge(
-            client, chargedBytes, hasEnded ? bytes : Math.max(bytes, chargedBytes));
+    try {
+      chargedBytes =
+          context.memory.charge(
+              client, chargedBytes, hasEnded ? bytes : Math.max(bytes, chargedBytes));
+    } catch (AbreastException noRoom) {
+      // Nothing counts what it has built, so that must not wait for the view to be dropped.
+      close();
+      throw noRoom;
+    }
     return bytes;
   }
 
@@ -153,9 +160,12 @@ final class Runner implements Watches {
     return new Version(result, context.encoded);
   }
 
+  /** Frees all that it holds. A second call does nothing. */
   void close() {
     context.memory.release(client, chargedBytes);
+    chargedBytes = 0;
     View known = view;
+    view = null;
     if (known != null) {
       known.close();
     }

@@ -9,6 +9,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.ViewLimits;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,12 +34,21 @@ public class Frame implements GraphReader {
   private static final int LEAST_SLICES = 16;
   private static final int RENEWAL_WORK = 4096;
 
+  /** A slice that has done less than this part of the most that it may needs no {@link Scratch}. */
+  private static final int UNCLAIMED_SHARE = 64;
+
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
   private final ViewLimits limits;
   private @Nullable Object[] slots;
   private long renewedAtWork;
-  private long workLimit;
+  private long sliceStart;
+
+  /** The count of work past which the slice's limit and its claim are looked at again. */
+  private long checkedUpTo;
+
+  private @Nullable Scratch scratch;
+  private Scratch.@Nullable Claim claim;
   private long clockMillis;
   private long work;
   private @Nullable Reads reads;
@@ -141,22 +151,69 @@ public class Frame implements GraphReader {
       slots = slots.clone();
       renewedAtWork = work;
     }
-    workLimit = Math.min(limits.work(), work + mostWorkAtOnce(limits));
+    sliceStart = work;
+    checkedUpTo = Math.min(limits.work(), work + mostWorkAtOnce(limits) / UNCLAIMED_SHARE);
+  }
+
+  /** This thread claims room for large values there, until it calls {@link #leaveScratch}. */
+  public final void enterScratch(Scratch shared) {
+    scratch = shared;
+  }
+
+  /** Gives the room back, and says whether it had claimed any. */
+  public final boolean leaveScratch() {
+    Scratch.Claim taken = claim;
+    scratch = null;
+    claim = null;
+    if (taken != null) {
+      taken.release();
+    }
+    return taken != null;
+  }
+
+  protected final void clearRow() {
+    Arrays.fill(slots, null);
+  }
+
+  /** An estimate of the heap that the row's values take. */
+  public final long bytes() {
+    return Sizes.ofRow(slots);
   }
 
   /** Counts work, and ends the advance once there has been too much. */
   public final void charge(long units) {
     work += units;
-    if (work > workLimit) {
+    if (work > checkedUpTo) {
+      check(work);
+    }
+  }
+
+  @Override
+  public final void expectStrings(long count, long chars) {
+    long units = Sizes.ofStrings(count, chars) / BYTES_PER_UNIT;
+    if (work + units > checkedUpTo) {
+      check(work + units);
+    }
+  }
+
+  /** Throws unless the count of work may come this far, and claims room for what that builds. */
+  private void check(long total) {
+    long workLimit = Math.min(limits.work(), sliceStart + mostWorkAtOnce(limits));
+    if (total > workLimit) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE,
-          work > limits.work()
+          total > limits.work()
               ? "the query takes more than "
                   + limits.work()
                   + " steps; start it from an id or a selective property, or shorten its paths"
               : "one row takes more than "
                   + mostWorkAtOnce(limits)
                   + " steps; use shorter lists and strings, or UNWIND in place of a comprehension");
+    }
+    checkedUpTo = Math.min(workLimit, total + (total - sliceStart));
+    if (scratch != null) {
+      claim = claim == null ? scratch.newClaim() : claim;
+      claim.raiseTo((checkedUpTo - sliceStart) * BYTES_PER_UNIT);
     }
   }
 
@@ -165,7 +222,7 @@ public class Frame implements GraphReader {
     if (value instanceof String text) {
       charge(text.length() / CHARS_PER_UNIT);
     } else if (value != null && !(value instanceof Number) && !(value instanceof Boolean)) {
-      charge(Sizes.of(value) / BYTES_PER_UNIT);
+      charge(Sizes.toHandle(value) / BYTES_PER_UNIT);
     }
     return value;
   }

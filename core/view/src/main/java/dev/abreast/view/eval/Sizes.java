@@ -1,10 +1,13 @@
 package dev.abreast.view.eval;
 
 import dev.abreast.cypher.value.PathValue;
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.CompoundType;
 import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Path;
 import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,10 @@ public final class Sizes {
   private static final int HEADER = 16;
   private static final int REFERENCE = 4;
   private static final int ID = 56;
+
+  /** An id or key of up to this length, such as a UUID, is within that. */
+  private static final int SHORT_ID_CHARS = 40;
+
   private static final int MAP_ENTRY = 48;
   private static final int COMPOUND = 72;
 
@@ -25,6 +32,11 @@ public final class Sizes {
   /** What a value adds to a list. */
   static long ofElement(@Nullable Object value) {
     return REFERENCE + of(value);
+  }
+
+  /** A list of so many strings, with so many characters in all. */
+  static long ofStrings(long count, long chars) {
+    return OF_EMPTY_LIST + count * ofElement("") + chars;
   }
 
   public static long ofRow(@Nullable Object[] values) {
@@ -40,20 +52,38 @@ public final class Sizes {
       case null -> 0;
       case Number _ -> HEADER;
       case String text -> 3 * HEADER + text.length();
-      case VertexRef _ -> ID;
-      case EdgeRef _ -> 3 * ID;
+      case VertexRef vertex -> ofId(vertex.id());
+      case EdgeRef edge -> ofId(edge.id());
+      case QueryError error -> COMPOUND + of(error.getMessage());
       case PlainList list -> list.bytes();
       case List<?> list -> ofAll(list, REFERENCE);
       case Map<?, ?> map -> ofMap(map);
       case PathValue path -> of(path.vertices()) + of(path.edges());
       case Vertex vertex ->
-          ID
+          ofId(vertex.id())
               + of(vertex.properties())
               + (vertex.otherLabels().isEmpty() ? 0 : of(vertex.otherLabels()));
-      case Edge edge -> 3 * ID + of(edge.properties());
+      case Edge edge -> ofId(edge.id()) + of(edge.properties());
       case Path path -> of(path.vertices()) + of(path.edges());
       default -> CompoundType.of(value) == null ? 0 : COMPOUND;
     };
+  }
+
+  /** The size by which going through a value is work. An element is known by its handle. */
+  static long toHandle(Object value) {
+    return value instanceof VertexRef ? ID : value instanceof EdgeRef ? 3 * ID : of(value);
+  }
+
+  private static long ofId(VertexId id) {
+    return ofIdPart(id.id());
+  }
+
+  private static long ofId(EdgeId id) {
+    return ofId(id.from()) + ofId(id.to()) + ofIdPart(id.key());
+  }
+
+  private static long ofIdPart(Object part) {
+    return ID + (part instanceof String text ? Math.max(0L, text.length() - SHORT_ID_CHARS) : 0);
   }
 
   private static long ofMap(Map<?, ?> map) {

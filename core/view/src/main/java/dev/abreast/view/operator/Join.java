@@ -94,7 +94,7 @@ final class Join extends Operator {
     }
 
     void fail(Run run, QueryError error, long weight) {
-      results.fail(change(run, run.scope(step.scope), false), error, weight);
+      results.fail(run, change(run, run.scope(step.scope), false), error, weight);
     }
 
     private Scope change(Run run, int number, boolean isNew) {

@@ -36,7 +36,7 @@ final class PathSearch {
     }
 
     long bytes() {
-      return FOUND_BYTES + Sizes.of(edges);
+      return FOUND_BYTES + Sizes.of(edges) + Sizes.of(error);
     }
   }
 

@@ -61,6 +61,9 @@ public final class Pipeline {
 
   private long surgeBytes;
 
+  /** The large values that an advance which has paused still has in its row. */
+  private long rowBytes;
+
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
       Plan plan, @Nullable Object[] arguments, Setting setting, @Nullable Watches watches) {
@@ -116,6 +119,7 @@ public final class Pipeline {
     }
     long startWork = current.work();
     reportedBytes = memoryBytes;
+    current.enterScratch(setting.scratch());
     try {
       while (workOneSlice(current)) {
         current.beginSlice();
@@ -124,13 +128,19 @@ public final class Pipeline {
           throw tooMuchWork(current.graph());
         }
         if (current.work() - startWork >= budget) {
+          rowBytes = current.leaveScratch() ? current.bytes() : rowBytes;
           return false;
         }
       }
+    } catch (AbreastException stopped) {
+      current.abandon();
+      throw stopped;
     } catch (ArithmeticException _) {
+      current.abandon();
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE, "the query has more matches than can be counted");
     } finally {
+      var _ = current.leaveScratch();
       reportedBytes = Long.MAX_VALUE;
       if (surgeBytes > 0) {
         setting.surges().release(surgeBytes);
@@ -255,7 +265,7 @@ public final class Pipeline {
   }
 
   public long memoryBytes() {
-    return memoryBytes;
+    return memoryBytes + rowBytes;
   }
 
   /** Drops the state, and ends its watches. */
@@ -278,7 +288,7 @@ public final class Pipeline {
 
   void fail(QueryError error, long weight) {
     errors = errors == null ? new Errors() : errors;
-    errors.add(error, weight);
+    errors.add(requireNonNull(run), error, weight);
     mayHaveChanged = true;
   }
 
@@ -368,5 +378,6 @@ public final class Pipeline {
         current.fromScratch ? Math.min(growthWork, current.work()) : growthWork + current.work();
     work += current.work();
     run = null;
+    rowBytes = 0;
   }
 }

@@ -9,6 +9,7 @@ import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.watch.Watches;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,13 @@ final class Run extends Frame {
       tables.values().forEach(table -> table.release(this));
       tables = null;
     }
+  }
+
+  /** Lets go of what it has built, which nothing counts once it has failed. */
+  void abandon() {
+    clearRow();
+    Arrays.fill(tasks, null);
+    tables = null;
   }
 
   void holdGrowth(RowColumn rows) {

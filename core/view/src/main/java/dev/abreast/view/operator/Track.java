@@ -67,7 +67,7 @@ final class Track extends Operator {
     long bytes() {
       return canChange()
           ? ENTRY_BYTES
-              + (outcome instanceof Object[] values ? Sizes.ofRow(values) : 0)
+              + (outcome instanceof Object[] values ? Sizes.ofRow(values) : Sizes.of(outcome))
               + (long) READ_BYTES * reads.length / Reads.STRIDE
           : 0;
     }

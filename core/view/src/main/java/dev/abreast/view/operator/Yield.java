@@ -24,7 +24,7 @@ sealed interface Yield {
   /** Takes the subquery's row in the frame. It may wait in {@code changes} for the commit. */
   void add(Run run, Scope scope, long weight, RowBags changes);
 
-  void fail(Scope scope, QueryError error, long weight);
+  void fail(Run run, Scope scope, QueryError error, long weight);
 
   /** Before the {@link #commit}: the rows before this advance. */
   List<Row> oldRows(Run run, Scope scope);
@@ -60,7 +60,7 @@ sealed interface Yield {
     }
 
     @Override
-    public void fail(Scope scope, QueryError error, long weight) {
+    public void fail(Run run, Scope scope, QueryError error, long weight) {
       throw new IllegalStateException(
           "the errors of a clause's subquery belong to the enclosing scope");
     }
@@ -126,9 +126,9 @@ sealed interface Yield {
     }
 
     @Override
-    public void fail(Scope scope, QueryError error, long weight) {
+    public void fail(Run run, Scope scope, QueryError error, long weight) {
       errors = errors == null ? new Int2ObjectOpenHashMap<>(1) : errors;
-      errors.computeIfAbsent(scope.number, _ -> new Errors()).add(error, weight);
+      errors.computeIfAbsent(scope.number, _ -> new Errors()).add(run, error, weight);
     }
 
     @Override

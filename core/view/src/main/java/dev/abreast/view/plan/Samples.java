@@ -59,7 +59,7 @@ public final class Samples {
               for (int vertex : vertices) {
                 Object value = graph.vertexProperty(vertex, property);
                 values += value == null ? 0 : 1;
-                pairs += value == null ? 0 : seen.merge(value, 1, Integer::sum) - 1;
+                pairs += value == null ? 0 : seen.merge(digest(value), 1, Integer::sum) - 1;
               }
               double size = Math.max(2, vertices.length);
               double share = pairs / (size * (size - 1) / 2);
@@ -69,6 +69,11 @@ public final class Samples {
                       : 0;
               return Math.min(GREATEST_SHARE, Math.max(share, ofRare));
             });
+  }
+
+  /** Stands for a value in a sample, whose values together may be larger than the heap. */
+  private static Object digest(Object value) {
+    return value instanceof String || value instanceof List ? (Object) value.hashCode() : value;
   }
 
   Degree degree(Snapshot graph, Name type, Direction direction) {

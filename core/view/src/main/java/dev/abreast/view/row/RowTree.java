@@ -3,6 +3,7 @@ package dev.abreast.view.row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,21 @@ public abstract sealed class RowTree permits Leaf, Branch {
 
   /** An estimate of the heap that the rows take, which doesn't depend on the tree's shape. */
   public abstract long bytes();
+
+  /** The part of {@link #bytes} that is in none of these nodes, to which it adds its own. */
+  public final long bytesBesides(Set<Object> nodes) {
+    if (!nodes.add(this)) {
+      return 0;
+    }
+    if (!(this instanceof Branch branch)) {
+      return bytes();
+    }
+    long bytes = 0;
+    for (int item = 0; item < items(); item++) {
+      bytes += branch.child(item).bytesBesides(nodes);
+    }
+    return bytes;
+  }
 
   public final Row first() {
     return rowAt(0);

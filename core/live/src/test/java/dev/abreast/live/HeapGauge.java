@@ -1,0 +1,44 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
+
+/** Compares the live heap of this JVM with an engine's account. */
+final class HeapGauge {
+  static final LiveOptions OPTIONS = LiveOptions.forHeap(64 << 20);
+
+  /** A scene that builds much more than the node's budget, even briefly, runs out of heap. */
+  static final long JVM_HEAP_BYTES = 160 << 20;
+
+  /** Estimates leave out spare room in tables, and take a character for one byte. */
+  private static final int FACTOR = 2;
+
+  /** Classes that load, the parser's cache and the consoles themselves. */
+  private static final long SLACK_BYTES = 6 << 20;
+
+  private final MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+  private final LiveEngine engine;
+  private final long baseBytes = liveBytes();
+
+  HeapGauge(LiveEngine engine) {
+    this.engine = engine;
+  }
+
+  /** Stalled consoles may keep half of what views leave, which no total shows. */
+  void check(boolean anyStalled) {
+    long viewBytes = engine.stats().memoryBytes();
+    long limitBytes = OPTIONS.memoryBytes();
+    long arrears = anyStalled ? Math.max(limitBytes / 8, (limitBytes - viewBytes) / 2) : 0;
+    long encoded = engine.context.encoded.bytes();
+    assertThat(liveBytes() - baseBytes)
+        .as("the heap, with %d bytes in views and %d encoded", viewBytes, encoded)
+        .isLessThan(FACTOR * (viewBytes + arrears) + encoded + SLACK_BYTES);
+  }
+
+  private long liveBytes() {
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
+  }
+}

@@ -1,0 +1,281 @@
+package dev.abreast.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The program that {@link HeapAccountTest} runs. Its clients keep nothing of what they get. */
+final class HeapScenes {
+  @SuppressWarnings("ImmutableEnumChecker") // A method reference has no state.
+  enum Scene {
+    STORM(HeapScenes::storm),
+    ROW_ERRORS(HeapScenes::rowErrors),
+    NAMED_LIST(HeapScenes::namedList),
+    LONG_IDS(HeapScenes::longIds),
+    PAUSED_ROWS(HeapScenes::pausedRows),
+    FAILED_ROWS(HeapScenes::failedRows),
+    SAMPLED_VALUES(HeapScenes::sampledValues),
+    GENERATED(HeapScenes::generated);
+
+    private final Consumer<HeapScenes> play;
+
+    Scene(Consumer<HeapScenes> play) {
+      this.play = play;
+    }
+  }
+
+  private final TestNode node = new TestNode(HeapGauge.OPTIONS);
+  private final Lane lane = node.engine.lane(node.laneThreads.getFirst());
+  private final List<Client> clients = new ArrayList<>();
+  private HeapGauge gauge;
+  private long rate;
+
+  private HeapScenes() {}
+
+  static void main(String[] arguments) {
+    Scene.valueOf(arguments[0]).play.accept(new HeapScenes());
+  }
+
+  private void storm() {
+    load(1, i -> put("Map", i, "svg", "x".repeat(1 << 20)));
+    for (int i = 0; i < 200; i++) {
+      new Client().watch("MATCH (m:Map {id: 0}) RETURN m.svg, " + i);
+    }
+    runChecking(10);
+    assertThat(clients.stream().filter(client -> client.pushes > 0)).hasSizeGreaterThan(10);
+  }
+
+  private void rowErrors() {
+    load(20_000, i -> put("Load", i, "due", "2027-01-15 " + i));
+    var client = new Client();
+    for (int hour = 0; hour < 5; hour++) {
+      client.watch("MATCH (l:Load) WHERE datetime(l.due).hour = %d RETURN l.id".formatted(hour));
+    }
+    runChecking(100);
+    assertThat(client.pushes).isEqualTo(5);
+  }
+
+  private void namedList() {
+    List<Long> zips = LongStream.range(100_000, 150_000).boxed().toList();
+    define("MATCH (t:Truck {id: 1}) WHERE t.zip IN $zips RETURN t.id", Map.of("zips", zips));
+    var client = new Client();
+    for (int i = 0; i < 200; i++) {
+      client.send("subscribe", members(1, "{'name':'q'}"));
+    }
+    runChecking(200);
+    assertThat(client.pushes).isEqualTo(200);
+    client.send("subscribe", members(1000, "{'name':'q'}"));
+    runChecking(200);
+  }
+
+  private void longIds() {
+    String pad = "u".repeat(900);
+    IntFunction<VertexId> page = i -> new VertexId("Page", i % 500 + pad);
+    load(500, i -> new Change.Put(page.apply(i), Update.NONE));
+    load(
+        500,
+        i -> new Change.Link(new EdgeId(page.apply(i), "TO", page.apply(i + 1), pad), Update.NONE));
+    var client = new Client();
+    for (int i = 0; i < 10; i++) {
+      client.watch("MATCH p = (:Page)-[:TO]->() RETURN %d, count(DISTINCT p)".formatted(i));
+    }
+    runChecking(100);
+    assertThat(client.pushes).isGreaterThan(3);
+  }
+
+  private void pausedRows() {
+    load(1, i -> put("Doc", i, "text", "ab ".repeat(25_000)));
+    for (int i = 0; i < 100; i++) {
+      new Client()
+          .watch(
+              "MATCH (d:Doc {id: 0}) WITH split(d.text, ' ') AS w RETURN size(w), w[%d]"
+                  .formatted(i));
+    }
+    runChecking(20);
+    assertThat(clients).anyMatch(client -> client.pushes > 0);
+  }
+
+  private void failedRows() {
+    load(1, i -> put("Doc", i, "text", "ab ".repeat(60_000)));
+    for (int i = 0; i < 50; i++) {
+      new Client()
+          .watch(
+              "MATCH (d:Doc {id: 0}) WITH split(d.text, ' ') AS w RETURN w, w + %d".formatted(i));
+    }
+    runChecking(5);
+    assertThat(clients).allMatch(client -> client.refusals.equals(List.of("too_expensive")));
+  }
+
+  private void sampledValues() {
+    for (int i = 0; i < 250; i++) {
+      commit(put("Doc", i, "body", i + "x".repeat(1 << 20)));
+    }
+    var client = new Client();
+    client.send("explain", members(1, text("MATCH (d:Doc) WHERE d.body = '' RETURN d.id")));
+    node.settle();
+    assertThat(client.answers).isOne();
+    assertThat(client.refusals).isEmpty();
+  }
+
+  /** Random queries, reads, stalls, departures and rewrites, each of which may meet the others. */
+  private void generated() {
+    var random = new Random(1);
+    load(1000, i -> put("Item", i, "text", (i + " ").repeat(i % 100)));
+    load(
+        2000,
+        i ->
+            new Change.Link(
+                new EdgeId(
+                    new VertexId("Item", i / 2), "TO", new VertexId("Item", random.nextInt(1000))),
+                Update.NONE));
+    changeRate();
+    for (int round = 0; round < 60; round++) {
+      for (int i = random.nextInt(4) == 0 ? 10 : 2; i > 0; i--) {
+        new Client()
+            .send(
+                random.nextInt(4) == 0 ? "query" : "subscribe",
+                members(1, text(HeapQueries.next(random))));
+      }
+      node.threads.run(random.nextInt(100));
+      gauge.check(true);
+      Client client = clients.get(random.nextInt(clients.size()));
+      switch (random.nextInt(6)) {
+        case 0 -> changeRate();
+        case 1 -> client.resume();
+        case 2 -> client.console.close();
+        default -> client.isWritable = false;
+      }
+      node.pass(500);
+    }
+    assertThat(clients.stream().flatMap(client -> client.refusals.stream()))
+        .isSubsetOf("overloaded", "too_expensive");
+    assertThat(clients.stream().filter(client -> client.pushes > 0)).hasSizeGreaterThan(30);
+
+    clients.forEach(client -> client.console.close());
+    node.pass(40_000);
+    assertThat(node.engine.context.memory.bytes()).isZero();
+    gauge.check(false);
+  }
+
+  private void runChecking(int stepsBetween) {
+    for (int steps = 1; node.threads.step(); steps++) {
+      if (steps % stepsBetween == 0) {
+        gauge.check(false);
+      }
+    }
+    gauge.check(false);
+  }
+
+  private void changeRate() {
+    commit(put("Rate", 1, "rate", ++rate));
+    node.settle();
+  }
+
+  private void load(int count, IntFunction<Change> change) {
+    commit(IntStream.range(0, count).mapToObj(change).toArray(Change[]::new));
+    gauge = new HeapGauge(node.engine);
+  }
+
+  private void define(String query, Map<String, Object> params) {
+    var definition = new Definition.Query(new Member(query, params), true);
+    apply(CommitCodec.defining(Map.of("q", definition), false));
+    gauge = new HeapGauge(node.engine);
+  }
+
+  private void commit(Change... changes) {
+    apply(CommitCodec.encode(Commit.of(changes)));
+  }
+
+  /** Not through the test node, which would keep the commit for its oracle. */
+  private void apply(byte[] commit) {
+    assertThat(node.engine.context.graph.apply(node.wallMillis, List.of(commit)).outcomes())
+        .hasExactlyElementsOfTypes(Committed.class);
+    node.engine.onRevision();
+  }
+
+  private static Change put(String label, int id, String property, Object value) {
+    return new Change.Put(new VertexId(label, id), Update.setting(Map.of(property, value)));
+  }
+
+  /** In a query, a backquote stands for a single quote, and in JSON that stands for a double. */
+  private static String text(String query) {
+    return "{'query':'%s'}".formatted(query.replace('\'', '`'));
+  }
+
+  private static String members(int count, String member) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "'m%d':%s".formatted(i, member))
+        .collect(Collectors.joining(",", "'members':{", "}"));
+  }
+
+  private final class Client implements Outlet {
+    final Console console = lane.open(this);
+    final List<String> refusals = new ArrayList<>();
+    boolean isWritable = true;
+    boolean stallsAfterPush;
+    int pushes;
+    int answers;
+    private long id;
+
+    Client() {
+      clients.add(this);
+    }
+
+    void watch(String query) {
+      send("subscribe", members(1, text(query)));
+    }
+
+    void send(String op, String fields) {
+      String request = "{'op':'%s','id':%d,%s}".formatted(op, ++id, fields);
+      byte[] json = request.replace('\'', '"').replace('`', '\'').getBytes(UTF_8);
+      console.handle(RequestJson.decode(json, 0, json.length, null));
+    }
+
+    void resume() {
+      isWritable = true;
+      console.onWritable();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return isWritable;
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+      switch (ResponseJson.decode(bytes, offset, length)) {
+        case Response.Push _ -> {
+          pushes++;
+          isWritable &= !stallsAfterPush;
+        }
+        case Response.Refused refused -> refusals.add(refused.failure().code().wireName());
+        case Response.Result _, Response.Explained _ -> answers++;
+        case null, default -> {}
+      }
+    }
+
+    @Override
+    public void flush() {}
+  }
+}
