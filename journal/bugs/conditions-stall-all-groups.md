@@ -10,10 +10,12 @@ The tester of load and stress, a model.
 Sieves run during routing, which every group waits for. Each had a limit, but their sum had none.
 
 ## Fix
-A sieve whose last verdict took over 64 steps is dear. Once dear sieves have cost a batch four million steps, they let its changes through, and their views test them on other threads, within their own limits.
+A sieve whose last verdict took over 64 steps is dear. Once dear sieves have cost a batch four million steps, they let its changes through, and their views test them on other threads.
+
+At first that ended a search whose label had grown past the limit of a first evaluation, which used to live on through its sieve. So such a view may now take all 200 million steps, like one that starts over to save routing.
 
 ## Test
-`FloodTest.dearConditionsAreLeftToTheirViewsOnceTheyHaveCostABatchMuch`.
+`FloodTest.dearConditionsAreLeftToTheirViewsOnceTheyHaveCostABatchMuch` and `aViewThatIsLeftToTestChangesMayPassTheLimitOfAFirstEvaluation`.
 
 ## Cost
-Such views are woken by bulk writes that don't concern them. One that is then too expensive to evaluate from nothing ends, where it used to live at the cost of all the others. Not measured.
+Such views are woken by bulk writes that don't concern them. One that then needs over 200 million steps ends, where it used to live at the cost of all the others. Not measured.

@@ -186,6 +186,20 @@ final class FloodTest {
   }
 
   @Test
+  void aViewThatIsLeftToTestChangesMayPassTheLimitOfAFirstEvaluation() {
+    node.commit("{'put':['Parcel',0],'set':{'note':''}}");
+    String query =
+        "MATCH (p:Parcel) WHERE p.note =~ 'urgent|late|lost|damaged|refused' RETURN p.id";
+    screen.subscribe(1, Map.of("m", new Member(query)));
+    node.settle();
+    String note = "{'put':['Parcel',%d],'set':{'note':'" + "soon ".repeat(45) + "'}}";
+    node.commit(each(8 * WRITES, note::formatted));
+    node.commit("{'put':['Parcel',7],'set':{'note':'late'}}");
+    assertThat(screen.isWatching(1)).isTrue();
+    assertThat(screen.rows(1, "m")).containsExactly(List.of(7L));
+  }
+
+  @Test
   void aViewThatStartsOverToSaveRoutingMayPassTheLimitOfAFirstEvaluation() {
     String truck = "{'put':['Truck',%1$d],'set':{'n':%1$d}}";
     node.commit(each(400, truck::formatted));

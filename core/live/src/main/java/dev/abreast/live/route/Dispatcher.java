@@ -30,6 +30,9 @@ public final class Dispatcher {
 
     /** The view will not be told of all that the batch does to it. */
     void lose(SharedView view);
+
+    /** The view may be left to test changes that its sieves would have held back. */
+    void burden(SharedView view);
   }
 
   /** How many stretches are routed before their events are handed out, which bounds those. */
@@ -131,7 +134,7 @@ public final class Dispatcher {
 
     /** Returns false if the pass has to give up. */
     private boolean takeSlice(Router router) {
-      handOut(router);
+      handOut(router, floods.index.skipsDearSieves());
       excess.add(router);
       if (isMerged) {
         floods.add(router, upTo);
@@ -140,7 +143,7 @@ public final class Dispatcher {
     }
   }
 
-  private void handOut(Router router) {
+  private void handOut(Router router, boolean burdens) {
     Events events = router.events;
     IntArrayList hits = router.hits;
     long read = 0;
@@ -156,6 +159,9 @@ public final class Dispatcher {
       SharedView view = views.byId(hits.getInt(i));
       int event = hits.getInt(i + 1);
       if (view != null) {
+        if (burdens) {
+          listener.burden(view);
+        }
         listener.touch(
             view,
             events.key(event),

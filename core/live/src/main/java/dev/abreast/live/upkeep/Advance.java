@@ -107,8 +107,8 @@ public final class Advance {
     thresholdMillis = shared.thresholdMillis;
     earlierWork = from == null ? 0 : shared.workSinceStart;
     growth = shared.growth;
-    savesRouting = from == null && shared.savesRouting;
-    shared.savesRouting &= !savesRouting;
+    savesRouting = shared.savesRouting;
+    shared.savesRouting = false;
   }
 
   /** As {@link SharedView#workToStartOver}, once this has ended. */

@@ -128,6 +128,11 @@ final class Scheduler implements Dispatcher.Listener {
     backlog.loseTrack(view);
   }
 
+  @Override
+  public void burden(SharedView view) {
+    view.savesRouting |= view.keepsChanges();
+  }
+
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
   void startOver() {
     earliestStart = frontier.revision();

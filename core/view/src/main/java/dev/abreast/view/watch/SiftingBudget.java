@@ -17,7 +17,11 @@ final class SiftingBudget {
   private final AtomicLong spent = new AtomicLong();
 
   boolean allows(Sieve sieve) {
-    return !sieve.isDear || spent.get() < MOST_WORK;
+    return !sieve.isDear || !isSpent();
+  }
+
+  boolean isSpent() {
+    return spent.get() >= MOST_WORK;
   }
 
   /** Counts the work of one verdict. */

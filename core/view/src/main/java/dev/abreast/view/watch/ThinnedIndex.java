@@ -45,6 +45,11 @@ public final class ThinnedIndex {
     return true;
   }
 
+  /** Whether dear sieves have cost so much that they now let every event through. */
+  public boolean skipsDearSieves() {
+    return budget.isSpent();
+  }
+
   void collect(Probe probe) {
     Copy copy = copies.isEmpty() ? null : copies.get(probe.key);
     if (copy != null && (probe.mask & ~copy.mask) == 0) {
