@@ -52,7 +52,7 @@ Each step of the model was traced to the code that takes it.
 | `barrier` starts the round afresh | **it did not** |
 
 So answers from before a barrier could lower the floor that it had set. We found no way to lose a commit by that, but no search
-had covered it, and the code now drops such a round. That change has no test of its own.
+had covered it, and the code now drops such a round. `AdmissionTest.aRoundThatABarrierOvertakesDoesNotLowerTheFloor` shows it.
 
 ## What the real code showed
 

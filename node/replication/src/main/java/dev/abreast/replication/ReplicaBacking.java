@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,24 +36,28 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   private final GraphHost host;
   private final ReplicaFeed feed;
   private final ReplicaFiles files;
+  private final ReplicaRoom room;
   private final Worker applier = new Worker("replica-apply");
   private final AtomicLong unappliedBytes = new AtomicLong();
   private volatile @Nullable String clusterId;
   private @Nullable CheckpointDraft copy;
-  private boolean diverged;
+  private long copyBytes;
+  private boolean hasStopped;
 
   ReplicaBacking(
       ReplicationConfig config,
       FeedOptions options,
       DataFolder folder,
       PeerNetwork network,
-      GraphHost host)
+      GraphHost host,
+      LongSupplier spareBytes)
       throws IOException {
     this.folder = folder;
     this.network = network;
     this.host = host;
     graphOptions = config.graphOptions();
     clusterId = folder.clusterId();
+    room = new ReplicaRoom(graphOptions, spareBytes);
     files = new ReplicaFiles(folder, graphOptions);
     feed = new ReplicaFeed(new SocketEnvironment(network), host, options, this);
     applier.execute(this::load);
@@ -114,6 +119,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
         copy = folder.checkpoints().begin(Objects.requireNonNull(clusterId), new byte[0]);
       }
       copy.write(ByteBuffer.wrap(chunk));
+      copyBytes += chunk.length;
       network.execute(written);
     });
   }
@@ -126,6 +132,11 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   @Override
   public void installCopy() {
     applier.execute(() -> {
+      if (hasStopped || !room.takesCopy(host.graph(), copyBytes)) {
+        closeCopy();
+        stopAsOutgrown();
+        return;
+      }
       // The old graph goes first, since a node need not have the memory for two.
       replace(new Graph(graphOptions), _ -> {});
       files.replaceWith(Objects.requireNonNull(copy));
@@ -142,18 +153,31 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     files.close();
   }
 
-  /** Returns false from the first block that has another effect here than it had on the leader. */
+  /**
+   * Returns false from the first block that there is no memory for, or that has another effect here
+   * than it had on the leader.
+   */
   private boolean replay(Graph graph, Block block) {
+    if (!hasStopped && !room.takesBlock(graph, block.bytes().length)) {
+      stopAsOutgrown();
+    }
     try {
-      if (!diverged) {
+      if (!hasStopped) {
         graph.replay(block);
       }
     } catch (BrokenInvariant e) {
       // No reader has seen any of the block. A restart on these files could fail on it again.
-      diverged = true;
+      hasStopped = true;
       network.execute(() -> feed.onDiverged(String.valueOf(e.getMessage()), List.of()));
     }
-    return !diverged;
+    return !hasStopped;
+  }
+
+  private void stopAsOutgrown() {
+    if (!hasStopped) {
+      hasStopped = true;
+      network.execute(() -> feed.giveUp(ReplicaRoom.OUTGROWN));
+    }
   }
 
   private void load() throws IOException {
@@ -174,6 +198,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     if (copy != null) {
       copy.close();
       copy = null;
+      copyBytes = 0;
     }
   }
 }

@@ -55,7 +55,7 @@ public interface Replication extends AutoCloseable {
    * @throws IOException with a message for the operator
    */
   static Replication start(ReplicationConfig config, Listener listener) throws IOException {
-    return RunningNode.start(config, listener);
+    return RunningNode.start(config, listener, ProcessMemory::spareBytes);
   }
 
   /**
@@ -119,6 +119,11 @@ public interface Replication extends AutoCloseable {
    */
   CompletableFuture<List<Address>> mustRestart();
 
+  /** Completes if this node runs as a voter, no leader sends it the log, and the logs lack it. */
+  default CompletableFuture<Void> foundRemoved() {
+    return new CompletableFuture<>();
+  }
+
   /** This node. */
   NodeStatus status();
 
@@ -147,12 +152,12 @@ public interface Replication extends AutoCloseable {
   Voter.@Nullable Stats voterStats();
 
   /**
-   * Makes a voter of a node that runs with itself among its voters. Only the leader does it: other
-   * nodes fail with {@code unavailable}, naming the leader's URL.
+   * Makes a voter of a node that runs with itself among its voters. A node that doesn't lead passes
+   * the request on to the leader.
    */
   CompletableFuture<Void> addVoter(Address voter);
 
-  /** Takes a voter's vote away. Only the leader does it, as for {@link #addVoter}. */
+  /** Takes a voter's vote away. Any node may be asked, as for {@link #addVoter}. */
   CompletableFuture<Void> removeVoter(Address voter);
 
   /**

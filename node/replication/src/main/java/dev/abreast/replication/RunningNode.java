@@ -2,7 +2,7 @@ package dev.abreast.replication;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Feed;
@@ -14,6 +14,7 @@ import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.FormerVoterMark;
 import dev.abreast.replication.storage.Strikes;
 import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ final class RunningNode implements Replication {
   private final Backing backing;
   private final Feed feed;
   private final RequestQueue inbox;
+  private final CompletableFuture<Void> foundRemoved = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   private RunningNode(
@@ -79,7 +81,9 @@ final class RunningNode implements Replication {
     network.schedule(REPORT_GAP_NANOS, this::forgiveAfterProbation);
   }
 
-  static RunningNode start(ReplicationConfig config, Listener listener) throws IOException {
+  /** {@code spareBytes} gives the memory that the process may still take. */
+  static RunningNode start(ReplicationConfig config, Listener listener, LongSupplier spareBytes)
+      throws IOException {
     DataFolder folder = DataFolder.open(config.data());
     boolean votes = config.voters().contains(config.advertise());
     CompletableFuture<Backing> assembled = new CompletableFuture<>();
@@ -89,6 +93,7 @@ final class RunningNode implements Replication {
       folder.mendEpoch();
       if (votes) {
         new Strikes(folder).requireFewerThanTwo();
+        new FormerVoterMark(folder).clear();
       }
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
       // The parts call each other through the feed's thread, which waits here until all exist.
@@ -97,7 +102,7 @@ final class RunningNode implements Replication {
       Backing backing =
           votes
               ? new VoterBacking(config, feedOptions(config), folder, network, host)
-              : new ReplicaBacking(config, feedOptions(config), folder, network, host);
+              : new ReplicaBacking(config, feedOptions(config), folder, network, host, spareBytes);
       assembled.complete(backing);
       CompletableFuture.runAsync(backing.feed()::start, network).join();
       return new RunningNode(config, folder, network, host, backing);
@@ -173,9 +178,18 @@ final class RunningNode implements Replication {
   public CompletableFuture<List<Address>> mustRestart() {
     // A machine that was put back has its old list of voters too, and would find nobody with it.
     return host.diverged()
-        .thenApply(found ->
-            Stream.concat(config.voters().stream(), found.voters().stream()).distinct().toList())
-        .applyToEither(host.listedAsVoter(), voters -> voters);
+        .thenApply(found -> withOwnList(found.voters()))
+        .applyToEither(host.listedAsVoter(), voters -> voters)
+        .applyToEither(host.awaitedAsVoter().thenApply(this::withOwnList), voters -> voters);
+  }
+
+  private List<Address> withOwnList(List<Address> voters) {
+    return Stream.concat(config.voters().stream(), voters.stream()).distinct().toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> foundRemoved() {
+    return foundRemoved.copy();
   }
 
   @Override
@@ -221,12 +235,12 @@ final class RunningNode implements Replication {
 
   @Override
   public CompletableFuture<Void> addVoter(Address address) {
-    return onLeader(voter -> voter.addVoter(address));
+    return changeVoter(address, true);
   }
 
   @Override
   public CompletableFuture<Void> removeVoter(Address address) {
-    return onLeader(voter -> voter.removeVoter(address));
+    return changeVoter(address, false);
   }
 
   @Override
@@ -304,22 +318,24 @@ final class RunningNode implements Replication {
     if (wait != null && !wait.equals(reported)) {
       LOG.warn("This node is not ready. {}.", wait);
     }
+    if (voter != null && voter.isOutsider()) {
+      foundRemoved.complete(null);
+    }
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(wait));
   }
 
-  private CompletableFuture<Void> onLeader(Function<Voter, CompletableFuture<Void>> change) {
+  private CompletableFuture<Void> changeVoter(Address address, boolean votes) {
     Voter voter = backing.voter();
     if (voter != null && feed.role() == Role.LEADER) {
-      return change.apply(voter);
+      return votes ? voter.addVoter(address) : voter.removeVoter(address);
     }
-    String advice =
-        summary().voters().stream()
-            .filter(node -> node.role() == Role.LEADER)
-            .map(leader -> "ask " + leader.url())
-            .findFirst()
-            .orElse("this node knows of none");
-    return CompletableFuture.failedFuture(
-        new AbreastException(ErrorCode.UNAVAILABLE, "only the leader changes voters: " + advice));
+    CompletableFuture<@Nullable Failure> answer = new CompletableFuture<>();
+    network.execute(() -> feed.relayVoterChange(address, votes, answer::complete));
+    return answer.thenAccept(failure -> {
+      if (failure != null) {
+        throw new AbreastException(failure);
+      }
+    });
   }
 
   private static FeedOptions feedOptions(ReplicationConfig config) {

@@ -2,6 +2,9 @@ package dev.abreast.replication;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Consensus;
 import dev.abreast.replication.feed.Feed;
@@ -18,6 +21,7 @@ import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +73,25 @@ final class VoterBacking implements Backing, Consensus {
   @Override
   public List<Address> voters() {
     return voter.voters();
+  }
+
+  @Override
+  public List<Address> loggedVoters() {
+    return voter.loggedVoters();
+  }
+
+  @Override
+  public void changeVoter(Address other, boolean votes, Consumer<@Nullable Failure> answer) {
+    var _ =
+        (votes ? voter.addVoter(other) : voter.removeVoter(other))
+            .whenCompleteAsync((_, e) -> answer.accept(e == null ? null : failureOf(e)), network);
+  }
+
+  private static Failure failureOf(Throwable problem) {
+    Throwable cause = problem instanceof CompletionException ? problem.getCause() : problem;
+    return cause instanceof AbreastException refusal
+        ? refusal.failure()
+        : new Failure(ErrorCode.INTERNAL, String.valueOf(cause));
   }
 
   @Override

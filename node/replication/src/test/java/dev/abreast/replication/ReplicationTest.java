@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -321,6 +322,93 @@ class ReplicationTest {
   }
 
   @Test
+  void afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address hidden = voters.getLast();
+    stop(voters.get(0));
+    stop(voters.get(1));
+    stop(hidden);
+    start(voters.get(0));
+
+    List<Address> corrected = start(hidden, voters.subList(0, 2)).mustRestart().get();
+
+    assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  @Test
+  void aVoterOnAnOldDiskCannotGiveARemovedVoterItsVoteBack() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address old = voters.getFirst();
+    Address removed = voters.getLast();
+    Path snapshot = folder.resolve("snapshot");
+    stop(old);
+    copy(data(old), snapshot);
+    start(old);
+    awaitReady();
+    stop(removed);
+    await(() -> nodes.get(old).removeVoter(removed).handle((_, e) -> e == null).join());
+    Replication outsider = start(removed);
+    outsider.foundRemoved().get();
+    stop(removed);
+    start(removed, voters.subList(0, 2));
+    awaitReady();
+    await(() -> Files.exists(data(removed).resolve("raft/former-voter")));
+    List.copyOf(nodes.keySet()).forEach(this::stop);
+    Files.move(data(old), folder.resolve("lost"));
+    Files.move(snapshot, data(old));
+
+    start(old);
+    Replication replica = start(removed, voters.subList(0, 2));
+    await(() -> replica.waitingFor().contains("correct --voters"));
+    stop(removed);
+
+    assertThat(replica.mustRestart()).isNotDone();
+  }
+
+  @Test
+  void anyNodePassesAChangeOfVotersOnToTheLeader() throws Exception {
+    startVoters(3);
+    Replication replica = start(Ports.free());
+    awaitReady();
+    await(() -> replica.summary().voters().size() == 3);
+    List<Address> followers =
+        voters.stream().filter(v -> nodes.get(v).status().role() == Role.FOLLOWER).toList();
+
+    assertThatThrownBy(nodes.get(followers.getFirst()).addVoter(Ports.free())::join)
+        .hasMessageContaining("must be running");
+    await(() -> replica.removeVoter(followers.getLast()).handle((_, e) -> e == null).join());
+
+    await(() -> nodes.get(followers.getFirst()).voters().size() == 2);
+  }
+
+  @Test
+  void aReplicaThatTheGraphOutgrowsStopsOnlyOnceItsMemoryIsReallyShort() throws Exception {
+    Replication voter = startVoters(1);
+    AtomicLong spareBytes = new AtomicLong(Long.MAX_VALUE);
+    Address address = Ports.free();
+    ReplicationConfig small = config(address, voters, new GraphOptions(1_000, 1 << 20, 1 << 20));
+    Replication replica = RunningNode.start(small, new Deaf(), spareBytes::get);
+    nodes.put(address, replica);
+    awaitReady();
+    for (int i = 0; i < 80; i++) {
+      Update note = Update.setting(Map.of("note", "x".repeat(1 << 20)));
+      send(voter, Commit.of(new Change.Put(new VertexId("Scan", i), note))).join();
+    }
+    awaitSameHistory();
+    long revision = replica.graph().revision();
+
+    spareBytes.set(0);
+    commit(voter, 1, 1 << 20);
+
+    await(() -> String.valueOf(replica.waitingFor()).contains("too small"));
+    assertThat(replica.graph().revision()).isEqualTo(revision);
+    assertThat(replica.verified()).isFalse();
+    await(() -> voter.status().children() == 0);
+  }
+
+  @Test
   void aNodeWithNoLeaderRefusesClearly() throws Exception {
     voters.add(Ports.free());
     Replication replica = start(Ports.free());
@@ -368,19 +456,22 @@ class ReplicationTest {
   }
 
   private Replication start(Address address, List<Address> voters) throws IOException {
-    ReplicationConfig config =
-        new ReplicationConfig(
-            address.toString(),
-            "http://" + address,
-            data(address),
-            address,
-            address,
-            voters,
-            PeerSecurity.none(),
-            GraphOptions.DEFAULT,
-            System::currentTimeMillis);
-    nodes.put(address, Replication.start(config, new Deaf()));
+    nodes.put(
+        address, Replication.start(config(address, voters, GraphOptions.DEFAULT), new Deaf()));
     return nodes.get(address);
+  }
+
+  private ReplicationConfig config(Address address, List<Address> voters, GraphOptions options) {
+    return new ReplicationConfig(
+        address.toString(),
+        "http://" + address,
+        data(address),
+        address,
+        address,
+        voters,
+        PeerSecurity.none(),
+        options,
+        System::currentTimeMillis);
   }
 
   private void stop(Address address) {

@@ -1,14 +1,9 @@
 package dev.abreast.server;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Stamp;
+import dev.abreast.replication.ProcessMemory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +20,6 @@ public final class Capacity {
 
   /** Each core brings threads, with their stacks, buffers and compiler's scratch space. */
   private static final long RESERVED_BYTES_PER_CORE = 8L << 20;
-
-  private static final Pattern DATA_LIMIT = Pattern.compile("Max data size +(\\d{1,18}) ");
 
   private Pressure logged = Pressure.NONE;
 
@@ -66,12 +59,7 @@ public final class Capacity {
    * limits still gets a sixteenth of its memory.
    */
   public static long defaultBytes(long historyBytes) throws IOException {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    Matcher limit = DATA_LIMIT.matcher(Files.readString(Path.of("/proc/self/limits")));
-    if (limit.find()) {
-      memory = Math.min(memory, Long.parseLong(limit.group(1)));
-    }
+    long memory = ProcessMemory.limitBytes();
     long heap = Runtime.getRuntime().maxMemory();
     long reserved =
         RESERVED_BYTES + RESERVED_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors();

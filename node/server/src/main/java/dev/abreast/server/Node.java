@@ -22,7 +22,9 @@ import java.net.InetAddress;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,9 +134,16 @@ public final class Node implements AutoCloseable {
   /**
    * Waits until the node's data or its list of voters turns out to be wrong, which most nodes never
    * see. It must then be closed, and started again with the voters returned.
+   *
+   * @param asReplica the operator's list of voters, if that lacks this node. One that has taken a
+   *     vote on another's word goes back to that list if it turns out to have none
    */
-  public List<Address> awaitRestart() {
-    return replication.mustRestart().join();
+  public List<Address> awaitRestart(@Nullable List<Address> asReplica) {
+    CompletableFuture<List<Address>> next = replication.mustRestart();
+    return asReplica == null
+        ? next.join()
+        : next.applyToEither(replication.foundRemoved().thenApply(_ -> asReplica), list -> list)
+            .join();
   }
 
   /** Hands over leadership, sends the consoles elsewhere a few at a time, and stops. */

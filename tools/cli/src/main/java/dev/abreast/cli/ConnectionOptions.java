@@ -101,7 +101,7 @@ final class ConnectionOptions implements Http {
     return new Target(nodes().stream().map(URI::create).toList(), token(), trusted);
   }
 
-  private List<String> nodes() {
+  List<String> nodes() {
     return urls.stream().map(this::withScheme).toList();
   }
 

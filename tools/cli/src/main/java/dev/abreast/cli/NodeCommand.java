@@ -112,8 +112,9 @@ final class NodeCommand implements Callable<Integer> {
     PeerNetwork.forgetNamesQuickly();
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
     Foreground.<AutoCloseable>closeOnExit(this::stop);
+    List<Address> asReplica = voters.contains(self()) ? null : voters;
     for (Node running = restart(); running != null; running = restart()) {
-      voters = running.awaitRestart();
+      voters = running.awaitRestart(asReplica);
     }
     return Exit.OK;
   }
@@ -140,6 +141,10 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
+  private Address self() {
+    return requireNonNullElse(advertise, listen);
+  }
+
   private NodeConfig config() throws IOException {
     if (advertise == null
         && security.hasSecret()
@@ -160,7 +165,7 @@ final class NodeCommand implements Callable<Integer> {
     long historyBytes = (long) historyMib << 20;
     long capacityBytes =
         graphMib != null ? (long) graphMib << 20 : Capacity.defaultBytes(historyBytes);
-    Address self = requireNonNullElse(advertise, listen);
+    Address self = self();
     return new NodeConfig(
         requireNonNullElse(name, self.toString()),
         data,

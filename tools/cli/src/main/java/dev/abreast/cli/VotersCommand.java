@@ -57,9 +57,11 @@ final class VotersCommand implements Callable<Integer> {
           "%s is not a voter, so nothing was removed. Name one exactly as here: %s"
               .formatted(voter, String.join(",", present)));
     }
+    // A leader's own URL may be a load balancer's, and only nodes since 0.5.0 pass a change on.
+    List<String> urls = status.role().equals("leader") ? connection.nodes() : List.of();
+    String url = urls.size() == 1 ? urls.getFirst() : leader.url();
     byte[] answer =
-        connection.post(
-            leader.url(), "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request);
+        connection.post(url, "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request);
     String voters =
         Json.MAPPER
             .readTree(answer)

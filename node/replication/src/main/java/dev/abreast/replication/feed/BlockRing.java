@@ -1,12 +1,16 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The newest blocks, up to a size. It always holds the last block added, however large. The bytes
@@ -23,6 +27,11 @@ final class BlockRing {
   private final LongArrayList bases = new LongArrayList();
   private final LongArrayList digests = new LongArrayList();
   private final LongArrayList starts = new LongArrayList();
+
+  /** Large blocks that are on the heap anyway, by where they start, so that children share them. */
+  private final Map<Long, WeakReference<byte[]>> shared = new HashMap<>();
+
+  private int level = FeatureLevel.ONE.number();
   private long capacityBytes;
   private int oldest;
   private Head head = Head.EMPTY;
@@ -55,7 +64,9 @@ final class BlockRing {
     bases.add(head.revision());
     digests.add(head.digest());
     starts.add(stored.end());
+    share(stored.end(), block.bytes());
     stored.append(block.bytes());
+    level = block.level().number();
     head = block.head();
     while (bytes() > capacityBytes && oldest < bases.size() - 1) {
       oldest++;
@@ -71,6 +82,11 @@ final class BlockRing {
 
   Head head() {
     return head;
+  }
+
+  /** The feature level of the last block that was added. */
+  int level() {
+    return level;
   }
 
   long bytes() {
@@ -123,7 +139,20 @@ final class BlockRing {
   }
 
   private Block at(int index) {
-    return Block.of(stored.read(start(index), start(index + 1)));
+    WeakReference<byte[]> known = shared.isEmpty() ? null : shared.get(start(index));
+    byte[] bytes = known == null ? null : known.get();
+    if (bytes == null) {
+      bytes = stored.read(start(index), start(index + 1));
+      share(start(index), bytes);
+    }
+    return Block.of(bytes);
+  }
+
+  private void share(long start, byte[] bytes) {
+    if (bytes.length >= MessageWriter.SHARED_BYTES) {
+      shared.values().removeIf(old -> old.refersTo(null));
+      shared.put(start, new WeakReference<>(bytes));
+    }
   }
 
   private long start(int index) {

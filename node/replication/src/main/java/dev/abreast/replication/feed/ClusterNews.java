@@ -57,6 +57,17 @@ final class ClusterNews {
     return newest == null ? null : newest.summary();
   }
 
+  /** The leader has just changed the voters, which its next summary will say too. */
+  void onVoters(List<Address> changed) {
+    voters = changed;
+  }
+
+  /** The leader, unless it has not been heard of lately. */
+  @Nullable Address leader() {
+    Overview newest = recent();
+    return newest == null ? null : newest.leader();
+  }
+
   /** The leader, if it feeds fewer replicas than this. */
   @Nullable Address leaderWithFewerChildrenThan(int fanOut) {
     Overview newest = recent();

@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
@@ -15,6 +16,9 @@ public interface Consensus {
 
   /** Any thread may ask. */
   List<Address> voters();
+
+  /** The voters by the longest log that this voter has heard of, or none if it knows of no log. */
+  List<Address> loggedVoters();
 
   /** Why this voter may not vote yet, or null if it may. Any thread may ask. */
   @Nullable String waitingFor();
@@ -32,6 +36,9 @@ public interface Consensus {
 
   /** Gives up the lead, even if no other voter can be told so. */
   void resign();
+
+  /** Adds or removes a voter, on the leader, and always answers: with null once that is done. */
+  void changeVoter(Address voter, boolean votes, Consumer<@Nullable Failure> answer);
 
   /** Commits on the leader, in order, and always answers. */
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer);

@@ -3,6 +3,7 @@ package dev.abreast.replication.feed;
 import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.ChangeVoter;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Lead;
@@ -10,12 +11,15 @@ import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
+import dev.abreast.replication.peer.Address;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's children: whom it takes, where it sends the others, and what it passes down. */
 final class Downstream {
@@ -29,10 +33,14 @@ final class Downstream {
    */
   private static final long MAX_REPLAY_FROM_EMPTY_BYTES = 32L << 20;
 
+  private static final long WARNING_GAP = 60_000 * Timing.MILLISECOND;
+  private static final Logger LOG = LoggerFactory.getLogger(Downstream.class);
+
   private final Feed feed;
 
   private final List<CopyOut> copies = new ArrayList<>();
   private long copiesServed;
+  private long nextWarningNanos;
 
   /** Replaced on each change, so that a child may close while the list is being walked. */
   private List<Child> children = List.of();
@@ -41,6 +49,7 @@ final class Downstream {
 
   Downstream(Feed feed) {
     this.feed = feed;
+    nextWarningNanos = feed.environment.nanoTime();
   }
 
   /** Waits for a new link's first message, which says what the other end wants. */
@@ -52,6 +61,7 @@ final class Downstream {
             switch (message) {
               case Follow follow -> onFollow(connection, follow);
               case Copy _ -> onCopy(connection);
+              case ChangeVoter change -> VoterChangeRelay.serve(feed, connection, change);
               case Attach attach ->
                   add(new Child(feed, connection, Child.Kind.FOLLOWER, attach.voter(), null));
               default -> connection.close("it opened with " + message.getClass().getSimpleName());
@@ -163,7 +173,13 @@ final class Downstream {
         || feed.place().path().contains(follow.node())
         || (ahead && !follow.verified())
         || (feed.host.epoch() != 0 && feed.host.epoch() < follow.epoch())) {
+      List<Address> voters = feed.votersWithoutLeader();
+      connection.send(
+          new Refuse(Reason.UNFIT, List.of(), voters.contains(follow.node()) ? voters : List.of()));
+    } else if (follow.level() < feed.ring.level()) {
+      // It would drop the link at the first block, and come straight back for more.
       connection.send(new Refuse(Reason.UNFIT, List.of()));
+      warnOfOldRelease(follow.node());
     } else if (!feed.ring.reaches(follow.head().revision())
         || feed.ring.hasBlockOver(follow.head().revision(), follow.mostBlockBytes())
         || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
@@ -176,6 +192,16 @@ final class Downstream {
       add(new Child(feed, connection, kind, follow.node(), follow));
     } else {
       connection.send(new Refuse(Reason.FULL, leads(follow)));
+    }
+  }
+
+  private void warnOfOldRelease(Address replica) {
+    if (feed.environment.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = feed.environment.nanoTime() + WARNING_GAP;
+      LOG.warn(
+          "The replica {} runs a release that can't follow feature level {}, so it is refused. Upgrade it.",
+          replica,
+          feed.ring.level());
     }
   }
 

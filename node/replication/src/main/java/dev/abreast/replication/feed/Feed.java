@@ -3,12 +3,15 @@ package dev.abreast.replication.feed;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.feed.Message.ChangeVoter;
 import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Report;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
+import dev.abreast.replication.raft.RaftNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +49,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   final Downstream downstream;
 
   private final FreshReads reads = new FreshReads(this);
+  private final LagExcuse excuse;
   private @Nullable Parent parent;
   private @Nullable Upstream upstream;
   private @Nullable Upstream routeOfCommits;
@@ -69,6 +73,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     freshness = new FreshnessCheck(environment, host, ring);
     news = new ClusterNews(environment, options);
     downstream = new Downstream(this);
+    excuse = new LagExcuse(environment.nanoTime());
     leaderBusyNanos = environment.nanoTime() - Timing.LOST;
   }
 
@@ -121,6 +126,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     reads.confirm(Math.min(TimeUnit.MILLISECONDS.toNanos(waitMillis), Long.MAX_VALUE / 4), answer);
   }
 
+  /** Has the leader add or remove a voter. The answer is null once it has. */
+  public void relayVoterChange(Address voter, boolean votes, Consumer<@Nullable Failure> answer) {
+    VoterChangeRelay.send(this, new ChangeVoter(voter, votes), answer);
+  }
+
   /** Asks the children to move, and takes no more. They are served until they have gone. */
   public void retire() {
     leaving = true;
@@ -154,7 +164,10 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     }
     boolean keepsUp = freshness.hasKeptUp() && freshness.lagNanos() < Timing.LOST;
     // While the leader itself is behind its log, no other node would serve a client better.
-    if (keepsUp || (wasLeaderBusy() && verified())) {
+    boolean isExcused =
+        wasLeaderBusy()
+            || (excuse.holds(environment.nanoTime()) && freshness.silenceNanos() < Timing.LOST);
+    if (keepsUp || (isExcused && verified())) {
       return null;
     }
     return freshness.silenceNanos() < Timing.LOST
@@ -214,6 +227,19 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   /** As of the last tick. Any thread may ask. */
   public FeedStats stats() {
     return stats;
+  }
+
+  /** The leader, as far as this node knows. */
+  abstract @Nullable Address leader();
+
+  /** Makes a change that another node has passed on, if this node leads. */
+  void changeOwnVoters(ChangeVoter change, Consumer<@Nullable Failure> answer) {
+    answer.accept(RaftNode.NOT_LEADER);
+  }
+
+  /** The voters that the logs name, if this node is one that has no leader. Otherwise none. */
+  List<Address> votersWithoutLeader() {
+    return List.of();
   }
 
   /** The node's distance from a voter. Any thread may ask. */
@@ -375,6 +401,7 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
       freshness.onLeaderBusy();
     }
     freshness.onTick();
+    excuse.onTick(environment.nanoTime(), isLeaderBusy(), freshness.lagNanos());
     reads.onTick();
     review();
     forwarder.onTick(wasLeaderBusy());

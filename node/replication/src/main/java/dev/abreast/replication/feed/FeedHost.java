@@ -38,6 +38,12 @@ public interface FeedHost {
   /** This node runs as a replica, but the cluster counts it among these voters. */
   default void onListedAsVoter(List<Address> voters) {}
 
+  /** The same, but on the word of a voter that has no leader, and whose log may be an old one. */
+  default void onAwaitedAsVoter(List<Address> voters) {}
+
+  /** The leader does not count this replica among the voters. */
+  default void onListedAsReplica() {}
+
   /**
    * Starts to write a checkpoint of the graph as it is now. Nothing is produced until allowed.
    *

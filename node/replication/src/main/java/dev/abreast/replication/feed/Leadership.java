@@ -23,9 +23,6 @@ final class Leadership implements Upstream {
   static final String DISPUTED =
       "The voters' graphs differ, and no majority of them agrees: start any voter that is down";
 
-  /** An entry that takes longer than this has hung, and is no excuse for a leader's silence. */
-  private static final long LONGEST_ENTRY = 60_000 * Timing.MILLISECOND;
-
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
   /** A request that a majority has confirmed, and what the followers had said before it. */
@@ -111,7 +108,7 @@ final class Leadership implements Upstream {
       consensus.resign();
     }
     boolean isStuck =
-        Math.min(service.stillNanos(), feed.freshness.unansweredNanos()) >= LONGEST_ENTRY;
+        Math.min(service.stillNanos(), feed.freshness.unansweredNanos()) >= Timing.LONGEST_ENTRY;
     if (isStuck && isBusy()) {
       LOG.warn("This leader has been applying log entry {} for a minute.", own.index() + 1);
     }

@@ -2,6 +2,7 @@ package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Head;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
@@ -18,6 +19,7 @@ sealed interface Message {
    * @param gapNanos the least time that it wants between batches of blocks
    * @param epoch its {@link FeedHost#epoch}
    * @param blockBytes the largest block that it takes, or 0 from release 0.2.0, which takes any
+   * @param level the highest feature level whose blocks it may be able to read
    */
   record Follow(
       Address node,
@@ -27,7 +29,8 @@ sealed interface Message {
       int maxDepth,
       long gapNanos,
       long epoch,
-      long blockBytes)
+      long blockBytes,
+      int level)
       implements Message {
     long mostBlockBytes() {
       return blockBytes == 0 ? Long.MAX_VALUE : blockBytes;
@@ -43,6 +46,12 @@ sealed interface Message {
    * @param voter null from 0.2.0
    */
   record Attach(@Nullable Address voter) implements Message {}
+
+  /** An operator's request, on its way to the leader. Release 0.4.0 closes the link on it. */
+  record ChangeVoter(Address voter, boolean votes) implements Message {}
+
+  /** Answers a {@link ChangeVoter}. */
+  record VotersChanged(List<Address> voters, @Nullable Failure failure) implements Message {}
 
   record Forward(long id, List<byte[]> commits) implements Message {}
 
@@ -73,7 +82,17 @@ sealed interface Message {
   /** Grants a {@link Follow} or a {@link Copy}. */
   record Accept(boolean asGuest) implements Message {}
 
-  record Refuse(Reason reason, List<Lead> leads) implements Message {}
+  /**
+   * Turns a replica away.
+   *
+   * @param voters the voters that the logs name, from one that has no leader and counts the replica
+   *     among them. Otherwise none
+   */
+  record Refuse(Reason reason, List<Lead> leads, List<Address> voters) implements Message {
+    Refuse(Reason reason, List<Lead> leads) {
+      this(reason, leads, List.of());
+    }
+  }
 
   /**
    * Where the parent stands. It is sent on any change, and as a heartbeat.

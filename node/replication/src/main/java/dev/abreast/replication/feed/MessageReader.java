@@ -1,6 +1,7 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.Committed;
@@ -10,6 +11,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.feed.Message.Blocks;
+import dev.abreast.replication.feed.Message.ChangeVoter;
 import dev.abreast.replication.feed.Message.Chunk;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;
@@ -27,6 +29,7 @@ import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.feed.Message.Report;
+import dev.abreast.replication.feed.Message.VotersChanged;
 import dev.abreast.replication.feed.Summary.Offer;
 import dev.abreast.replication.peer.Address;
 import java.nio.BufferUnderflowException;
@@ -61,11 +64,11 @@ final class MessageReader {
   private Message message() {
     byte tag = in.get();
     return switch (tag) {
-      case 'F' ->
-          new Follow(
-              address(), head(), flag(), flag(), integer(), number(), laterNumber(), laterNumber());
+      case 'F' -> follow();
       case 'C' -> new Copy();
       case 'A' -> new Attach(in.hasRemaining() ? address() : null);
+      case 'V' -> new ChangeVoter(address(), flag());
+      case 'v' -> new VotersChanged(list(this::address), flag() ? failure() : null);
       case 'W' -> new Forward(number(), list(this::bytes));
       case 'Q' ->
           new Confirm(
@@ -77,7 +80,11 @@ final class MessageReader {
       case 'K' -> new Credit(integer());
       case 'S' -> new Report(summary(), integer());
       case 'a' -> new Accept(flag());
-      case 'r' -> new Refuse(Reason.valueOf(text()), list(this::lead));
+      case 'r' ->
+          new Refuse(
+              Reason.valueOf(text()),
+              list(this::lead),
+              in.hasRemaining() ? list(this::address) : List.of());
       case 'p' -> new Place(list(this::address), flag(), flag(), in.hasRemaining() && flag());
       case 'b' -> new Blocks(list(() -> Block.of(bytes())));
       case 'w' -> new Outcomes(number(), list(this::outcome));
@@ -91,6 +98,27 @@ final class MessageReader {
     };
   }
 
+  private Follow follow() {
+    Address node = address();
+    Head head = head();
+    boolean verified = flag();
+    boolean asGuest = flag();
+    int maxDepth = integer();
+    long gapNanos = number();
+    // Release 0.2.0 ends here, and releases 0.3.0 and 0.4.0 before the level.
+    FeatureLevel unsaid = in.hasRemaining() ? FeatureLevel.THREE : FeatureLevel.ONE;
+    return new Follow(
+        node,
+        head,
+        verified,
+        asGuest,
+        maxDepth,
+        gapNanos,
+        laterNumber(),
+        laterNumber(),
+        in.hasRemaining() ? integer() : unsaid.number());
+  }
+
   private Confirmation confirmation() {
     return new Confirmation(
         number(),
@@ -99,9 +127,11 @@ final class MessageReader {
   }
 
   private Outcome outcome() {
-    return flag()
-        ? committed(number(), number())
-        : new Failure(ErrorCode.valueOf(text()), text(), integer(), number(), number());
+    return flag() ? committed(number(), number()) : failure();
+  }
+
+  private Failure failure() {
+    return new Failure(ErrorCode.valueOf(text()), text(), integer(), number(), number());
   }
 
   private Committed committed(long revision, long timeMillis) {

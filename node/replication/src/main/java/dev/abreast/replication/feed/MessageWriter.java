@@ -8,6 +8,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.feed.Message.Blocks;
+import dev.abreast.replication.feed.Message.ChangeVoter;
 import dev.abreast.replication.feed.Message.Chunk;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;
@@ -24,10 +25,12 @@ import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.feed.Message.Report;
+import dev.abreast.replication.feed.Message.VotersChanged;
 import dev.abreast.replication.feed.Summary.Offer;
 import dev.abreast.replication.peer.Address;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,14 +41,25 @@ import java.util.function.Consumer;
  * that it knows, so new fields go at the end, and a new kind only to a node that has shown them.
  */
 final class MessageWriter {
+  /** Bytes of this length become a part of their own, so that many links can share them. */
+  static final int SHARED_BYTES = 1 << 20;
+
+  private final List<byte[]> parts = new ArrayList<>();
   private ByteBuffer out = ByteBuffer.allocate(128);
 
   private MessageWriter() {}
 
-  static byte[] encode(Message message) {
+  /** Returns the parts that make up the message when they are joined. */
+  static byte[][] encode(Message message) {
     MessageWriter writer = new MessageWriter();
     writer.message(message);
-    return Arrays.copyOf(writer.out.array(), writer.out.position());
+    writer.endPart();
+    return writer.parts.toArray(byte[][]::new);
+  }
+
+  private void endPart() {
+    parts.add(Arrays.copyOf(out.array(), out.position()));
+    out.clear();
   }
 
   private void message(Message message) {
@@ -53,10 +67,17 @@ final class MessageWriter {
       case Follow m -> {
         tag('F').address(m.node()).head(m.head());
         flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
-        number(m.epoch()).number(m.blockBytes());
+        number(m.epoch()).number(m.blockBytes()).number(m.level());
       }
       case Copy _ -> tag('C');
       case Attach m -> tag('A').address(Objects.requireNonNull(m.voter()));
+      case ChangeVoter m -> tag('V').address(m.voter()).flag(m.votes());
+      case VotersChanged(List<Address> voters, Failure failure) -> {
+        tag('v').list(voters, this::address).flag(failure != null);
+        if (failure != null) {
+          failure(failure);
+        }
+      }
       case Forward m -> tag('W').number(m.id()).list(m.commits(), this::bytes);
       case Confirm m ->
           tag('Q')
@@ -68,7 +89,11 @@ final class MessageWriter {
       case Credit m -> tag('K').number(m.bytes());
       case Report m -> tag('S').summary(m.summary()).number(m.opening());
       case Accept m -> tag('a').flag(m.asGuest());
-      case Refuse m -> tag('r').text(m.reason().name()).list(m.leads(), this::lead);
+      case Refuse m ->
+          tag('r')
+              .text(m.reason().name())
+              .list(m.leads(), this::lead)
+              .list(m.voters(), this::address);
       case Place m ->
           tag('p')
               .list(m.path(), this::address)
@@ -100,11 +125,13 @@ final class MessageWriter {
               .number(-done.revision())
               .number(done.timeMillis())
               .bytes(OutcomeCodec.encodeResults(done.results()));
-      case Failure failure -> {
-        flag(false).text(failure.code().name()).text(failure.message());
-        number(failure.index()).number(failure.revision()).number(failure.retryAfterMillis());
-      }
+      case Failure failure -> flag(false).failure(failure);
     }
+  }
+
+  private void failure(Failure failure) {
+    text(failure.code().name()).text(failure.message());
+    number(failure.index()).number(failure.revision()).number(failure.retryAfterMillis());
   }
 
   private MessageWriter summary(Summary summary) {
@@ -147,7 +174,13 @@ final class MessageWriter {
   }
 
   private MessageWriter bytes(byte[] bytes) {
-    room(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
+    room(Integer.BYTES).putInt(bytes.length);
+    if (bytes.length < SHARED_BYTES) {
+      room(bytes.length).put(bytes);
+    } else {
+      endPart();
+      parts.add(bytes);
+    }
     return this;
   }
 

@@ -39,6 +39,9 @@ final class ParentSearch {
     /** A node that was asked belongs to another cluster. It may be heard many times. */
     void onForeign(Address node, String reason);
 
+    /** A voter that has no leader counts this node among these voters. */
+    void onCountedAsVoter(Address node, List<Address> voters);
+
     /**
      * Nobody accepted.
      *
@@ -144,6 +147,9 @@ final class ParentSearch {
     connection.close("it refused");
     if (answer instanceof Refuse refuse) {
       refusals.add(refuse.reason());
+      if (!refuse.voters().isEmpty()) {
+        listener.onCountedAsVoter(node, refuse.voters());
+      }
       pursue(refuse.leads());
     } else {
       pursue(List.of());

@@ -1,6 +1,9 @@
 package dev.abreast.replication.feed;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.Credit;
@@ -61,6 +64,7 @@ public final class ReplicaFeed extends Feed {
   private boolean loading = true;
   private boolean accepted;
   private boolean guest;
+  private boolean hasGivenUp;
   private Want want = Want.PLACE;
   private @Nullable Motive motive;
   private @Nullable ParentSearch search;
@@ -109,6 +113,25 @@ public final class ReplicaFeed extends Feed {
         : symptom;
   }
 
+  /** Leaves the feed for good, and serves nobody from now on. */
+  public void giveUp(String why) {
+    LOG.error("{}.", why);
+    hasGivenUp = true;
+    freshness.reset();
+    freshness.distrust(why);
+    downstream.dropReplicas();
+    Parent parent = parent();
+    if (parent != null) {
+      parent.connection().close("this node has left the feed");
+    }
+    review();
+  }
+
+  @Override
+  @Nullable Address leader() {
+    return news.leader();
+  }
+
   @Override
   int depth() {
     return depth;
@@ -149,7 +172,7 @@ public final class ReplicaFeed extends Feed {
     if (parent != null && parent.isUsable()) {
       depth = parent.place().path().size();
     }
-    Motive now = loading || copy != null ? null : motive(parent);
+    Motive now = loading || hasGivenUp || copy != null ? null : motive(parent);
     if (now != motive) {
       motive = now;
       failedSearches = 0;
@@ -204,6 +227,8 @@ public final class ReplicaFeed extends Feed {
     }
     if (voters().contains(options.self())) {
       host.onListedAsVoter(voters());
+    } else if (news.leader() != null) {
+      host.onListedAsReplica();
     }
     if (copy != null) {
       copy.onTick();
@@ -274,7 +299,8 @@ public final class ReplicaFeed extends Feed {
                     maxDepth,
                     options.batchGapNanos(),
                     host.epoch(),
-                    options.blockBytes());
+                    options.blockBytes(),
+                    FeatureLevel.NEWEST.number());
 
     search =
         new ParentSearch(
@@ -362,6 +388,8 @@ public final class ReplicaFeed extends Feed {
   private final class Ending implements ParentSearch.Listener {
     private final Motive why;
     private final Want asked;
+    private String hint = "";
+    private List<Address> awaitedAmong = List.of();
 
     Ending(Motive why, Want asked) {
       this.why = why;
@@ -386,6 +414,14 @@ public final class ReplicaFeed extends Feed {
     }
 
     @Override
+    public void onCountedAsVoter(Address node, List<Address> voters) {
+      hint =
+          ". %s has no leader, and counts this node among the voters: if it is one, correct --voters to %s"
+              .formatted(node, voters.stream().map(Address::toString).collect(joining(",")));
+      awaitedAmong = voters;
+    }
+
+    @Override
     public void onExhausted(Set<Reason> refusals, @Nullable String trouble) {
       search = null;
       if (accepted && refusals.contains(Reason.DIVERGED)) {
@@ -405,7 +441,11 @@ public final class ReplicaFeed extends Feed {
         want = escalate(asked, refusals);
         activity =
             (want == Want.COPY ? "a node to copy the graph from" : "a parent in the feed")
-                + explain(refusals, trouble);
+                + explain(refusals, trouble)
+                + hint;
+        if (!awaitedAmong.isEmpty()) {
+          host.onAwaitedAsVoter(awaitedAmong);
+        }
         if (want != asked) {
           review();
           return;

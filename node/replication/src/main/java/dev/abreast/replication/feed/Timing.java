@@ -20,5 +20,8 @@ final class Timing {
   /** After this long without word, a link is closed, a read fails, and a node is not ready. */
   static final long LOST = 3_000 * MILLISECOND;
 
+  /** An entry that takes longer than this has hung, and is no excuse for silence or for lag. */
+  static final long LONGEST_ENTRY = 60_000 * MILLISECOND;
+
   private Timing() {}
 }

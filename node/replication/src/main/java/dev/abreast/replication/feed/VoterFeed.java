@@ -1,10 +1,13 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.model.Failure;
 import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.ChangeVoter;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +77,21 @@ public final class VoterFeed extends Feed {
     Leadership spell = leadership;
     String doubt = spell == null ? null : spell.doubt();
     return symptom != null && doubt != null ? doubt : symptom;
+  }
+
+  @Override
+  @Nullable Address leader() {
+    return consensus.leader();
+  }
+
+  @Override
+  void changeOwnVoters(ChangeVoter change, Consumer<@Nullable Failure> answer) {
+    consensus.changeVoter(change.voter(), change.votes(), answer);
+  }
+
+  @Override
+  List<Address> votersWithoutLeader() {
+    return consensus.leader() == null ? consensus.loggedVoters() : List.of();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 // A failed write or close shows as the channel's closing, so their futures say nothing more.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
+  /** A longer frame is written in pieces. */
+  private static final int LONG_FRAME_BYTES = 4 << 20;
+
+  private static final int PIECE_BYTES = 1 << 20;
+
   private static final long OPEN_TIMEOUT_MILLIS = 5_000;
 
   private final PeerNetwork network;
@@ -42,6 +48,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong receivedBytes = new AtomicLong();
   private volatile boolean open;
+  private boolean isWritingLongFrame;
   private volatile boolean closed;
   private volatile boolean foreign;
   private volatile @Nullable String remoteClusterId;
@@ -263,13 +270,42 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private void writeUnsent() {
     writeScheduled.set(false);
-    if (!open || channel == null) {
+    if (!open || channel == null || isWritingLongFrame) {
       return;
     }
     for (byte[][] frame = unsent.poll(); frame != null; frame = unsent.poll()) {
+      if (length(frame) > LONG_FRAME_BYTES) {
+        isWritingLongFrame = true;
+        writePiece(Arrays.stream(frame).map(ByteBuffer::wrap).toArray(ByteBuffer[]::new));
+        return;
+      }
       write(frame);
     }
     channel.flush();
+  }
+
+  /** Each piece waits for the last, since a copy of the whole for each link might not fit. */
+  private void writePiece(ByteBuffer[] frame) {
+    ByteBuf piece = Objects.requireNonNull(channel).alloc().ioBuffer(PIECE_BYTES, PIECE_BYTES);
+    for (ByteBuffer part : frame) {
+      int count = Math.min(part.remaining(), piece.writableBytes());
+      piece.writeBytes(part.slice(part.position(), count));
+      part.position(part.position() + count);
+    }
+    int length = piece.readableBytes();
+    channel
+        .writeAndFlush(piece)
+        .addListener(written -> {
+          queuedBytes.addAndGet(-length);
+          if (!written.isSuccess()) {
+            fail("it could not be written to");
+          } else if (Arrays.stream(frame).anyMatch(ByteBuffer::hasRemaining)) {
+            network.execute(() -> writePiece(frame));
+          } else {
+            isWritingLongFrame = false;
+            network.execute(this::writeUnsent);
+          }
+        });
   }
 
   private void write(byte[][] frame) {

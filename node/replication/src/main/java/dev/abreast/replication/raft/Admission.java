@@ -53,6 +53,7 @@ final class Admission {
   private final Map<Address, VoterStatus> loneLeaders = new HashMap<>();
   private Map<Address, VoterStatus> previous = Map.of();
   private volatile @Nullable LogPosition floor;
+  private volatile List<Address> loggedVoters = List.of();
   private volatile String reason = "asking the other voters what this one may have missed";
 
   /** {@code onStatus} hears what each other voter says, before anything is made of it. */
@@ -87,6 +88,11 @@ final class Admission {
   /** Why the voter has not been admitted. */
   String reason() {
     return reason;
+  }
+
+  /** Whom the longest log of the last round names, or nobody if all logs were empty. */
+  List<Address> loggedVoters() {
+    return loggedVoters;
   }
 
   /** A leader has tried to send this voter its log. For the transport's thread. */
@@ -230,6 +236,9 @@ final class Admission {
         case Admit _ -> {}
         case Stuck stuck -> reason = stuck.reason();
         case Unheard unheard -> {
+          boolean hasLog =
+              answers.values().stream().anyMatch(said -> LogPosition.NONE.isBelow(said.position()));
+          loggedVoters = hasLog ? unheard.logged() : List.of();
           List<Address> silent =
               unheard.voters().stream().filter(voter -> !answers.containsKey(voter)).toList();
           if (silent.isEmpty()) {

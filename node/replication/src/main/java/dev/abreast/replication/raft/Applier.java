@@ -29,6 +29,7 @@ final class Applier extends StateMachineAdapter {
   private final Snapshots snapshots;
   private final CheckpointSchedule schedule;
   private final Events events;
+  private final SlowEntryWatch slowEntry;
   private boolean preloaded;
   private boolean published;
   private volatile LogPosition applied = LogPosition.NONE;
@@ -86,6 +87,7 @@ final class Applier extends StateMachineAdapter {
     this.snapshots = snapshots;
     this.schedule = schedule;
     this.events = events;
+    slowEntry = new SlowEntryWatch(disk, machine);
     preloaded = !disk.checkpointPosition().equals(LogPosition.NONE);
   }
 
@@ -102,6 +104,11 @@ final class Applier extends StateMachineAdapter {
   /** The index of that entry, and what it led to. */
   Progress progress() {
     return progress;
+  }
+
+  /** As {@link SlowEntryWatch#tick}. */
+  void tick() throws IOException {
+    slowEntry.tick();
   }
 
   /** Cuts a long replay or a checkpoint short. Any thread may call it. */
@@ -202,7 +209,9 @@ final class Applier extends StateMachineAdapter {
       ticket.proposal.onCommitted();
     }
     if (!ControlEntry.is(entry)) {
+      slowEntry.begin(position.index(), startNanos);
       applyToMachine(position, entry, ticket == null ? null : ticket.proposal);
+      slowEntry.end();
       disk.witness().check(position, machine.head());
     }
     reach(position);

@@ -1,8 +1,10 @@
 package dev.abreast.replication.raft;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import dev.abreast.replication.peer.Address;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -10,8 +12,8 @@ import java.util.Set;
 /**
  * The {@link StopToken}s that other voters have left with this one, at most one each, in memory
  * only. A token is spent before this voter does anything that could get its owner admitted: by
- * answering its round, by taking part in a barrier, or by honouring the token itself. Any thread
- * may call it.
+ * answering its round, by taking part in a barrier that may be its own, or by honouring the token
+ * itself. Any thread may call it.
  */
 final class HeldTokens {
   private final Map<Address, RaftMessages.Deposit> unspent = new HashMap<>();
@@ -42,18 +44,26 @@ final class HeldTokens {
     if (unspent.isEmpty()) {
       return;
     }
-    if (request == RaftMessages.Ask.STATUS) {
+    if (request == RaftMessages.Ask.STATUS || request == RaftMessages.Ask.BARRIER) {
       unspent.remove(from);
-    } else if (request == RaftMessages.Ask.BARRIER || mayHoldABarrier(request)) {
+    } else if (request instanceof InstallSnapshotRequest) {
+      // It may stand for any barrier.
       unspent.clear();
+    } else if (request instanceof AppendEntriesRequest append) {
+      spendOnBarriers(append);
     }
   }
 
-  private static boolean mayHoldABarrier(Object request) {
-    return request instanceof InstallSnapshotRequest
-        || (request instanceof AppendEntriesRequest append
-            && append.getEntriesList().stream()
-                .anyMatch(entry -> entry.getDataLen() == ControlEntry.BARRIER_BYTES));
+  private void spendOnBarriers(AppendEntriesRequest append) {
+    int end = 0;
+    for (EntryMeta meta : append.getEntriesList()) {
+      int start = end;
+      end += (int) meta.getDataLen();
+      if (start < end && append.getData().byteAt(start) == 0) {
+        ByteBuffer entry = append.getData().substring(start, end).asReadOnlyByteBuffer();
+        unspent.keySet().removeIf(owner -> ControlEntry.mayAdmit(entry, owner));
+      }
+    }
   }
 
   private static boolean agree(RaftMessages.Deposit deposit, Membership members) {

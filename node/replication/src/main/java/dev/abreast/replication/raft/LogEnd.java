@@ -59,6 +59,10 @@ final class LogEnd implements Closeable {
     channel.force(false);
   }
 
+  void keepFlushedNoLonger() {
+    isKeptFlushed = false;
+  }
+
   /** To be called before the entries from this index on are dropped. */
   void lower(long flushedBelow) throws IOException {
     raise(flushedBelow);

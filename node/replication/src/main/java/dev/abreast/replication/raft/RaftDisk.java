@@ -159,7 +159,9 @@ final class RaftDisk implements Closeable {
     repaired = true;
   }
 
-  /** Makes the proof of what this voter has applied outlast the machine. It is about to halt. */
+  /**
+   * Makes the proof of what this voter has applied outlast the machine. It may be about to halt.
+   */
   void sealAppliedMark() throws IOException {
     appliedMark.seal();
     log.keepEndFlushed();

@@ -172,6 +172,16 @@ public final class RaftNode implements AutoCloseable {
     return running == null ? config.voters() : running.voters();
   }
 
+  /** The voters by the longest log that this voter has heard of, or none if it knows of no log. */
+  public List<Address> loggedVoters() {
+    Admission asking = admission;
+    RunningRaft running = consensus;
+    if (running != null) {
+      return removalCheck.orElse(running.voters());
+    }
+    return asking == null ? List.of() : asking.loggedVoters();
+  }
+
   /** Why this voter may not vote yet, or null once it may. */
   public @Nullable String waitingFor() {
     Admission asking = admission;

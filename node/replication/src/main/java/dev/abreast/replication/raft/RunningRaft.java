@@ -185,6 +185,7 @@ final class RunningRaft {
 
   /** Housekeeping, a few times a second, on a thread that may wait. */
   void tick() throws IOException {
+    applier.tick();
     Membership members = disk.membership();
     if (members != null && !members.voters().equals(voters)) {
       voters = members.voters();
@@ -237,7 +238,7 @@ final class RunningRaft {
       case RaftMessages.Ask ask when ask == RaftMessages.Ask.REMOVAL ->
           workers.execute(
               () -> answer(removeVoter(from).thenApply(_ -> RaftMessages.Done.DONE), reply));
-      case RaftMessages.Ask _ -> answer(barrier(), reply);
+      case RaftMessages.Ask _ -> answer(barrierFor(from), reply);
       case RaftMessages.Deposit deposit ->
           answer(isWhole() && tokens.take(from, deposit, overrides.membership()), reply);
       case RaftMessages.Redeem claim ->
@@ -396,6 +397,13 @@ final class RunningRaft {
 
   private CompletableFuture<LogPosition> barrier() {
     return commit(ControlEntry.barrier(), leadingTerm);
+  }
+
+  /** Such a barrier spends no other voter's stop token. */
+  private CompletableFuture<LogPosition> barrierFor(Address asker) {
+    return machine.level() >= ControlEntry.NAMED_BARRIER_LEVEL
+        ? commit(ControlEntry.barrierFor(asker), leadingTerm)
+        : barrier();
   }
 
   private CompletableFuture<LogPosition> commit(ByteBuffer entry, long term) {

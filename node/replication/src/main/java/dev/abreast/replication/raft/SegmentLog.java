@@ -97,6 +97,10 @@ final class SegmentLog implements LogStorage {
     Objects.requireNonNull(end).keepFlushed();
   }
 
+  void keepEndFlushedNoLonger() {
+    Objects.requireNonNull(end).keepFlushedNoLonger();
+  }
+
   /** The last entry that is durable. */
   synchronized LogPosition last() {
     return last;

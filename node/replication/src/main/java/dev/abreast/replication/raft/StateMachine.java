@@ -40,6 +40,11 @@ public interface StateMachine {
 
   Capture capture();
 
+  /** The feature level that the log has reached, which all voters follow. Any thread may ask. */
+  default int level() {
+    return 1;
+  }
+
   /** About how large the state is, or 0 if it can't tell. Any thread may ask. */
   default long logicalBytes() {
     return 0;

@@ -58,6 +58,11 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
+  public int level() {
+    return graph().level().number();
+  }
+
+  @Override
   public long logicalBytes() {
     return stored.graph().logicalBytes();
   }

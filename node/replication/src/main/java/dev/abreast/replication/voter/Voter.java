@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that doesn't lead.
  */
 public final class Voter implements AutoCloseable {
+  private final Address self;
   private final GraphMachine machine;
   private final RaftNode raft;
   private final StampRules rules;
@@ -65,6 +66,7 @@ public final class Voter implements AutoCloseable {
   public record Stats(RaftStats raft, int queuedCommits, long overloadedCommits) {}
 
   private Voter(RaftConfig config, GraphOptions options, Listener listener) throws IOException {
+    self = config.self();
     machine = new GraphMachine(options, listener, this::onChange);
     raft = new RaftNode(config, machine);
     rules = new StampRules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
@@ -127,6 +129,17 @@ public final class Voter implements AutoCloseable {
   /** The voters as this one knows them, which may differ from those that it was started with. */
   public List<Address> voters() {
     return raft.voters();
+  }
+
+  /** The voters by the longest log that this voter has heard of, or none if it knows of no log. */
+  public List<Address> loggedVoters() {
+    return raft.loggedVoters();
+  }
+
+  /** Whether no leader sends this voter the log, and the longest that it has heard of lacks it. */
+  public boolean isOutsider() {
+    List<Address> logged = raft.loggedVoters();
+    return raft.leader() == null && !logged.isEmpty() && !logged.contains(self);
   }
 
   /** Why this voter may not vote yet, as a sentence for the operator, or null once it may. */

@@ -2,7 +2,11 @@ package dev.abreast.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Reason;
+import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.peer.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -66,6 +70,27 @@ class LivenessTest {
     assertThat(cluster.nodes).allMatch(node -> node.feed.waitingFor() == null);
     cluster.network.run(10_000);
     assertThat(cluster.nodes).allMatch(node -> node.feed.waitingFor() != null);
+  }
+
+  @Test
+  void aReplicaThatCannotReadTheBlocksIsSentNone() {
+    List<Message> answers = new ArrayList<>();
+    Connection link = Connection.dial(followers.getFirst().process, leader.address());
+    link.handWith(
+        new Connection.Handler() {
+          @Override
+          public void onMessage(Message message) {
+            answers.add(message);
+          }
+
+          @Override
+          public void onClose(String reason) {}
+        });
+
+    link.send(new Follow(NOWHERE, leader.head, true, true, 3, 0, 0, 0, 1));
+    cluster.network.run(1_000);
+
+    assertThat(answers).containsExactly(new Refuse(Reason.UNFIT, List.of()));
   }
 
   @Test

@@ -2,12 +2,17 @@ package dev.abreast.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.replication.feed.Message.Attach;
+import dev.abreast.replication.feed.Message.Blocks;
 import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Place;
+import dev.abreast.replication.feed.Message.Reason;
+import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.peer.Address;
 import java.util.Arrays;
 import java.util.List;
@@ -32,13 +37,34 @@ class MessageTest {
     assertExtends(
         new Place(List.of(), true, true, true), 7, new Place(List.of(), true, true, false));
     assertExtends(
-        new Follow(NODE, HEAD, true, true, 3, 4, 2, 9),
-        56,
-        new Follow(NODE, HEAD, true, true, 3, 4, 0, 0));
+        new Refuse(Reason.UNFIT, List.of(), List.of(NODE)),
+        14,
+        new Refuse(Reason.UNFIT, List.of()));
+    Follow follow = new Follow(NODE, HEAD, true, true, 3, 4, 2, 9, 4);
+    assertExtends(follow, 56, new Follow(NODE, HEAD, true, true, 3, 4, 0, 0, 1));
+    assertExtends(follow, 72, new Follow(NODE, HEAD, true, true, 3, 4, 2, 9, 3));
+  }
+
+  @Test
+  void theMessagesForAllChildrenShareOneCopyOfALargeBlock() {
+    Block block = Block.seal(new byte[3 << 20], FeatureLevel.NEWEST, Head.EMPTY, HEAD);
+    BlockRing ring = new BlockRing(1 << 20);
+    ring.add(block);
+
+    for (int child = 0; child < 2; child++) {
+      byte[][] parts = MessageWriter.encode(new Blocks(ring.after(0, 1)));
+
+      assertThat(Arrays.asList(parts))
+          .filteredOn(part -> part.length > 100)
+          .singleElement()
+          .isSameAs(block.bytes());
+      Blocks read = (Blocks) MessageReader.decode(SimNetwork.join(parts));
+      assertThat(read.blocks().getFirst().head()).isEqualTo(HEAD);
+    }
   }
 
   private static void assertExtends(Message ours, int oldBytes, Message asFromOld) {
-    byte[] bytes = MessageWriter.encode(ours);
+    byte[] bytes = SimNetwork.join(MessageWriter.encode(ours));
     assertThat(MessageReader.decode(bytes)).isEqualTo(ours);
     assertThat(MessageReader.decode(Arrays.copyOf(bytes, oldBytes))).isEqualTo(asFromOld);
   }

@@ -5,8 +5,10 @@ import static dev.abreast.replication.feed.Timing.MILLISECOND;
 
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -182,7 +184,7 @@ public final class SimNetwork {
     public void send(byte[]... parts) {
       if (!closed && other != null) {
         owner.messagesSent++;
-        transmit(() -> other.receive(parts[0]));
+        transmit(() -> other.receive(join(parts)));
       }
     }
 
@@ -242,5 +244,11 @@ public final class SimNetwork {
         other.owner.execute(inTransit.remove().arrival());
       }
     }
+  }
+
+  static byte[] join(byte[]... parts) {
+    ByteArrayOutputStream whole = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(whole::writeBytes);
+    return whole.toByteArray();
   }
 }

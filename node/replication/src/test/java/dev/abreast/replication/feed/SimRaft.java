@@ -183,6 +183,16 @@ public final class SimRaft implements AutoCloseable {
     }
 
     @Override
+    public List<Address> loggedVoters() {
+      return voters();
+    }
+
+    @Override
+    public void changeVoter(Address voter, boolean votes, Consumer<Failure> answer) {
+      throw new AssertionError("the simulated voters never change");
+    }
+
+    @Override
     public void resign() {
       resignations++;
       if (equals(leader)) {

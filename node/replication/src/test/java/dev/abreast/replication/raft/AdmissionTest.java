@@ -2,11 +2,32 @@ package dev.abreast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.ByteString;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest extends PlayedVotersTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aBarrierNamesItsAskerOnceEveryVoterKnowsThatForm(int level) throws Exception {
+    Played asker = play(2);
+    machine.level = level;
+    startAsLeader();
+    ByteString expected =
+        ByteString.copyFrom(
+            level == 4 ? ControlEntry.barrierFor(asker.address) : ControlEntry.barrier());
+
+    assertThat(asker.send(asker.transport, RaftMessages.Ask.BARRIER).join())
+        .isInstanceOf(LogPosition.class);
+
+    asker.await(request ->
+        request instanceof AppendEntriesRequest append && append.getData().endsWith(expected));
+  }
+
   /** It may have led that term, or voted for its leader. */
   @Test
   void itDoesNotVoteInTheTermThatItLearns() throws Exception {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.google.protobuf.ByteString;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.PlayedVotersTestBase.Entry;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,7 +32,7 @@ class HeldTokensTest {
   @Test
   void aTokenIsHonouredForOneProcessHoweverOftenThatAsks() {
     tokens.onRequest(OTHER, RaftMessages.Ask.STATUS);
-    tokens.onRequest(OTHER, appendOf(100));
+    tokens.onRequest(OTHER, appendOf(ByteBuffer.wrap(new byte[] {1})));
 
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
     tokens.onRequest(OWNER, RaftMessages.Ask.STATUS);
@@ -50,8 +52,17 @@ class HeldTokensTest {
     return Stream.of(
         RaftMessages.Ask.STATUS,
         RaftMessages.Ask.BARRIER,
-        appendOf(ControlEntry.barrier().remaining()),
+        appendOf(ControlEntry.barrier()),
+        appendOf(ControlEntry.barrierFor(OWNER)),
         InstallSnapshotRequest.getDefaultInstance());
+  }
+
+  @Test
+  void anotherVotersBarrierLeavesIt() {
+    tokens.onRequest(OTHER, RaftMessages.Ask.BARRIER);
+    tokens.onRequest(OTHER, appendOf(ControlEntry.barrierFor(OTHER)));
+
+    assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
   }
 
   @Test
@@ -68,7 +79,13 @@ class HeldTokensTest {
         .isFalse();
   }
 
-  private static AppendEntriesRequest appendOf(int bytes) {
-    return AppendEntriesRequest.newBuilder().addEntries(Entry.of(1, bytes).meta()).buildPartial();
+  /** The entry comes behind a commit. */
+  private static AppendEntriesRequest appendOf(ByteBuffer entry) {
+    Entry commit = Entry.of(1, 100);
+    return AppendEntriesRequest.newBuilder()
+        .addEntries(commit.meta())
+        .addEntries(Entry.of(1, entry.remaining()).meta())
+        .setData(commit.data().concat(ByteString.copyFrom(entry)))
+        .buildPartial();
   }
 }

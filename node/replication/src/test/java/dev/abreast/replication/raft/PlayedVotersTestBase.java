@@ -335,6 +335,7 @@ abstract class PlayedVotersTestBase {
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     volatile CompletableFuture<Void> mayGoOn = CompletableFuture.completedFuture(null);
     volatile byte[] loaded;
+    volatile int level = 1;
 
     /** What a leader says when it is asked for its epoch through the feed. 0 is no answer. */
     volatile long leadersEpoch;
@@ -344,6 +345,11 @@ abstract class PlayedVotersTestBase {
       if (leadersEpoch != 0) {
         answer.accept(leadersEpoch);
       }
+    }
+
+    @Override
+    public int level() {
+      return level;
     }
 
     @Override
@@ -365,6 +371,7 @@ abstract class PlayedVotersTestBase {
     public void apply(
         ByteBuffer entry, Proposal proposal, Runnable beforeShowing, Runnable beforeAnswering) {
       mayGoOn.join();
+      beforeShowing.run();
       applied.incrementAndGet();
       beforeAnswering.run();
     }
