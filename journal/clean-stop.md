@@ -26,7 +26,9 @@ That is one holder of three or four voters, and two of five. Two voters gain not
   owner's disk, last of all. So the holder need not know them, and a folder that is only partly restored doesn't match.
 - **The file is needed.** We first meant the holder to compare term and log alone. But a deposit that is delayed in the network could then
   arrive after its sender had rejoined. The number is written down only once the holders have answered.
-- **A change of voters voids it,** because the holders then no longer meet every majority. This is argued, not modelled.
+- **A change of voters voids it,** because the holders then no longer meet every majority. Spin finds two leaders in a term without this rule,
+  going from four voters to three, and no fault with it in 37M states. That search leaves out admission by rounds.
+- **A barrier spends only its asker's token,** [from feature level 4](bugs/barrier-spends-anothers-token.md).
 - **The voter asks its holders first.** Its own question, or the barrier that it asks for, would spend the token.
 
 With one of three voters killed, we restarted the other two in turn with `SIGTERM`, twice each, at 500 commits/s. Commits paused

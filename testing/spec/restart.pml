@@ -68,8 +68,9 @@ byte committed;
 byte restarts;
 byte finals;             /* the entries that end the change */
 byte released;           /* the entries that a voter which joins or leaves may be sent */
-byte plain;              /* the entries that are neither a barrier nor a leader's first */
+byte plain;              /* the entries that spend no token: commits, and barriers that name another voter */
 #ifdef TOKEN
+byte tokenVoters;        /* how many voters there were when the token was left, or 0 */
 byte stoppedLog;         /* the log of the token's owner when it stopped */
 byte stoppedTerm;        /* its term then, plus one; or 0 */
 #endif
@@ -295,7 +296,8 @@ inline reboot(i) {
   /* A token that its owner never wrote down is worth nothing. */
   if
   :: v[i].owner && stoppedTerm == 0 ->
-     for (b : 0 .. VOTERS - 1) { v[b].owner = 0; v[b].named = 0; v[b].holds = 0 }
+     for (b : 0 .. VOTERS - 1) { v[b].owner = 0; v[b].named = 0; v[b].holds = 0 };
+     tokenVoters = 0
   :: else
   fi;
 #endif
@@ -361,10 +363,16 @@ inline admit(i, T, position) {
   start[v[i].start].older = 0
 }
 
+#ifdef TOKEN
+#define NOT_FOR(i) (v[i].owner -> plain : 0)
+#else
+#define NOT_FOR(i) 0
+#endif
+
 /* A leader has committed entry e, which it logged after voter i restarted. */
 inline barrier(i, e) {
   d_step {
-    v[i].silent && committed & ~start[v[i].start].older & ~plain & BIT(e) ->
+    v[i].silent && committed & ~start[v[i].start].older & ~NOT_FOR(i) & BIT(e) ->
     admit(i, TERM_OF(e), PREFIX(e));
     newRound(v[i].start)
   }
@@ -432,14 +440,23 @@ inline judge(i) {
 /* ---- A clean stop ---- */
 
 #ifdef ANY_HOLDER
-#define HOLDERS      2
-#define UNSPENT      (SUM(holds) > 0)
+#define HOLDERS_OF(count) 2
+#define UNSPENT           (SUM(holds) > 0)
 #elif defined(ONE_HOLDER)
-#define HOLDERS      1
-#define UNSPENT      (SUM(holds) == HOLDERS)
+#define HOLDERS_OF(count) 1
+#define UNSPENT           (SUM(holds) == HOLDERS)
 #else
-#define HOLDERS      (VOTERS - MAJORITY)
-#define UNSPENT      (SUM(holds) == HOLDERS)
+#define HOLDERS_OF(count) (((count) - 1) / 2)
+#define UNSPENT           (SUM(holds) == HOLDERS)
+#endif
+#define HOLDERS           HOLDERS_OF(tokenVoters)
+
+/* How many voters there are by voter i's log, or 0 during the change. */
+#define COUNTED_BY(i)     BY((v[i].leads -> written[v[i].term] : v[i].log), OLD, 0, NEW)
+#ifdef KEPT_PAST_CHANGE
+#define VOIDS(k, unused)  0
+#else
+#define VOIDS(k, unused)  (v[k].holds && COUNTED_BY(k) != tokenVoters)
 #endif
 
 inline proposeCommit(i, e) {
@@ -449,9 +466,12 @@ inline proposeCommit(i, e) {
 /* Voter i leaves its token with voter j, and may go on for a while. There is one token in all. */
 inline deposit(i, j) {
   d_step {
-    j < VOTERS && i != j && !v[i].start && !v[j].named && SUM(named) < HOLDERS &&
+    j < VOTERS && i != j && !v[i].start && !v[j].named &&
+    MAX(i, j) < COUNTED_BY(i) && COUNTED_BY(j) == COUNTED_BY(i) &&
+    (tokenVoters == 0 || tokenVoters == COUNTED_BY(i)) && SUM(named) < HOLDERS_OF(COUNTED_BY(i)) &&
     SUM(owner) == v[i].owner && stoppedTerm == 0 ->
     printf("%d leaves its token with %d\n", i, j);
+    tokenVoters = COUNTED_BY(i);
     v[i].owner = 1;
     v[j].named = 1;
     v[j].holds = 1
@@ -460,7 +480,8 @@ inline deposit(i, j) {
 
 inline stopCleanly(i) {
   d_step {
-    v[i].owner && !v[i].start && SUM(named) == HOLDERS && stoppedTerm == 0 && MAY_RESTART(i) ->
+    v[i].owner && !v[i].start && SUM(named) == HOLDERS && stoppedTerm == 0 &&
+    COUNTED_BY(i) == tokenVoters && MAY_RESTART(i) ->
     stoppedLog = v[i].log;
     stoppedTerm = v[i].term + 1;
     reboot(i); skip
@@ -473,7 +494,8 @@ inline copyOfStoppedDisk(i) {
 
 inline redeem(i) {
   d_step {
-    v[i].owner && v[i].silent && v[i].log == stoppedLog && v[i].term + 1 == stoppedTerm && UNSPENT ->
+    v[i].owner && v[i].silent && v[i].log == stoppedLog && v[i].term + 1 == stoppedTerm && UNSPENT &&
+    EACH(VOIDS, 0) == 0 ->
     admit(i, v[i].term, v[i].log);
 #ifdef ANY_HOLDER
     b = 0; do :: !v[b].holds -> b++ :: else -> break od;
@@ -613,7 +635,10 @@ active proctype cluster() {
   d_step {
     for (a : 0 .. VOTERS - 1) { v[a].term = 1; v[a].voted = 1 };
     v[0].leads = 1;
-    written[1] = JOINT
+    written[1] = JOINT;
+#ifdef TOKEN
+    plain = JOINT
+#endif
   };
 #endif
 end:
