@@ -14,8 +14,7 @@ The launcher has Java exit as soon as the heap is full, before any of our code r
 A voter does both beforehand, for a new entry that is slow to apply (`SlowEntryWatch`). Below level 3 it waits 0.2 s, and otherwise 5 s. That also
 covers an entry that hangs, or that has the kernel kill the process.
 
-The script asked for the words `Cannot apply`, which a voter cannot truly say beforehand. It was replaced with one that accepts `Still applying`, and
-that restarts the machines right after the first crash too.
+The script asked for the words `Cannot apply`, which a voter cannot truly say beforehand. It was replaced with one that accepts `Still applying` too.
 
 ## Test
 `SlowEntryWatchTest`.

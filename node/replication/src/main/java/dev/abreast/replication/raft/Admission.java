@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class Admission {
   private final RaftConfig config;
   private final Transport transport;
   private final Supplier<VoterStatus> own;
-  private final Consumer<VoterStatus> onStatus;
+  private final BiConsumer<Address, VoterStatus> onStatus;
   private final LonePeers lonePeers;
   private final @Nullable StopToken token;
   private final Set<Address> honoured = new HashSet<>();
@@ -61,7 +61,7 @@ final class Admission {
       RaftConfig config,
       Transport transport,
       Supplier<VoterStatus> own,
-      Consumer<VoterStatus> onStatus,
+      BiConsumer<Address, VoterStatus> onStatus,
       LonePeers lonePeers,
       @Nullable StopToken token) {
     this.lonePeers = lonePeers;
@@ -207,7 +207,7 @@ final class Admission {
       loneLeaders.remove(voter);
       if (answer instanceof VoterStatus said) {
         VoterStatus status = lonePeers.hear(voter, said);
-        onStatus.accept(status);
+        onStatus.accept(voter, status);
         silences.remove(voter);
         answers.put(voter, status);
         acquaintances.addAll(status.voters());

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +55,7 @@ public final class RaftNode implements AutoCloseable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final AtomicBoolean ended = new AtomicBoolean();
   private final CompletableFuture<@Nullable StopToken> token = new CompletableFuture<>();
+  private final Map<Address, Capabilities> saidAtStart = new ConcurrentHashMap<>();
   private volatile @Nullable RaftDisk disk;
   private volatile @Nullable Admission admission;
   private volatile @Nullable RunningRaft consensus;
@@ -146,6 +149,11 @@ public final class RaftNode implements AutoCloseable {
         node, Transport.Channel.CONTROL, RaftMessages.Ask.STATUS, FLUSH_MILLIS, answer::complete);
     return answer.thenApply(said ->
         said instanceof VoterStatus status ? Optional.of(status.capabilities()) : Optional.empty());
+  }
+
+  /** What a voter said that it can do while this one was being admitted, if it answered then. */
+  public Optional<Capabilities> saidAtStart(Address voter) {
+    return Optional.ofNullable(saidAtStart.get(voter));
   }
 
   /** Whether this voter leads a majority, and has committed entries left to apply. */
@@ -266,7 +274,7 @@ public final class RaftNode implements AutoCloseable {
               config,
               transport,
               () -> status(opened),
-              growthCheck::hear,
+              this::hearWhileStarting,
               lonePeers,
               StopToken.read(opened));
       admission = asking;
@@ -283,6 +291,11 @@ public final class RaftNode implements AutoCloseable {
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       fail(e);
     }
+  }
+
+  private void hearWhileStarting(Address voter, VoterStatus status) {
+    saidAtStart.put(voter, status.capabilities());
+    growthCheck.hear(status);
   }
 
   private void takePart(RaftDisk disk, Admission asking, RestartRules.Admit terms)

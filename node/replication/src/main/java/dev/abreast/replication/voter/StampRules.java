@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a leader stamps on its entries. It asks the voters what they can do, and logs the feature
  * level that all can follow and the limit that the smallest has room for. While a voter is silent,
- * neither rises. The state belongs to Raft's network thread, and any thread may call.
+ * neither rises, unless the cluster is new. The state belongs to Raft's network thread, and any
+ * thread may call.
  */
 final class StampRules {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(1_000);
@@ -119,7 +120,7 @@ final class StampRules {
       long term = raft.stats().term();
       List<Address> voters = raft.voters();
       List<CompletableFuture<Optional<Capabilities>>> answers =
-          voters.stream().map(raft::ask).toList();
+          voters.stream().map(this::ask).toList();
       var _ =
           CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
               .thenRunAsync(
@@ -133,6 +134,13 @@ final class StampRules {
                   },
                   task -> raft.schedule(0, task));
     }
+  }
+
+  /** All voters of a new cluster have just answered each other, though one may have died since. */
+  private CompletableFuture<Optional<Capabilities>> ask(Address voter) {
+    Graph now = graph.get();
+    boolean isNew = now.revision() == 0 && now.level() == FeatureLevel.ONE;
+    return raft.ask(voter).thenApply(said -> isNew ? said.or(() -> raft.saidAtStart(voter)) : said);
   }
 
   private void decide(List<Optional<Capabilities>> answers) {

@@ -20,6 +20,22 @@ class StampRulesTest extends VotersTestBase {
   }
 
   @Test
+  void aNewClusterIsAtTheNewestLevelThoughAVoterStopsBeforeTheFirstElection() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      voters.add();
+    }
+    voters.startAll();
+    voters.await(
+        "all to be admitted",
+        () -> voters.all().stream().allMatch(node -> node.voter.waitingFor() == null));
+    voters.all().getLast().stop();
+
+    assertThat(voters.commit(1, 1)).isEqualTo(1);
+
+    assertThat(voters.leader().graph.level()).isEqualTo(FeatureLevel.NEWEST);
+  }
+
+  @Test
   void oldDataIsRaisedToTheNewestLevelWithNoRevision() throws IOException {
     Node first = voters.add();
     try (Graph old = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
