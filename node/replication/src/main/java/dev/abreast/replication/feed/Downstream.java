@@ -13,10 +13,12 @@ import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.peer.Address;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +35,16 @@ final class Downstream {
    */
   private static final long MAX_REPLAY_FROM_EMPTY_BYTES = 32L << 20;
 
-  private static final long WARNING_GAP = 60_000 * Timing.MILLISECOND;
+  private static final long OUTDATED_REST = 30_000 * Timing.MILLISECOND;
   private static final Logger LOG = LoggerFactory.getLogger(Downstream.class);
 
   private final Feed feed;
 
   private final List<CopyOut> copies = new ArrayList<>();
   private long copiesServed;
-  private long nextWarningNanos;
+
+  /** Replicas of an older release that have had their turn lately. */
+  private final Set<Address> outdated = new HashSet<>();
 
   /** Replaced on each change, so that a child may close while the list is being walked. */
   private List<Child> children = List.of();
@@ -49,7 +53,6 @@ final class Downstream {
 
   Downstream(Feed feed) {
     this.feed = feed;
-    nextWarningNanos = feed.environment.nanoTime();
   }
 
   /** Waits for a new link's first message, which says what the other end wants. */
@@ -176,10 +179,8 @@ final class Downstream {
       List<Address> voters = feed.votersWithoutLeader();
       connection.send(
           new Refuse(Reason.UNFIT, List.of(), voters.contains(follow.node()) ? voters : List.of()));
-    } else if (follow.level() < feed.ring.level()) {
-      // It would drop the link at the first block, and come straight back for more.
+    } else if (follow.level() < feed.ring.level() && !takesOutdated(follow.node())) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
-      warnOfOldRelease(follow.node());
     } else if (!feed.ring.reaches(follow.head().revision())
         || feed.ring.hasBlockOver(follow.head().revision(), follow.mostBlockBytes())
         || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
@@ -195,14 +196,20 @@ final class Downstream {
     }
   }
 
-  private void warnOfOldRelease(Address replica) {
-    if (feed.environment.nanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = feed.environment.nanoTime() + WARNING_GAP;
-      LOG.warn(
-          "The replica {} runs a release that can't follow feature level {}, so it is refused. Upgrade it.",
-          replica,
-          feed.ring.level());
+  /**
+   * A replica that can't read the blocks drops the link at the first, and comes straight back for
+   * more. It is let in now and then all the same, since only a block makes it say what is wrong.
+   */
+  private boolean takesOutdated(Address replica) {
+    if (!outdated.add(replica)) {
+      return false;
     }
+    feed.environment.schedule(OUTDATED_REST, () -> outdated.remove(replica));
+    LOG.warn(
+        "The replica {} runs a release that can't follow feature level {}. Upgrade it.",
+        replica,
+        feed.ring.level());
+    return true;
   }
 
   private void onCopy(Connection connection) {

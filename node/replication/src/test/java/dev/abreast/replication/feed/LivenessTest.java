@@ -2,6 +2,7 @@ package dev.abreast.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
@@ -73,24 +74,11 @@ class LivenessTest {
   }
 
   @Test
-  void aReplicaThatCannotReadTheBlocksIsSentNone() {
-    List<Message> answers = new ArrayList<>();
-    Connection link = Connection.dial(followers.getFirst().process, leader.address());
-    link.handWith(
-        new Connection.Handler() {
-          @Override
-          public void onMessage(Message message) {
-            answers.add(message);
-          }
-
-          @Override
-          public void onClose(String reason) {}
-        });
-
-    link.send(new Follow(NOWHERE, leader.head, true, true, 3, 0, 0, 0, 1));
-    cluster.network.run(1_000);
-
-    assertThat(answers).containsExactly(new Refuse(Reason.UNFIT, List.of()));
+  void aReplicaThatCannotReadTheBlocksIsLetInOnlyNowAndThen() {
+    assertThat(askForBlocksAtLevelOne()).isInstanceOf(Accept.class);
+    assertThat(askForBlocksAtLevelOne()).isEqualTo(new Refuse(Reason.UNFIT, List.of()));
+    cluster.network.run(30_000);
+    assertThat(askForBlocksAtLevelOne()).isInstanceOf(Accept.class);
   }
 
   @Test
@@ -130,6 +118,26 @@ class LivenessTest {
 
     assertThat(cluster.awaitFresh(List.of(replica))).isLessThan(20_000);
     assertThat(replica.copiesInstalled).isGreaterThan(copies);
+  }
+
+  private Message askForBlocksAtLevelOne() {
+    List<Message> answers = new ArrayList<>();
+    Connection link = Connection.dial(followers.getFirst().process, leader.address());
+    link.handWith(
+        new Connection.Handler() {
+          @Override
+          public void onMessage(Message message) {
+            answers.add(message);
+          }
+
+          @Override
+          public void onClose(String reason) {}
+        });
+
+    link.send(new Follow(NOWHERE, leader.head, true, true, 3, 0, 0, 0, 1));
+    cluster.network.run(1_000);
+    link.close("it can't read the blocks");
+    return answers.getFirst();
   }
 
   private static void cutLink(SimNode follower) {
