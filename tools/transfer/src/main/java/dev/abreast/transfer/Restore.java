@@ -2,6 +2,7 @@ package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
@@ -134,7 +135,8 @@ public final class Restore {
       var _ = http.post(DEFINITIONS, json);
       return null;
     } catch (AbreastException e) {
-      if (FAULTS.contains(e.code())) {
+      if (FAULTS.contains(e.code())
+          && !e.failure().message().equals(OutcomeCodec.LEVEL_TOO_LOW.message())) {
         return e.failure().message();
       }
       throw e;
