@@ -58,6 +58,10 @@ final class BenchCommand implements Callable<Integer> {
       description = "Seconds of commits before that, left out of the figures (default: 0).")
   private double warmup;
 
+  /**
+   * Saves loading the graph, which was not timed by itself. It is off since a new cluster has no
+   * graph. Turn it on to go on where an earlier run ended. See journal/switches.md.
+   */
   @Option(names = "--skip-load", description = "The cluster has the graph already.")
   private boolean skipLoad;
 

@@ -66,6 +66,11 @@ final class BenchOptions {
           "Define the queries, and give each console a token of its own, with its parameters as claims. It needs an admin token.")
   private @Nullable Path secretFile;
 
+  /**
+   * Lets a few addresses do for a large cluster; the gain was not measured. It is off so that each
+   * node's share of consoles is the same in every run. Turn it on to measure the libraries' own
+   * spreading. See journal/switches.md.
+   */
   @Option(
       names = "--follow-hints",
       description =

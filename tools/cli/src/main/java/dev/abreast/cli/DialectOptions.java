@@ -62,9 +62,19 @@ final class DialectOptions {
       description = "Stands for no value in any column, as \\N does.")
   private List<String> nulls = List.of();
 
+  /**
+   * Reads a file that is padded for the eye; there is no figure for that. It is off since space may
+   * be part of a text. Turn it on where rows are padded and the header is not. See
+   * journal/switches.md.
+   */
   @Option(names = "--trim", description = "Drop space around text that is not quoted.")
   private boolean trim;
 
+  /**
+   * Reads the numbers of many European spreadsheets; there is no figure for that. It is off since
+   * 1,234 and 40.123 would become other numbers. Turn it on for a file that is known to be so. See
+   * journal/import-and-export.md, "A second look".
+   */
   @Option(names = "--decimal-comma", description = "CSV numbers are written as 1.234,5.")
   private boolean decimalComma;
 

@@ -46,9 +46,19 @@ final class FollowCommand implements Callable<Integer> {
       description = "Names the replication slot and the publication (default: ${DEFAULT-VALUE}).")
   private String name;
 
+  /**
+   * Mends a follower that has stopped; its time was not measured apart from a first copy's. It is
+   * off since it copies every mapped row again. Turn it on once, when a stop's message asks for it.
+   * See journal/following-postgres.md.
+   */
   @Option(names = "--recopy", description = "Replace the mapped labels with a new copy.")
   private boolean recopy;
 
+  /**
+   * Lifts the limit of 128 MiB on a copy. It is off since consoles then see states that PostgreSQL
+   * never had. Turn it on when a copy is refused as too large, and no console relies on the mapped
+   * labels yet. See journal/following-postgres.md.
+   */
   @Option(
       names = "--in-steps",
       description = "For a copy too large for one revision. Consoles see it while it is partial.")

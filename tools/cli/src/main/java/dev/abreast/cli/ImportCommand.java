@@ -70,16 +70,30 @@ final class ImportCommand implements Callable<Integer> {
           "How CSV ids are read: integer, string, or auto (17 as an integer, 007 and A7 as strings).")
   private List<String> idTypes = List.of();
 
+  /**
+   * Loads the rest of a file with broken references; there is no figure for that. It is off since
+   * it drops edges, where the usual cause is a missing file. Turn it on once those ends are known
+   * not to exist. See journal/switches.md.
+   */
   @Option(
       names = {"--skip-dangling-edges", "--skip-bad-relationships"},
       description = "Leave out an edge to a vertex that doesn't exist, and load the rest.")
   private boolean skipDanglingEdges;
 
+  /**
+   * Keeps the first of several rows with one id; there is no figure for that. It is off since it
+   * drops the later rows' values. Turn it on where those are stale copies. See journal/switches.md.
+   */
   @Option(
       names = "--skip-duplicate-nodes",
       description = "Load only the first row with each id, and don't merge the others into it.")
   private boolean skipDuplicateVertices;
 
+  /**
+   * Saves the key of each repeated edge, which then takes 11 bytes in place of 65. It is off since
+   * a file of payments would lose every repeat. Turn it on where a repeated row means the same
+   * relation. See journal/import-and-export.md, "Parallel edges".
+   */
   @Option(
       names = "--merge-parallel-edges",
       description = "Make one edge of rows that have the same ends and type, and no :KEY.")

@@ -28,12 +28,22 @@ final class RecoverCommand implements Callable<Integer> {
       description = "The stopped node's data folder.")
   private Path data;
 
+  /**
+   * Recovers a folder that this release replays otherwise than it ran; there is no figure for that.
+   * It is off since acknowledged commits may change. Turn it on only if the release that wrote the
+   * folder can't be run. See journal/switches.md.
+   */
   @Option(
       names = "--accept-replay",
       description =
           "Go on even if this release decides the logged commits otherwise than the voter did. Acknowledged commits may then be lost or altered.")
   private boolean acceptsReplay;
 
+  /**
+   * Avoids an entry that would kill the recovery; there is no figure for that. It is off since
+   * another voter may have acknowledged the entry. Turn it on once a recovery has died of it. See
+   * journal/bugs/recover-dies-after-a-set-aside-entry.md.
+   */
   @Option(
       names = "--without-set-aside",
       description =

@@ -22,6 +22,11 @@ final class SecurityOptions {
   @ArgGroup(exclusive = false)
   private @Nullable TlsFiles tls;
 
+  /**
+   * Saves certificates and the work of TLS, which was not measured. It is off since tokens and data
+   * would cross the network in the clear. Turn it on where something else encrypts, such as a
+   * service mesh. See journal/switches.md.
+   */
   @Option(
       names = "--allow-plaintext",
       description =

@@ -39,6 +39,11 @@ final class SetAsideCommand implements Callable<Integer> {
           "The entry to set aside. Without this, it only shows the first one not applied.")
   private @Nullable Long entry;
 
+  /**
+   * Lets a voter with no proof agree; there is no figure for that. It is off since that voter may
+   * have acknowledged the entry. Turn it on when its disk is lost, and the cluster can't start
+   * otherwise. See journal/bugs/set-aside-drops-acknowledged-commit.md.
+   */
   @Option(
       names = "--accept-loss",
       description =

@@ -74,6 +74,10 @@ final class WorkloadCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "The same seed gives the same files.")
   private long seed = 1;
 
+  /**
+   * Makes the files about a sixth of the size; its time was not measured by itself. It is off so
+   * that any tool can read them. Turn it on for large workloads. See journal/job-and-target.md.
+   */
   @Option(names = "--gzip", description = "Compress the files, to about a sixth.")
   private boolean gzip;
 
