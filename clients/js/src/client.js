@@ -27,6 +27,7 @@ import { Writer } from "./writer.js";
 export class Client {
   #session;
   #writer = new Writer();
+  #namedCluster;
 
   /**
    * @param {string | readonly string[]} urls
@@ -35,6 +36,7 @@ export class Client {
   constructor(urls, options) {
     const { token, cluster, followHints, timeoutMs, openSocket, ...others } = options;
     refuseOthers("connect", others);
+    this.#namedCluster = cluster;
     this.#session = new Session(typeof urls === "string" ? [urls] : urls, options);
   }
 
@@ -92,7 +94,9 @@ export class Client {
   async query(members, { min, at, ...others } = {}) {
     refuseOthers("query", others);
     const least = min === undefined ? undefined : Math.max(min, this.#session.writtenRevision);
-    const request = { op: "query", members, min: least, at };
+    // A revision that the caller brings may be of another cluster than the one first reached.
+    const cluster = min === 0 && least ? this.#session.link.cluster : this.#namedCluster;
+    const request = { op: "query", members, min: least, at, cluster };
     const asked = copy({ members }).members;
     const { revision, time, members: results } = await call(this.#session, request, "result");
     noteQueries(results, asked);

@@ -1,4 +1,4 @@
-/** @import { Failure, Message, Operation } from "./messages.js" */
+/** @import { Changed, Failure, Message, Operation } from "./messages.js" */
 /** @import { Session } from "./session.js" */
 /** @import { ErrorListener, FeedListener, Revision } from "./types.js" */
 import { AbreastError, ProtocolViolation } from "./error.js";
@@ -23,6 +23,8 @@ export class Feed {
   #cluster;
   /** The last revision received. */
   #last;
+  /** Its mark, if it came with one. */
+  #mark;
   /** @type {Revision[]} */
   #waiting = [];
   #weight = 0;
@@ -51,7 +53,7 @@ export class Feed {
    * @param {ErrorListener} onError
    */
   constructor(session, after, onRevision, onError) {
-    const parts = /^(?:(.+):)?(\d{1,15})$/.exec(String(after));
+    const parts = /^(?:(.+):)?(\d{1,15})(?:@(\d{1,15}))?$/.exec(String(after));
     if (!parts) {
       const message = `"${after}" is neither a revision nor the place of one`;
       throw new AbreastError({ code: "bad_request", message });
@@ -59,6 +61,7 @@ export class Feed {
     this.#session = session;
     this.#cluster = parts[1];
     this.#last = Number(parts[2]);
+    this.#mark = parts[3] ? Number(parts[3]) : undefined;
     this.#onRevision = onRevision;
     this.#onError = onError;
   }
@@ -74,7 +77,8 @@ export class Feed {
     }
     this.#noteSources();
     const id = this.#session.newId();
-    return [id, encode({ op: "changes", id, after: this.#last })];
+    const mark = this.#session.link.hasFeature("marks") ? this.#mark : undefined;
+    return [id, encode({ op: "changes", id, after: this.#last, mark })];
   }
 
   /** @param {Message} message */
@@ -132,17 +136,19 @@ export class Feed {
     this.#session.fail(this, CLOSED);
   }
 
-  /** @param {Omit<Revision, "place">} next */
-  #keep(next) {
+  /** @param {Changed} changed */
+  #keep({ mark, ...next }) {
     if (next.revision !== this.#last + 1) {
       throw new ProtocolViolation(`the change feed went from ${this.#last} to ${next.revision}`);
     }
     this.#last++;
+    this.#mark = mark;
     this.#search = undefined;
     const { node } = this.#session.link;
     if (node && this.#sources.size > 1) this.#sources = new Set([node]);
     this.#weight += 1 + next.do.length;
-    this.#waiting.push(Object.freeze({ ...next, place: `${this.#cluster}:${next.revision}` }));
+    const place = `${this.#cluster}:${next.revision}${mark === undefined ? "" : `@${mark}`}`;
+    this.#waiting.push(Object.freeze({ ...next, place }));
   }
 
   async #handle() {

@@ -34,9 +34,14 @@ export interface Push extends Committed {
   op: "snapshot" | "delta";
   id: number;
   base?: number;
+  mark?: number;
   version?: number;
   fingerprint?: string;
   members?: Record<string, MemberResult | Edit>;
+}
+
+export interface Changed extends Omit<Revision, "place"> {
+  mark?: number;
 }
 
 /** What a node sends. Any other `op` is ignored. */
@@ -48,7 +53,7 @@ export type Message =
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "explained"; id: number; plans: Record<string, string> }
   | { op: "lagging"; id: number; ms: number }
-  | { op: "changed"; id: number; revisions: Omit<Revision, "place">[] }
+  | { op: "changed"; id: number; revisions: Changed[] }
   | { op: "node_lag"; id?: never; ms: number }
   | { op: "alive"; id?: never; epoch?: number; nodes?: string[] }
   | { op: "subscribed"; id: number; revision?: number }

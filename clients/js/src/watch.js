@@ -16,8 +16,8 @@ const LAG_OVER_MS = 1500;
 /**
  * The state behind a group.
  *
- * The members and the fingerprint always describe the state, so a resume names exactly what the
- * client holds. Modifies go one at a time, because a refusal does not say which one it means.
+ * The members, the fingerprint and the mark always describe the state, so a resume names exactly
+ * what the client holds. Modifies go one at a time, because a refusal does not say which one it means.
  * @implements {Operation}
  */
 export class Watch {
@@ -38,6 +38,8 @@ export class Watch {
   #everyMs;
   /** @type {string | undefined} */
   #fingerprint;
+  /** @type {number | undefined} */
+  #revisionMark;
   /** @type {(Waiter & { set: Members, drop: readonly string[] })[]} */
   #modifies = [];
   /** @type {Set<Waiter & { min: number, timeout: Timer }>} */
@@ -68,7 +70,8 @@ export class Watch {
   /** @returns {[number, string]} */
   attempt() {
     const id = this.#session.newId();
-    const resume = { after: this.state?.revision, fingerprint: this.#fingerprint };
+    const mark = this.#session.link.hasFeature("marks") ? this.#revisionMark : undefined;
+    const resume = { after: this.state?.revision, mark, fingerprint: this.#fingerprint };
     const gap =
       this.#everyMs && this.#session.link.hasFeature("every_ms") ? { every_ms: this.#everyMs } : {};
     return [id, encode({ op: "subscribe", id, ...resume, ...gap, members: this.#members })];
@@ -198,6 +201,7 @@ export class Watch {
     }
     const members = applyPush(this.state, push, Object.keys(next), Object.keys(modify?.set ?? {}));
     this.#members = next;
+    this.#revisionMark = push.mark;
     noteQueries(members, next);
     this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
     const { revision, time } = push;

@@ -164,7 +164,7 @@ final class FakeCluster implements AutoCloseable {
                     strikes(Fault.OVERLOADED_ONCE)
                         ? new Failure(ErrorCode.OVERLOADED, "busy")
                         : outcomes.computeIfAbsent(commit.retryKey(), _ -> apply(commit))));
-        case Request.Query(long id, var members, Freshness.Exactly(long at), _) ->
+        case Request.Query(long id, var members, Freshness.Exactly(long at), _, _) ->
             send(new Response.Result(id, at, at, results(members, at)));
         case Request.Subscribe subscribe -> subscribe(subscribe);
         case Request.Sync _ -> push();
@@ -184,6 +184,7 @@ final class FakeCluster implements AutoCloseable {
                 group.id(),
                 pushed,
                 pushed,
+                Protocol.NONE,
                 Protocol.NONE,
                 Protocol.NONE,
                 "f",
@@ -213,6 +214,7 @@ final class FakeCluster implements AutoCloseable {
               revision,
               strikes(Fault.WRONG_BASE) ? pushed - 1 : pushed,
               revision,
+              Protocol.NONE,
               updates.isEmpty() ? Protocol.NONE : fault == Fault.LATE_FIRST ? revision : first,
               Protocol.NONE,
               null,

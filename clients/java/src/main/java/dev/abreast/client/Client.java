@@ -46,9 +46,11 @@ public final class Client implements AutoCloseable {
   private final Session session;
   private final Runnable release;
   private final OpenCommit.Writer writer;
+  private final @Nullable String namedCluster;
 
   Client(Environment environment, ClientOptions options, Runnable release) {
     this.release = release;
+    namedCluster = options.cluster();
     var name = new byte[12];
     environment.random().nextBytes(name);
     writer = new OpenCommit.Writer("w-" + HexFormat.of().formatHex(name));
@@ -89,8 +91,11 @@ public final class Client implements AutoCloseable {
         freshness instanceof Freshness.AtLeast least
             ? new Freshness.AtLeast(Math.max(least.revision(), session.writtenRevision()))
             : freshness;
+    // A revision that the caller brings may be of another cluster than the one first reached.
+    boolean isOwn = freshness.equals(new Freshness.AtLeast(0)) && !wanted.equals(freshness);
+    String cluster = isOwn ? session.link.cluster() : namedCluster;
     var request =
-        new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS);
+        new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS, cluster);
     Map<String, Member> asked = Parameters.detach(members);
     return call(request, Response.Result.class)
         .thenApply(read ->

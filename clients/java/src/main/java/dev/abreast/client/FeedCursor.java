@@ -3,6 +3,7 @@ package dev.abreast.client;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
@@ -24,7 +25,8 @@ final class FeedCursor extends Subscription {
   /** Past this many revisions and changes that wait for the handler, the feed stops reading. */
   private static final int MOST_WAITING = 10_000;
 
-  private static final Pattern PLACE = Pattern.compile("(?:(.+):)?([0-9]{1,15})");
+  private static final Pattern PLACE =
+      Pattern.compile("(?:(.+):)?([0-9]{1,15})(?:@([0-9]{1,15}))?");
 
   private final Function<Response.Revision, ? extends CompletionStage<?>> handler;
   private final ArrayDeque<Response.Revision> waiting = new ArrayDeque<>();
@@ -39,6 +41,9 @@ final class FeedCursor extends Subscription {
 
   /** The last revision received. */
   private long revision;
+
+  /** Its mark, if it came with one. */
+  private long mark;
 
   private long weight;
   private boolean handling;
@@ -60,6 +65,7 @@ final class FeedCursor extends Subscription {
     this.handler = handler;
     cluster = parts.group(1);
     revision = Long.parseLong(parts.group(2));
+    mark = parts.group(3) == null ? Protocol.NONE : Long.parseLong(parts.group(3));
   }
 
   @Override
@@ -79,7 +85,8 @@ final class FeedCursor extends Subscription {
   @Override
   Request request(long id) {
     noteSources();
-    return new Request.Changes(id, revision);
+    return new Request.Changes(
+        id, revision, session.link.hasFeature("marks") ? mark : Protocol.NONE);
   }
 
   @Override
@@ -122,13 +129,14 @@ final class FeedCursor extends Subscription {
           "the change feed went from revision " + revision + " to " + next.revision());
     }
     revision++;
+    mark = next.mark();
     search = null;
     if (sources.size() > 1) {
       sources.removeIf(node -> !node.equals(session.link.state().node()));
     }
     weight += 1 + next.changes().size();
-    String place = cluster + ":" + revision;
-    waiting.add(new Response.Revision(revision, next.timeMillis(), next.changes(), place));
+    String place = cluster + ":" + revision + (mark == Protocol.NONE ? "" : "@" + mark);
+    waiting.add(new Response.Revision(revision, next.timeMillis(), mark, next.changes(), place));
   }
 
   private void handle() {

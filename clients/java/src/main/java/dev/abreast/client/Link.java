@@ -66,7 +66,7 @@ final class Link {
   /** A greeted connection, held unused while a hinted node is tried. */
   private @Nullable Connection spare;
 
-  private @Nullable String cluster;
+  private volatile @Nullable String cluster;
   private boolean hasBeenGreeted;
 
   /** The highest that a node has named. It rises as a cluster grows from one voter. */

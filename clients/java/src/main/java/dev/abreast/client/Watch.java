@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state behind a {@link Group}.
  *
- * <p>{@link #members} and {@link #fingerprint} always describe {@link #state}, so a resume names
- * exactly what the client holds. A modify joins them only with the push in which it takes effect.
- * Modifies go one at a time, because a refusal does not say which one it means.
+ * <p>{@link #members}, {@link #fingerprint} and the mark always describe {@link #state}, so a
+ * resume names exactly what the client holds. A modify joins them only with the push in which it
+ * takes effect. Modifies go one at a time, because a refusal does not say which one it means.
  */
 final class Watch extends Subscription {
   /** A lagging group is told so each second, and never that it has caught up. */
@@ -41,6 +41,7 @@ final class Watch extends Subscription {
   private final List<Sync> syncs = new ArrayList<>();
   private Map<String, Member> members;
   private @Nullable String fingerprint;
+  private long revisionMark = Protocol.NONE;
   private volatile @Nullable GroupState state;
   private @Nullable Failure failure;
 
@@ -78,6 +79,7 @@ final class Watch extends Subscription {
         members,
         Protocol.NONE,
         after,
+        session.link.hasFeature("marks") ? revisionMark : Protocol.NONE,
         fingerprint,
         Freshness.DEFAULT_WAIT_MILLIS,
         session.link.hasFeature("every_ms") ? everyMillis : 0);
@@ -123,6 +125,7 @@ final class Watch extends Subscription {
     Set<String> replaced = modify == null ? Set.of() : modify.set().keySet();
     var results = Pushes.apply(state, push, next.keySet(), replaced);
     members = next;
+    revisionMark = push.mark();
     boolean hasChanges = true;
     if (push instanceof Response.Snapshot snapshot) {
       fingerprint = snapshot.fingerprint();

@@ -19,10 +19,12 @@ class SlowListenerTest {
     client.watch(Map.<String, Member>of(), state -> live.add(state.isLive()));
     Environment.SocketListener socket = world.accept().listener;
     socket.onMessage(ResponseJson.encode(new Response.Hello(1, "c", "n", 0, List.of())));
-    socket.onMessage(ResponseJson.encode(new Response.Snapshot(1, 1, 0, -1, -1, "f", Map.of())));
+    socket.onMessage(
+        ResponseJson.encode(new Response.Snapshot(1, 1, 0, -1, -1, -1, "f", Map.of())));
 
     socket.onBacklog(1600);
-    socket.onMessage(ResponseJson.encode(new Response.Delta(1, 2, 1, 0, -1, -1, null, Map.of())));
+    socket.onMessage(
+        ResponseJson.encode(new Response.Delta(1, 2, 1, 0, -1, -1, -1, null, Map.of())));
     socket.onMessage(ResponseJson.encode(new Response.Unsubscribed(2)));
 
     assertThat(live).containsExactly(true, false, false, true);

@@ -28,6 +28,12 @@ public interface Snapshot {
   long timeMillis();
 
   /**
+   * Tells this revision from one of the same number in another history. It is the same on every
+   * node that has this history, fits 48 bits, and gives away nothing of the data.
+   */
+  long mark();
+
+  /**
    * The same graph at another revision, up to its newest.
    *
    * @throws dev.abreast.model.AbreastException {@code compacted} if that has left history

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What all parts of one engine share. Any thread may use any of it. */
 public final class Context {
   private static final long REQUEST_AGAIN_MILLIS = 500;
+  private static final long CUT_OFF_MILLIS = 3000;
 
   public final LiveOptions options;
   public final Host host;
@@ -95,6 +96,11 @@ public final class Context {
           ErrorCode.BEHIND, "this node is copying the graph from another; try another node");
     }
     return graph;
+  }
+
+  /** Whether the node has had no word from a leader for too long to vouch for its graph. */
+  public boolean isCutOff() {
+    return cluster.silenceMillis() >= CUT_OFF_MILLIS;
   }
 
   /** Has the cluster commit, unless the graph has this revision or it was just asked for. */

@@ -186,7 +186,7 @@ public final class Lane {
 
   private void sweep() {
     sweepAsked.set(false);
-    if (engine.isCutOff()) {
+    if (engine.context.isCutOff()) {
       var all = groups.stream().flatMap(Set::stream).toList();
       all.forEach(group -> group.fail(Refusals.unavailable()));
       return;

@@ -23,7 +23,6 @@ public final class LiveEngine {
   /** How often {@link #onTimer} must be called. */
   public static final long TIMER_MILLIS = 100;
 
-  private static final long CUT_OFF_MILLIS = 3000;
   private static final long STALLED_MILLIS = 1000;
 
   /** Fewer groups than this that are behind say nothing about the node. */
@@ -110,10 +109,6 @@ public final class LiveEngine {
     delayObserver.accept(millis);
   }
 
-  boolean isCutOff() {
-    return context.cluster.silenceMillis() >= CUT_OFF_MILLIS;
-  }
-
   /** How far the whole node is behind the cluster. */
   public long lagMillis() {
     return Math.max(context.cluster.lagMillis(), coordinator.stalledMillis());
@@ -122,7 +117,7 @@ public final class LiveEngine {
   @Nullable Failure reasonToRefuseGroups() {
     int groups = context.counters.groups.get();
     int behind = context.counters.groupsBehind.get();
-    if (isCutOff()) {
+    if (context.isCutOff()) {
       return Refusals.unavailable();
     } else if (groups >= context.options.maxGroups()) {
       return Refusals.overloaded("this node serves its limit of " + groups + " groups");

@@ -49,6 +49,21 @@ final class ReadTest {
   }
 
   @Test
+  void aNodeWithNoLeaderServesANamedRevisionOnlyToThoseWhoNameTheCluster() {
+    node.cluster.silenceMillis = 3000;
+    for (Freshness named : List.of(new Freshness.AtLeast(1), new Freshness.Exactly(2))) {
+      read(TRUCKS, named);
+      assertThat(refusal()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+      screen.send(new Request.Query(1, Map.of("m", TRUCKS), named, 2000, "test"));
+      node.settle();
+      assertThat(servedAt()).isEqualTo(2);
+    }
+    read(TRUCKS, new Freshness.AtLeast(0));
+    assertThat(servedAt()).isEqualTo(2);
+  }
+
+  @Test
   void aMinimumThatDoesNotComeIsBehind() {
     read(TRUCKS, new Freshness.AtLeast(3));
     node.pass(1900);

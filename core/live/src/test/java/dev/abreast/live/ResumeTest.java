@@ -24,11 +24,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ResumeTest {
   @AutoClose private final TestNode node = new TestNode();
   private final Screen screen = node.connect();
   private State held;
+  private long mark;
 
   @BeforeEach
   void watchAndDisconnect() {
@@ -37,6 +40,7 @@ final class ResumeTest {
     earlier.subscribe(1, Map.of("trucks", TRUCKS, "loads", LOADS));
     node.settle();
     held = earlier.state(1);
+    mark = ((Snapshot) earlier.read().getLast()).mark();
     earlier.close();
     node.pass(31_000);
   }
@@ -118,6 +122,23 @@ final class ResumeTest {
         .hasExactlyElementsOfTypes(Subscribed.class, Snapshot.class)
         .startsWith(new Subscribed(1, held.revision() + 1));
     assertThat(screen.state(1).revision()).isEqualTo(held.revision() + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, Delta", "99, Snapshot"})
+  void onlyANodeWithTheSameHistoryTakesTheRevisionForItsOwn(int fuel, String push) {
+    try (var other = new TestNode()) {
+      other.commit(truck(1, 50), truck(2, fuel));
+      other.commit(truck(1, 3));
+      Screen moved = other.connect();
+      moved.send(
+          new Request.Subscribe(
+              1, held.members(), NONE, held.revision(), mark, held.fingerprint(), 2000, 0),
+          held);
+      other.settle();
+
+      assertThat(moved.read().getLast().getClass().getSimpleName()).isEqualTo(push);
+    }
   }
 
   @Test

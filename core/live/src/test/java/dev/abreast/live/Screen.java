@@ -44,7 +44,7 @@ final class Screen implements Outlet {
     send(request, null);
   }
 
-  private synchronized void send(Request request, State held) {
+  synchronized void send(Request request, State held) {
     switch (request) {
       case Request.Subscribe subscribe when !groups.containsKey(subscribe.id()) -> {
         groups.put(subscribe.id(), new GroupChecker(replay, held));

@@ -178,7 +178,8 @@ final class WatchTest {
   @Test
   void aGroupThatAsksForAGapGetsOneMergedPushAfterItAndIsNotToldThatItLags() {
     Screen calm = node.connect();
-    calm.send(new Request.Subscribe(1, Map.of("fuel", fuelOf(1)), NONE, NONE, null, 2000, 3000));
+    calm.send(
+        new Request.Subscribe(1, Map.of("fuel", fuelOf(1)), NONE, NONE, NONE, null, 2000, 3000));
     node.settle();
     assertThat(calm.read())
         .hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Snapshot.class);

@@ -35,8 +35,10 @@ public final class FeedWriter {
   }
 
   /** Adds a revision. {@code changes} must give each of them to its argument. */
-  public void revision(long revision, long timeMillis, Consumer<Consumer<Change>> changes) {
+  public void revision(
+      long revision, long timeMillis, long mark, Consumer<Consumer<Change>> changes) {
     ResponseJson.stamp(out.writeStartObject(), revision, timeMillis);
+    JsonOutput.optional(out, "mark", mark);
     out.writeArrayPropertyStart("do");
     changes.accept(change -> CommitWriter.change(out, change));
     out.writeEndArray().writeEndObject();

@@ -11,7 +11,7 @@ public final class Protocol {
   /** The id of a message that has none, such as the answer to unreadable JSON. */
   public static final long NO_ID = Long.MIN_VALUE;
 
-  /** An optional revision or version that a message leaves out. */
+  /** An optional revision, mark or version that a message leaves out. */
   public static final long NONE = -1;
 
   /** The WebSocket close code of a node that drains: the client should move at once. */
@@ -19,7 +19,7 @@ public final class Protocol {
 
   /** What this release's nodes can do that 0.2.0's can't, as {@code hello} names it. */
   public static final List<String> FEATURES =
-      List.of("parts", "follows", "queries_in_commits", "every_ms", "names", "stage");
+      List.of("parts", "follows", "queries_in_commits", "every_ms", "names", "stage", "marks");
 
   /** The longest gap between pushes that a group may ask for. */
   public static final long MOST_EVERY_MILLIS = 60_000;

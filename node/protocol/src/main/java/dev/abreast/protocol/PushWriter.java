@@ -11,7 +11,7 @@ import tools.jackson.core.io.NumberOutput;
  * reuses it:
  *
  * <pre>{@code
- * writer.beginDelta(id, revision, base, time, first, NONE, null);
+ * writer.beginDelta(id, revision, base, time, mark, first, NONE, null);
  * writer.member(ValueJson.encode("late"), MemberJson.encode(update));
  * int length = writer.end();
  * outlet.send(writer.bytes(), 0, length);
@@ -26,6 +26,7 @@ public final class PushWriter {
   private static final byte[] BASE = ascii(",\"base\":");
   private static final byte[] FIRST = ascii(",\"first\":");
   private static final byte[] TIME = ascii(",\"time\":");
+  private static final byte[] MARK = ascii(",\"mark\":");
   private static final byte[] VERSION = ascii(",\"version\":");
   private static final byte[] FINGERPRINT = ascii(",\"fingerprint\":");
   private static final byte[] MEMBERS = ascii(",\"members\":{");
@@ -34,25 +35,37 @@ public final class PushWriter {
   private byte[] bytes = new byte[256];
   private int length;
 
-  /** Starts a snapshot. {@code first} and {@code version} may be {@link Protocol#NONE}. */
+  /**
+   * Starts a snapshot. {@code mark}, {@code first} and {@code version} may be {@link
+   * Protocol#NONE}.
+   */
   public void beginSnapshot(
-      long id, long revision, long timeMillis, long first, long version, String fingerprint) {
+      long id,
+      long revision,
+      long timeMillis,
+      long mark,
+      long first,
+      long version,
+      String fingerprint) {
     begin(SNAPSHOT, id, revision);
-    finishHeader(timeMillis, first, version, fingerprint);
+    finishHeader(timeMillis, mark, first, version, fingerprint);
   }
 
-  /** Starts a delta. {@code first} and {@code version} may be {@link Protocol#NONE}. */
+  /**
+   * Starts a delta. {@code mark}, {@code first} and {@code version} may be {@link Protocol#NONE}.
+   */
   public void beginDelta(
       long id,
       long revision,
       long base,
       long timeMillis,
+      long mark,
       long first,
       long version,
       @Nullable String fingerprint) {
     begin(DELTA, id, revision);
     number(BASE, base);
-    finishHeader(timeMillis, first, version, fingerprint);
+    finishHeader(timeMillis, mark, first, version, fingerprint);
   }
 
   /**
@@ -92,11 +105,14 @@ public final class PushWriter {
   }
 
   private void finishHeader(
-      long timeMillis, long first, long version, @Nullable String fingerprint) {
+      long timeMillis, long mark, long first, long version, @Nullable String fingerprint) {
     if (first != Protocol.NONE) {
       number(FIRST, first);
     }
     number(TIME, timeMillis);
+    if (mark != Protocol.NONE) {
+      number(MARK, mark);
+    }
     if (version != Protocol.NONE) {
       number(VERSION, version);
     }

@@ -24,15 +24,29 @@ public sealed interface Request {
   /** Applies a commit. */
   record Commit(long id, dev.abreast.model.Commit commit) implements Request {}
 
-  /** Reads a group once. */
-  record Query(long id, Map<String, Member> members, Freshness freshness, long waitMillis)
-      implements Request {}
+  /**
+   * Reads a group once.
+   *
+   * @param cluster the one whose revision {@code freshness} names, if the client says so
+   */
+  record Query(
+      long id,
+      Map<String, Member> members,
+      Freshness freshness,
+      long waitMillis,
+      @Nullable String cluster)
+      implements Request {
+    public Query(long id, Map<String, Member> members, Freshness freshness, long waitMillis) {
+      this(id, members, freshness, waitMillis, null);
+    }
+  }
 
   /**
    * Starts or resumes a group.
    *
    * @param min the least revision of the first push, or {@link Protocol#NONE}
    * @param after the last revision that the client received, or {@link Protocol#NONE}
+   * @param mark the one that came with {@code after}, or {@link Protocol#NONE}
    * @param fingerprint the last fingerprint that the client received; only beside {@code after}
    * @param everyMillis the least gap between pushes
    */
@@ -41,6 +55,7 @@ public sealed interface Request {
       Map<String, Member> members,
       long min,
       long after,
+      long mark,
       @Nullable String fingerprint,
       long waitMillis,
       long everyMillis)
@@ -53,7 +68,7 @@ public sealed interface Request {
         long after,
         @Nullable String fingerprint,
         long waitMillis) {
-      this(id, members, min, after, fingerprint, waitMillis, 0);
+      this(id, members, min, after, Protocol.NONE, fingerprint, waitMillis, 0);
     }
 
     /** A new group, as fresh as a read with no minimum. */
@@ -71,8 +86,12 @@ public sealed interface Request {
   /** Ends a group or a change feed. */
   record Unsubscribe(long id) implements Request {}
 
-  /** Starts a feed of every revision later than {@code after}. */
-  record Changes(long id, long after) implements Request {}
+  /** Starts a feed of every revision later than {@code after}, whose mark may be given. */
+  record Changes(long id, long after, long mark) implements Request {
+    public Changes(long id, long after) {
+      this(id, after, Protocol.NONE);
+    }
+  }
 
   /** Asks for the plans of some members. */
   record Explain(long id, Map<String, Member> members) implements Request {}

@@ -166,11 +166,15 @@ public final class RequestJson {
       } else if (query.freshness() instanceof Freshness.Exactly exact) {
         JsonOutput.field(out, "at", exact.revision());
       }
+      if (query.cluster() != null) {
+        out.writeStringProperty("cluster", query.cluster());
+      }
       writeWait(out, query.waitMillis());
       members(out, "members", query.members());
     } else if (request instanceof Request.Subscribe subscribe) {
       JsonOutput.optional(out, "min", subscribe.min());
       JsonOutput.optional(out, "after", subscribe.after());
+      JsonOutput.optional(out, "mark", subscribe.mark());
       if (subscribe.fingerprint() != null) {
         out.writeStringProperty("fingerprint", subscribe.fingerprint());
       }
@@ -186,6 +190,7 @@ public final class RequestJson {
       JsonOutput.field(out, "drop", modify.drop());
     } else if (request instanceof Request.Changes changes) {
       JsonOutput.field(out, "after", changes.after());
+      JsonOutput.optional(out, "mark", changes.mark());
     } else if (request instanceof Request.Explain explain) {
       members(out, "members", explain.members());
     } else if (request instanceof Request.Invalid invalid) {

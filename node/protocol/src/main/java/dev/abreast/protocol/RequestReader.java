@@ -30,11 +30,12 @@ final class RequestReader {
               List.of(
                   "do", "name", "params", "if", "writer", "seq", "follows", "deadline", "stage"),
           "query", List.of("members", "min", "at", "wait_ms"),
-          "subscribe", List.of("members", "min", "after", "fingerprint", "wait_ms", "every_ms"),
+          "subscribe",
+              List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
           "modify", List.of("set", "drop"),
           "unsubscribe", List.of(),
-          "changes", List.of("after"),
+          "changes", List.of("after", "mark"),
           "explain", List.of("members"),
           "auth", List.of("token"));
 
@@ -58,6 +59,7 @@ final class RequestReader {
   private long min = Protocol.NONE;
   private long at = Protocol.NONE;
   private long after = Protocol.NONE;
+  private long mark = Protocol.NONE;
   private long waitMillis = Freshness.DEFAULT_WAIT_MILLIS;
   private long everyMillis;
   private @Nullable String fingerprint;
@@ -132,6 +134,7 @@ final class RequestReader {
       case "min" -> min = in.natural();
       case "at" -> at = in.natural();
       case "after" -> after = in.natural();
+      case "mark" -> mark = in.natural();
       case "wait_ms" -> waitMillis = Math.min(in.natural(), Integer.MAX_VALUE);
       case "every_ms" -> {
         everyMillis = in.natural();
@@ -159,14 +162,15 @@ final class RequestReader {
       case "commit" -> new Request.Commit(id, commit());
       case "query" -> {
         require("members");
-        yield new Request.Query(id, members, freshness(), waitMillis);
+        yield new Request.Query(id, members, freshness(), waitMillis, cluster);
       }
       case "subscribe" -> {
         require("members");
-        if (fingerprint != null) {
+        if (fingerprint != null || mark != Protocol.NONE) {
           require("after");
         }
-        yield new Request.Subscribe(id, members, min, after, fingerprint, waitMillis, everyMillis);
+        yield new Request.Subscribe(
+            id, members, min, after, mark, fingerprint, waitMillis, everyMillis);
       }
       case "sync" -> {
         require("min");
@@ -176,7 +180,7 @@ final class RequestReader {
       case "unsubscribe" -> new Request.Unsubscribe(id);
       case "changes" -> {
         require("after");
-        yield new Request.Changes(id, after);
+        yield new Request.Changes(id, after, mark);
       }
       case "explain" -> {
         require("members");

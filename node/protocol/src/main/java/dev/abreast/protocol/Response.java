@@ -90,6 +90,9 @@ public sealed interface Response {
 
     long timeMillis();
 
+    /** Tells the revision from those of other histories, or is {@link Protocol#NONE}. */
+    long mark();
+
     /** The earliest revision at which the group may have changed, or {@link Protocol#NONE}. */
     long first();
 
@@ -102,6 +105,7 @@ public sealed interface Response {
       long id,
       long revision,
       long timeMillis,
+      long mark,
       long first,
       long version,
       String fingerprint,
@@ -118,6 +122,7 @@ public sealed interface Response {
       long revision,
       long base,
       long timeMillis,
+      long mark,
       long first,
       long version,
       @Nullable String fingerprint,
@@ -139,12 +144,13 @@ public sealed interface Response {
   /**
    * What one commit did, as changes that would do the same again.
    *
-   * @param place names the revision and its cluster, for a consumer to save and resume from. The
-   *     client library fills it in; it is not on the wire
+   * @param mark as in a push
+   * @param place names the revision, its mark and its cluster, for a consumer to save and resume
+   *     from. The client library fills it in; it is not on the wire
    */
-  record Revision(long revision, long timeMillis, List<Change> changes, String place) {
+  record Revision(long revision, long timeMillis, long mark, List<Change> changes, String place) {
     public Revision(long revision, long timeMillis, List<Change> changes) {
-      this(revision, timeMillis, changes, "");
+      this(revision, timeMillis, Protocol.NONE, changes, "");
     }
   }
 

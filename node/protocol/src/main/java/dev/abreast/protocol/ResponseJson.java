@@ -91,12 +91,19 @@ public final class ResponseJson {
     var writer = new PushWriter();
     if (push instanceof Response.Snapshot s) {
       writer.beginSnapshot(
-          s.id(), s.revision(), s.timeMillis(), s.first(), s.version(), s.fingerprint());
+          s.id(), s.revision(), s.timeMillis(), s.mark(), s.first(), s.version(), s.fingerprint());
       s.members()
           .forEach((name, rows) -> writer.member(ValueJson.encode(name), MemberJson.encode(rows)));
     } else if (push instanceof Response.Delta d) {
       writer.beginDelta(
-          d.id(), d.revision(), d.base(), d.timeMillis(), d.first(), d.version(), d.fingerprint());
+          d.id(),
+          d.revision(),
+          d.base(),
+          d.timeMillis(),
+          d.mark(),
+          d.first(),
+          d.version(),
+          d.fingerprint());
       d.members()
           .forEach((name, edit) -> writer.member(ValueJson.encode(name), MemberJson.encode(edit)));
     }
@@ -147,7 +154,7 @@ public final class ResponseJson {
       new FeedWriter(out)
           .revisions(feed -> {
             for (Response.Revision one : changed.revisions()) {
-              feed.revision(one.revision(), one.timeMillis(), one.changes()::forEach);
+              feed.revision(one.revision(), one.timeMillis(), one.mark(), one.changes()::forEach);
             }
           });
     } else if (response instanceof Response.Explained explained) {

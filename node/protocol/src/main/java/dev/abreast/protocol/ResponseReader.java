@@ -49,6 +49,7 @@ final class ResponseReader {
   private long first = Protocol.NONE;
   private long version = Protocol.NONE;
   private long timeMillis = Protocol.NONE;
+  private long mark = Protocol.NONE;
   private long millis = Protocol.NONE;
   private @Nullable String fingerprint;
   private @Nullable Map<String, MemberUpdate> members;
@@ -97,6 +98,7 @@ final class ResponseReader {
       case "first" -> first = in.natural();
       case "version" -> version = in.natural();
       case "time" -> timeMillis = in.integer();
+      case "mark" -> mark = in.natural();
       case "ms", "retry_after_ms" -> millis = in.natural();
       case "fingerprint" -> fingerprint = in.string();
       case "members" -> members = in.map(MemberJson::read);
@@ -116,7 +118,8 @@ final class ResponseReader {
     in.liftLimits();
     var fields = new ResponseReader(null);
     fields.readFields(in);
-    return new Response.Revision(fields.revision(), fields.timeMillis, List.copyOf(fields.changes));
+    return new Response.Revision(
+        fields.revision(), fields.timeMillis, fields.mark, List.copyOf(fields.changes), "");
   }
 
   private Response build(String op) {
@@ -142,6 +145,7 @@ final class ResponseReader {
               id,
               revision(),
               timeMillis,
+              mark,
               first,
               version,
               required(fingerprint, "fingerprint"),
@@ -152,6 +156,7 @@ final class ResponseReader {
               revision(),
               base,
               timeMillis,
+              mark,
               first,
               version,
               fingerprint,

@@ -93,7 +93,7 @@ final class GuardConsole implements GuardViews, Outlet {
     console.setCaller(Caller.BOUND);
     console.handle(
         new Request.Subscribe(
-            GROUP_ID, nextMembers(), 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS, 0));
+            GROUP_ID, nextMembers(), 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS));
   }
 
   /**

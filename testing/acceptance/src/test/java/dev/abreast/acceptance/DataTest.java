@@ -236,8 +236,10 @@ class DataTest extends InShell {
       consumer.send(quoted("{'op':'changes','id':1,'after':1}")).expect("subscribed");
       Wire.http(port, "/v1/commit", quoted("{'do':[{'delete':['A',1]}]}"));
       List<String> seen = new ArrayList<>();
+      List<Long> marks = new ArrayList<>();
       while (seen.size() < 3) {
         for (JsonNode revision : consumer.expect("changed").path("revisions")) {
+          marks.add(revision.path("mark").asLong());
           seen.add(
               revision.path("revision") + " " + revision.path("do").toString().replace('"', '\''));
         }
@@ -250,6 +252,11 @@ class DataTest extends InShell {
       consumer.send(quoted("{'op':'unsubscribe','id':1}")).expect("unsubscribed");
       JsonNode early = consumer.send(quoted("{'op':'changes','id':2,'after':99}")).expect("error");
       assertThat(early.path("code").asString()).isEqualTo("bad_request");
+
+      String resume = quoted("{'op':'changes','id':3,'after':2,'mark':%d}");
+      JsonNode foreign = consumer.send(resume.formatted(marks.get(1))).expect("error");
+      assertThat(foreign.path("code").asString()).isEqualTo("bad_request");
+      consumer.send(resume.formatted(marks.getFirst())).expect("subscribed");
     }
   }
 

@@ -114,6 +114,7 @@ enum Bug {
         old.revision(),
         old.base(),
         old.timeMillis(),
+        old.mark(),
         first,
         old.version(),
         fingerprint,

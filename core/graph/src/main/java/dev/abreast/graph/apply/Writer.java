@@ -327,7 +327,7 @@ public final class Writer {
 
   private Committed addRevision(long bodyHash) {
     digest = Hashes.combine(Hashes.combine(digest + clockMillis, bodyHash), editor.effect());
-    store.history.addRevision(clockMillis);
+    store.history.addRevision(clockMillis, digest);
     return new Committed(++revision, clockMillis);
   }
 

@@ -3,7 +3,10 @@ package dev.abreast.graph.memory;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /**
  * The 64-bit hash behind keys and the digest. Stored formats depend on it. Anybody can find inputs
@@ -44,5 +47,15 @@ public final class Hashes {
       run = (run << Byte.SIZE) | (bytes[at] & 0xFF);
     }
     return run;
+  }
+
+  /** For a hash that clients see. From two digests, they could work out the commit between. */
+  public static long oneWay(long hash) {
+    try {
+      byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(hash).array();
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
   }
 }

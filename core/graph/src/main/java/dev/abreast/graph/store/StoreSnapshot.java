@@ -6,6 +6,7 @@ import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Estimates;
+import dev.abreast.graph.Head;
 import dev.abreast.graph.IndexLookups;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
@@ -20,6 +21,7 @@ import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
+import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
@@ -38,22 +40,28 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Store} as of one position in its undo log. */
 public final class StoreSnapshot implements Snapshot {
   private static final int PROPERTIES_PER_STEP = 16;
+  private static final int MARK_BITS = 48;
 
   public final Store store;
   public final long position;
   private final long revision;
   private final long timeMillis;
+  private final long digest;
 
-  public StoreSnapshot(Store store, long revision, long timeMillis, long position) {
+  /** Worked out on first use. */
+  private volatile long mark = NONE;
+
+  public StoreSnapshot(Store store, Head head, long position) {
     this.store = store;
-    this.revision = revision;
-    this.timeMillis = timeMillis;
+    revision = head.revision();
+    timeMillis = head.timeMillis();
+    digest = head.digest();
     this.position = position;
   }
 
   /** The writer's view, with the changes of the commit in progress. */
   public static StoreSnapshot ofWriter(Store store) {
-    return new StoreSnapshot(store, Long.MAX_VALUE, 0, Cells.NEWEST);
+    return new StoreSnapshot(store, new Head(Long.MAX_VALUE, 0, 0), Cells.NEWEST);
   }
 
   @Override
@@ -64,6 +72,14 @@ public final class StoreSnapshot implements Snapshot {
   @Override
   public long timeMillis() {
     return timeMillis;
+  }
+
+  @Override
+  public long mark() {
+    if (mark == NONE) {
+      mark = Hashes.oneWay(digest) >>> (Long.SIZE - MARK_BITS);
+    }
+    return mark;
   }
 
   @Override

@@ -8,14 +8,15 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 
 /**
- * The revisions that can be read: for each, its time, and where it ends in the {@link UndoLog} and
- * in {@link ChangeLog}. Trimming only moves the {@link Horizon} and frees pages.
+ * The revisions that can be read: for each, its time, its digest, and where it ends in the {@link
+ * UndoLog} and in {@link ChangeLog}. Trimming only moves the {@link Horizon} and frees pages.
  */
 public final class History {
   private static final int UNDO_AT = 0;
   private static final int TOUCHES_AT = 8;
   private static final int TIME_AT = 16;
-  private static final int RECORD_BYTES = 24;
+  private static final int DIGEST_AT = 24;
+  private static final int RECORD_BYTES = 32;
 
   /**
    * Refused commits and an unfinished block add undo entries after the newest revision. They may
@@ -51,7 +52,7 @@ public final class History {
     firstRevision = head.revision();
     maxBytesInBlock = Math.max(options.historyBytes(), MIN_BYTES_AFTER_NEWEST);
     lastRevision = firstRevision - 1;
-    addRevision(head.timeMillis());
+    addRevision(head.timeMillis(), head.digest());
     store.horizon.moveTo(firstRevision, store.undo.head());
     newest = newest(head);
   }
@@ -76,7 +77,10 @@ public final class History {
     StoreSnapshot snapshot =
         revision == last.revision()
             ? last
-            : new StoreSnapshot(store, revision, get(revision, TIME_AT), get(revision, UNDO_AT));
+            : new StoreSnapshot(
+                store,
+                new Head(revision, get(revision, TIME_AT), get(revision, DIGEST_AT)),
+                get(revision, UNDO_AT));
     store.horizon.checkRevision(revision);
     return snapshot;
   }
@@ -87,10 +91,11 @@ public final class History {
   }
 
   /** Makes the present state the next revision, which nobody can read until it is published. */
-  public void addRevision(long timeMillis) {
+  public void addRevision(long timeMillis, long digest) {
     records.append(store.undo.head());
     records.append(store.touches.head());
     records.append(timeMillis);
+    records.append(digest);
     lastRevision++;
   }
 
@@ -167,8 +172,7 @@ public final class History {
 
   private Newest newest(Head head) {
     records.set(recordAt(head.revision()) + UNDO_AT, store.undo.head());
-    return new Newest(
-        head, new StoreSnapshot(store, head.revision(), head.timeMillis(), store.undo.head()));
+    return new Newest(head, new StoreSnapshot(store, head, store.undo.head()));
   }
 
   private long bytesSince(long revision, long position) {

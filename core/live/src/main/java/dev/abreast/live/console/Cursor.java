@@ -190,10 +190,12 @@ final class Cursor {
     }
     long version = modified ? modifies : Protocol.NONE;
     if (versions == null) {
-      writer.beginSnapshot(id, cut.revision(), cut.timeMillis(), first, version, fingerprint);
+      writer.beginSnapshot(
+          id, cut.revision(), cut.timeMillis(), cut.mark(), first, version, fingerprint);
     } else {
       String changed = modified ? fingerprint : null;
-      writer.beginDelta(id, cut.revision(), revision, cut.timeMillis(), first, version, changed);
+      writer.beginDelta(
+          id, cut.revision(), revision, cut.timeMillis(), cut.mark(), first, version, changed);
     }
     for (int slot = 0; slot < names.length; slot++) {
       if (bodies[slot].length > 0) {

@@ -8,6 +8,7 @@ import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.Evaluation;
 import dev.abreast.live.read.Reads;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
@@ -74,7 +75,10 @@ final class Opening {
   }
 
   private void resumeOrStart(Roster roster, String fingerprint) {
-    boolean resumes = request.after() != Protocol.NONE && fingerprint.equals(request.fingerprint());
+    boolean resumes =
+        request.after() != Protocol.NONE
+            && fingerprint.equals(request.fingerprint())
+            && isOfThisHistory();
     Consumer<@Nullable Version @Nullable []> finish =
         recalled ->
             opened.accept(
@@ -85,6 +89,16 @@ final class Opening {
       context.slowLane.execute(() -> recall(roster, finish));
     } else {
       finish.accept(null);
+    }
+  }
+
+  /** A node that differed may have given the console another revision of that number. */
+  private boolean isOfThisHistory() {
+    try {
+      return request.mark() == Protocol.NONE
+          || context.graph.pin(request.after()).mark() == request.mark();
+    } catch (AbreastException _) {
+      return false;
     }
   }
 

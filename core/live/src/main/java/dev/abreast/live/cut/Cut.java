@@ -9,11 +9,13 @@ package dev.abreast.live.cut;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public // Never compared, and a list would cost a cache miss.
-record Cut(long revision, long timeMillis, long first, Version[] versions) {
+record Cut(long revision, long timeMillis, long mark, long first, Version[] versions) {
   static final long UNCHANGED = Long.MAX_VALUE;
 
   /** This cut, for a console that never saw {@code skipped}. */
   Cut after(Cut skipped) {
-    return skipped.first < first ? new Cut(revision, timeMillis, skipped.first, versions) : this;
+    return skipped.first < first
+        ? new Cut(revision, timeMillis, mark, skipped.first, versions)
+        : this;
   }
 }

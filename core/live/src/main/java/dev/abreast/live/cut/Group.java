@@ -47,6 +47,7 @@ public final class Group {
   private int emptySlots;
   private long openRevision;
   private long openTimeMillis;
+  private long openMark;
 
   /** The last cut that was sent. */
   private Version @Nullable [] sent;
@@ -176,6 +177,7 @@ public final class Group {
   void openCut(Frontier frontier, Consumer<SharedView> await) {
     openRevision = frontier.revision();
     openTimeMillis = frontier.newest.timeMillis();
+    openMark = frontier.newest.mark();
     openedMillis = frontier.turnMillis;
     isFixed = false;
     @Nullable Version[] slots = new Version[views.length];
@@ -246,7 +248,7 @@ public final class Group {
     long since = sent == null ? 0 : changed ? first : Cut.UNCHANGED;
     sent = versions;
     sentRevision = openRevision;
-    return new Cut(openRevision, openTimeMillis, since, versions);
+    return new Cut(openRevision, openTimeMillis, openMark, since, versions);
   }
 
   private boolean differInData(Version[] versions, Version[] sent) {

@@ -239,6 +239,14 @@ public final class Reads {
     return freshness instanceof Freshness.Exactly ? failure : Refusals.unlessCompacted(failure);
   }
 
+  private static boolean namesRevision(Freshness freshness) {
+    return switch (freshness) {
+      case Freshness.AtLeast(long revision) -> revision > 0;
+      case Freshness.Exactly(long revision) -> revision > 0;
+      case Freshness.Latest() -> false;
+    };
+  }
+
   private void evaluate(
       Request.Query query,
       Roster planned,
@@ -249,6 +257,12 @@ public final class Reads {
     if (caller.isConfined() && query.freshness() instanceof Freshness.Exactly) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "at: a console cannot read at a past revision");
+    }
+    if (context.isCutOff() && query.cluster() == null && namesRevision(query.freshness())) {
+      throw new AbreastException(
+          ErrorCode.UNAVAILABLE,
+          "this node has lost its leader, so the revision may be that of a restored cluster;"
+              + " try another node, or name the \"cluster\"");
     }
     Graph graph = context.readableGraph();
     Snapshot snapshot =

@@ -3,6 +3,7 @@ package dev.abreast.server.port;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Outlet;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -10,6 +11,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.FeedWriter;
+import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -41,6 +43,7 @@ final class ChangeFeeds {
   private static final class Feed {
     final long id;
     final long openedNanos;
+    final long mark;
     long sent;
     boolean isAccepted;
 
@@ -51,6 +54,7 @@ final class ChangeFeeds {
       this.openedNanos = openedNanos;
       id = request.id();
       sent = request.after();
+      mark = request.mark();
     }
   }
 
@@ -132,13 +136,16 @@ final class ChangeFeeds {
       return;
     }
     Graph graph = backend.replication().graph();
+    long last = graph.revision();
+    Failure refusal = feed.isAccepted || last < feed.sent ? null : checkHistory(feed, graph);
     if (!backend.replication().ready()) {
       end(feed, backend.notReady());
-    } else if (graph.revision() < feed.sent && thread.nanoTime() - feed.openedNanos > WAIT_NANOS) {
+    } else if (last < feed.sent && thread.nanoTime() - feed.openedNanos > WAIT_NANOS) {
       end(feed, new Failure(ErrorCode.BEHIND, "this node has not reached revision " + feed.sent));
-    } else if (graph.revision() > feed.sent && outlet.isWritable()) {
+    } else if (refusal != null) {
+      end(feed, refusal);
+    } else if (last > feed.sent && outlet.isWritable()) {
       long after = feed.sent;
-      long last = graph.revision();
       backend
           .background()
           .readFeed(
@@ -146,11 +153,26 @@ final class ChangeFeeds {
               thread,
               (message, problem) -> deliver(feed, message, problem));
     } else {
-      if (graph.revision() == feed.sent) {
+      if (last == feed.sent) {
         accept(feed);
       }
       thread.schedule(POLL_NANOS, () -> advance(feed));
     }
+  }
+
+  /** Why the graph, which has reached the feed's revision, can't go on from it, or null. */
+  private static @Nullable Failure checkHistory(Feed feed, Graph graph) {
+    try {
+      if (feed.mark == Protocol.NONE || graph.pin(feed.sent).mark() == feed.mark) {
+        return null;
+      }
+    } catch (AbreastException compacted) {
+      return compacted.failure();
+    }
+    return new Failure(
+        ErrorCode.BAD_REQUEST,
+        "after: revision %d came from a node whose history was not the cluster's; start from a new export"
+            .formatted(feed.sent));
   }
 
   /** The revisions after one, up to {@code last} or until the message is full. */
@@ -160,9 +182,11 @@ final class ChangeFeeds {
         out -> {
           while (reached.get() < last && out.length() < FULL_MESSAGE_BYTES) {
             long revision = reached.incrementAndGet();
+            Snapshot then = graph.pin(revision);
             out.revision(
                 revision,
-                graph.pin(revision).timeMillis(),
+                then.timeMillis(),
+                then.mark(),
                 changes -> graph.effectsOf(revision, charge, changes));
           }
         };

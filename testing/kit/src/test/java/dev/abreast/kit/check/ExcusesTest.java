@@ -38,7 +38,7 @@ class ExcusesTest {
     send(new Request.Commit(2, Commit.of().withRetryKey(new RetryKey("w", 1))));
     receive(new Response.Committed(2, 5, 0));
     send(new Request.Subscribe(1, new Bank(0, 1).counters(), 0, NONE, null, 0));
-    receive(new Response.Snapshot(1, 4, 0, NONE, NONE, "f", Map.of()));
+    receive(new Response.Snapshot(1, 4, 0, NONE, NONE, NONE, "f", Map.of()));
 
     assertThat(verdict.breaches()).containsKey(Promise.READS_FRESH);
   }

@@ -48,7 +48,7 @@ class OldDataTest {
     send(CONSOLE, new Request.Subscribe(1, members));
     receive(CONSOLE, new Response.Subscribed(1));
     long revision = store.newest().revision();
-    receive(CONSOLE, new Response.Snapshot(1, revision, millis, NONE, NONE, "f", results));
+    receive(CONSOLE, new Response.Snapshot(1, revision, millis, NONE, NONE, NONE, "f", results));
   }
 
   /** {@code 1500L+1} adds 1 to the left counter at 1500 ms. */
@@ -102,7 +102,8 @@ class OldDataTest {
     long base = store.newest().revision();
     at(notice).receive(CONSOLE, new Response.Lagging(1, notice));
     at(push)
-        .receive(CONSOLE, new Response.Delta(1, base + 1, base, 100, NONE, NONE, null, Map.of()));
+        .receive(
+            CONSOLE, new Response.Delta(1, base + 1, base, 100, NONE, NONE, NONE, null, Map.of()));
     at(alive).assertAliveIsAllowed(isAllowed);
   }
 

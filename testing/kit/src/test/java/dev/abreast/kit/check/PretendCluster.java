@@ -156,7 +156,8 @@ final class PretendCluster {
   private void snapshot(long id) {
     pushed = bug == Bug.SUBSCRIBES_TO_OLD_DATA ? newest() - 1 : newest();
     var members = evaluate(watched, pushed);
-    receive(CONSOLE, new Response.Snapshot(id, pushed, time(pushed), NONE, NONE, "f", members));
+    receive(
+        CONSOLE, new Response.Snapshot(id, pushed, time(pushed), NONE, NONE, NONE, "f", members));
   }
 
   private void push() {
@@ -188,7 +189,8 @@ final class PretendCluster {
     String fingerprint = version == NONE ? null : "f";
     receive(
         CONSOLE,
-        new Response.Delta(1, pushed, base, time(pushed), first, version, fingerprint, changed));
+        new Response.Delta(
+            1, pushed, base, time(pushed), NONE, first, version, fingerprint, changed));
   }
 
   /** Tells of the writer's counter at every revision. */
