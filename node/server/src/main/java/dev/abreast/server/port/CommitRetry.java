@@ -1,6 +1,5 @@
 package dev.abreast.server.port;
 
-import dev.abreast.graph.CommitFormat;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -28,19 +27,19 @@ final class CommitRetry {
   /**
    * All runs on {@code thread}.
    *
-   * @param isLatest whether its connection has sent no commit since, which it must not land after.
-   *     With {@code follows}, the log sees to that
+   * @param isInOrder whether it would still land before all that its connection has sent since.
+   *     With {@code follows} the log sees to that, but only among one writer's commits
    */
   CommitRetry(
       Backend backend,
       byte[] commit,
       Executor thread,
-      BooleanSupplier isLatest,
+      BooleanSupplier isInOrder,
       Consumer<Outcome> answer) {
     this.backend = backend;
     this.commit = commit;
     this.thread = thread;
-    this.isInOrder = CommitFormat.hasFollows(commit) ? () -> true : isLatest;
+    this.isInOrder = isInOrder;
     this.answer = answer;
   }
 

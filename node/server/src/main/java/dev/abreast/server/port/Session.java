@@ -9,6 +9,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
@@ -74,7 +75,11 @@ final class Session {
   private volatile @Nullable Grant grant;
   private long toldEpoch;
   private boolean hasNamedOthers;
-  private long commitsSeen;
+
+  /** Counts runs of commits. In one run, all have one writer and {@code follows}. */
+  private long commitRun;
+
+  private @Nullable String runWriter;
   private int openCommits;
   private long openCommitBytes;
   private boolean leaving;
@@ -133,7 +138,7 @@ final class Session {
     Request request = decoded.request();
     CommitEncoder commit = decoded.commit();
     if (commit != null) {
-      commit(request.id(), commit);
+      commit((Request.Commit) request, commit);
       return;
     }
     if (request instanceof Request.Changes || request instanceof Request.Explain) {
@@ -152,15 +157,19 @@ final class Session {
     console.handle(request);
   }
 
-  private void commit(long id, CommitEncoder commit) {
+  private void commit(Request.Commit request, CommitEncoder commit) {
+    long id = request.id();
     int bytes = commit.bytes().length;
     openCommits++;
     openCommitBytes += bytes;
-    long number = ++commitsSeen;
+    RetryKey key = request.commit().retryKey();
+    String writer = key == null || key.follows() == RetryKey.UNORDERED ? null : key.writer();
+    long run = writer != null && writer.equals(runWriter) ? commitRun : ++commitRun;
+    runWriter = writer;
     backend.commit(
         commit,
         thread,
-        () -> number == commitsSeen && !leaving && !ended,
+        () -> run == commitRun && !leaving && !ended,
         outcome -> answer(id, outcome, bytes));
   }
 
