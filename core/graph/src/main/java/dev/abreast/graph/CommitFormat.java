@@ -66,6 +66,12 @@ public final class CommitFormat {
   public static final int ANY_TO = 2;
   public static final int ANY_KEY = 4;
 
+  /** In place of the definitions' revision, which 0 leaves unchecked. It needs feature level 4. */
+  public static final long NEVER_DEFINED = Long.MAX_VALUE - 1;
+
+  /** In place of that revision, one that never fits. */
+  public static final long OTHER_DEFINITIONS = Long.MAX_VALUE;
+
   private CommitFormat() {}
 
   /** Whether an encoded commit has a guard by query or a Cypher change. */
@@ -76,11 +82,6 @@ public final class CommitFormat {
   /** Whether an encoded commit has a guard that only a build from before release 0.3.0 can read. */
   public static boolean isUnreleased(byte[] commit) {
     return hasQueries(commit) && QueryGuards.hasShortDigest(commit);
-  }
-
-  /** Whether the log keeps an encoded commit in order among its writer's. */
-  public static boolean hasFollows(byte[] commit) {
-    return (commit[Envelope.commitStart(commit) + 1] & HAS_FOLLOWS) != 0;
   }
 
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */
@@ -116,6 +117,28 @@ public final class CommitFormat {
         .writeLong(new Bytes(0).wrap(defining).hash())
         .write(defining, flagsAt + 1, defining.length)
         .toArray();
+  }
+
+  /**
+   * Has a commit from {@link CommitCodec#defining} apply only while the definitions are those of a
+   * revision. That is no part of what its retry key stands for, so it is added after the key.
+   */
+  public static byte[] whileDefinedAt(byte[] defining, long definitionsRevision) {
+    int flagsAt = Envelope.commitStart(defining) + 1;
+    Bytes in = new Bytes(0).wrap(defining).seek(flagsAt + 1);
+    if (hasRetryKey(defining)) {
+      in.readString();
+      in.readVarlong();
+      in.readLong();
+    }
+    byte[] guarded =
+        new Bytes()
+            .write(defining, 0, in.at)
+            .writeVarint(definitionsRevision)
+            .write(defining, in.at, defining.length)
+            .toArray();
+    guarded[flagsAt] |= (byte) USES_NAMES;
+    return guarded;
   }
 
   /** The writer that an encoded commit names, or null. */

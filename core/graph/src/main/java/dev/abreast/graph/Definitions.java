@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +23,11 @@ public record Definitions(long revision, SortedMap<String, Entry> byName) {
       new Failure(
           ErrorCode.BEHIND,
           "this node has yet to see a change to the definitions; nothing was applied");
+
+  /** Whether an outcome is {@link #OUTDATED}, on whichever node it was made. */
+  public static boolean isOutdated(Outcome outcome) {
+    return outcome instanceof Failure failure && failure.message().equals(OUTDATED.message());
+  }
 
   /** A definition, and the revision that last changed it. */
   public record Entry(Definition definition, long revision) {}

@@ -66,6 +66,20 @@ class DefinitionsTest {
   }
 
   @Test
+  void aChangeThatNamesOlderDefinitionsIsRefusedUnlessItHasApplied() {
+    byte[] keyed = CommitFormat.withRetryKey(define("a", "2"), new RetryKey("w", 1));
+    apply(CommitFormat.whileDefinedAt(define("a", "1"), CommitFormat.NEVER_DEFINED));
+    assertThat(apply(CommitFormat.whileDefinedAt(keyed, CommitFormat.NEVER_DEFINED)))
+        .isEqualTo(Definitions.OUTDATED);
+
+    Outcome applied = apply(CommitFormat.whileDefinedAt(keyed, 1));
+
+    assertThat(graph.definitions().find("a")).isEqualTo(query("2"));
+    assertThat(apply(CommitFormat.whileDefinedAt(keyed, CommitFormat.OTHER_DEFINITIONS)))
+        .isEqualTo(applied);
+  }
+
+  @Test
   void theirSizeAndTheirHistoryAreBounded() {
     String half = " ".repeat(Limits.DEFINITION_BYTES / 2);
     apply(define("a", half));

@@ -38,6 +38,9 @@ public final class Protocol {
   /** The HTTP header that makes a write safe to send again. Its value is used as a writer. */
   public static final String RETRY_KEY_HEADER = "Abreast-Retry-Key";
 
+  /** The HTTP header with a revision. Definitions that have changed since it are left alone. */
+  public static final String UNCHANGED_SINCE_HEADER = "Abreast-Unchanged-Since";
+
   private Protocol() {}
 
   /** The status of an HTTP answer that carries this error. */

@@ -3,12 +3,16 @@ package dev.abreast.server;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.Definitions;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
 import dev.abreast.live.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -24,13 +28,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the named queries and writes, and checks new ones before they enter the log. */
-record DefinitionEndpoints(Backend backend, Function<byte[], CompletableFuture<Reply>> commit) {
+record DefinitionEndpoints(Backend backend) {
   /** A JSON string value such as {@code "$auth.carrier"}. */
   private static final Pattern LIKE_PARAMETER = Pattern.compile("\"(\\$[A-Za-z_][\\w.]*)\"(?!:)");
 
@@ -55,7 +58,38 @@ record DefinitionEndpoints(Backend backend, Function<byte[], CompletableFuture<R
     return CompletableFuture.supplyAsync(
             () -> CommitCodec.defining(checked(file), replacesAll), backend.background())
         .thenApply(bytes -> key == null ? bytes : CommitFormat.withRetryKey(bytes, key))
-        .thenCompose(commit);
+        .thenCompose(bytes ->
+            body.unchangedSince() == Long.MAX_VALUE
+                ? Endpoints.replyTo(answer -> backend.commit(bytes, answer))
+                : backend
+                    .awaitLatest()
+                    .thenCompose(_ -> defineUnlessChanged(bytes, body.unchangedSince())));
+  }
+
+  /** It goes to the log in any case, which knows whether another copy of it has applied. */
+  private CompletableFuture<Reply> defineUnlessChanged(byte[] commit, long since) {
+    Graph graph = backend.engine().context.graph;
+    long defined = graph.definitions().revision();
+    if (defined > since) {
+      defined = CommitFormat.OTHER_DEFINITIONS;
+    } else if (defined == 0 && graph.level().atLeast(FeatureLevel.FOUR)) {
+      defined = CommitFormat.NEVER_DEFINED;
+    }
+    byte[] guarded = CommitFormat.whileDefinedAt(commit, defined);
+    return Endpoints.replyTo(answer ->
+        backend.commit(
+            guarded,
+            outcome ->
+                answer.accept(Definitions.isOutdated(outcome) ? changedSince(since) : outcome)));
+  }
+
+  private Failure changedSince(long since) {
+    return new Failure(
+        ErrorCode.GUARD_FAILED,
+        "the definitions have changed since revision " + since + "; nothing was applied",
+        Failure.NONE,
+        backend.engine().context.graph.revision(),
+        Failure.NONE);
   }
 
   private static Map<String, @Nullable Definition> checked(byte[] file) {

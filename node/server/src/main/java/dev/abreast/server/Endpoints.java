@@ -66,7 +66,7 @@ final class Endpoints {
 
   private List<Route> ownRoutes() {
     Backup backup = new Backup(backend);
-    DefinitionEndpoints definitionEndpoints = new DefinitionEndpoints(backend, this::apply);
+    DefinitionEndpoints definitionEndpoints = new DefinitionEndpoints(backend);
     return List.of(
         new Route(POST, "/v1/commit", Role.CONSOLE, this::commit),
         new Route(POST, "/v1/query", Role.CONSOLE, this::query),
@@ -114,14 +114,10 @@ final class Endpoints {
   }
 
   CompletableFuture<Reply> apply(Commit commit) {
-    return apply(CommitCodec.encode(commit));
+    return replyTo(answer -> backend.commit(CommitCodec.encode(commit), answer));
   }
 
-  private CompletableFuture<Reply> apply(byte[] commit) {
-    return replyTo(answer -> backend.commit(commit, answer));
-  }
-
-  private static CompletableFuture<Reply> replyTo(Consumer<Consumer<Outcome>> commit) {
+  static CompletableFuture<Reply> replyTo(Consumer<Consumer<Outcome>> commit) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     commit.accept(outcome -> {
       reply.complete(Reply.of(Response.of(Protocol.NO_ID, outcome), MemoryCharge.NONE));

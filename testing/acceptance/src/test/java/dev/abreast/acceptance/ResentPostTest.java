@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +49,42 @@ class ResentPostTest extends WithTenants {
 
     assertThat(late.get("revision").asLong()).isLessThan(removed);
     assertThat(shell.abreast("define", url, "--token", admin).result()).doesNotContain("open");
+  }
+
+  @Test
+  void aDefineThatWasGivenUpUndoesNoLaterOne() throws Exception {
+    start(0);
+    var late = new CompletableFuture<String[]>();
+    HttpServer mute =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    mute.createContext(
+        "/v1/definitions",
+        exchange -> {
+          late.complete(
+              exchange.getRequestHeaders().entrySet().stream()
+                  .filter(header -> header.getKey().matches("Abreast.*|Authorization"))
+                  .flatMap(header -> Stream.of(header.getKey(), header.getValue().getFirst()))
+                  .toArray(String[]::new));
+          exchange.close();
+        });
+    mute.start();
+    String open = quoted("{'open':{'query':'RETURN 1'}}");
+    try {
+      Files.writeString(shell.folder.resolve("open.json"), open);
+      String address = "127.0.0.1:" + mute.getAddress().getPort();
+      shell
+          .abreast("define", "--url", address, "--token", admin, "open.json")
+          .awaitOutput("unknown_outcome");
+    } finally {
+      mute.stop(0);
+    }
+    define("{'open':{'query':'RETURN 2'}}");
+
+    JsonNode answer = Wire.json(Wire.http(port, "/v1/definitions", open, late.join()).body());
+
+    assertThat(code(answer)).isEqualTo("guard_failed");
+    assertThat(shell.abreast("define", url, "--token", admin, "--json").result())
+        .contains("RETURN 2");
   }
 
   @Test

@@ -38,6 +38,8 @@ import picocli.CommandLine.Option;
 
 /** The options by which a command reaches a cluster. */
 final class ConnectionOptions implements Http {
+  private static final int MOST_DEFINE_ATTEMPTS = 100;
+
   @Option(
       names = "--url",
       split = ",",
@@ -133,9 +135,31 @@ final class ConnectionOptions implements Http {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .timeout(Duration.ofSeconds(timeoutSeconds))
-            .header(
-                Protocol.RETRY_KEY_HEADER, "w-" + UUID.randomUUID().toString().replace("-", ""));
-    return readAll(exchange(request.POST(BodyPublishers.ofByteArray(body)), urls, path));
+            .header(Protocol.RETRY_KEY_HEADER, "w-" + UUID.randomUUID().toString().replace("-", ""))
+            .POST(BodyPublishers.ofByteArray(body));
+    return path.startsWith(DefineCommand.PATH)
+        ? define(request, path)
+        : readAll(exchange(request, urls, path));
+  }
+
+  /**
+   * A copy that a node holds back must not undo later definitions. So each is good only while they
+   * stay as they were at a revision, and a refusal gives the revision for the next.
+   */
+  private byte[] define(HttpRequest.Builder request, String path)
+      throws IOException, InterruptedException {
+    long known = 0;
+    for (int attempt = 1; ; attempt++) {
+      try {
+        request.setHeader(Protocol.UNCHANGED_SINCE_HEADER, Long.toString(known));
+        return readAll(exchange(request, urls, path));
+      } catch (AbreastException e) {
+        if (e.code() != ErrorCode.GUARD_FAILED || attempt == MOST_DEFINE_ATTEMPTS) {
+          throw e;
+        }
+        known = e.failure().revision();
+      }
+    }
   }
 
   /** Like {@link #get}, but to one node, and for as long as that takes. */

@@ -60,8 +60,9 @@ public final class DefinitionHistory {
     if (commit.request != null && commit.request.isLookUp()) {
       return Definitions.OUTDATED;
     }
+    long newest = versions.getFirst().definitions.revision();
     return commit.definitionsRevision == EncodedCommit.USES_NO_NAME
-            || commit.definitionsRevision == versions.getFirst().definitions.revision()
+            || commit.definitionsRevision == (newest == 0 ? CommitFormat.NEVER_DEFINED : newest)
         ? null
         : Definitions.OUTDATED;
   }

@@ -107,7 +107,7 @@ public record Backend(
    * The same for a client's commit, which waits out what holds up its queries. Its outcome comes on
    * {@code thread}, as that client may see it.
    *
-   * @param isLatest whether its connection has sent no commit since
+   * @param isLatest whether its connection has sent no commit since, but those that follow it
    */
   public void commit(
       CommitEncoder finished, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
@@ -150,8 +150,7 @@ public record Backend(
   /** For a commit that this node refuses: whether an earlier attempt may have fared otherwise. */
   private static boolean isEarlierOutcome(Outcome lookedUp) {
     return !(lookedUp instanceof Failure failure)
-        || (failure.code() != ErrorCode.SEQ_REUSED
-            && !failure.message().equals(Definitions.OUTDATED.message()));
+        || (failure.code() != ErrorCode.SEQ_REUSED && !Definitions.isOutdated(failure));
   }
 
   /** A name is refused only by a node that has seen every definition acknowledged so far. */

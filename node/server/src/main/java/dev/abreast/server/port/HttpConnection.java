@@ -183,15 +183,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Grant sender = grant.orElse(Grant.STRANGER);
     RetryKey key = retryKey(request);
+    long since = unchangedSince(request);
     byte[] body = ByteBufUtil.getBytes(request.content());
     if (body.length < Backend.LARGE_REQUEST_BYTES) {
-      return route.endpoint().answer(new Route.Body(path, body, MemoryCharge.NONE, sender, key));
+      return route
+          .endpoint()
+          .answer(new Route.Body(path, body, MemoryCharge.NONE, sender, key, since));
     }
     var started = new CompletableFuture<CompletableFuture<Reply>>();
     backend
         .background()
         .decode(
-            charge -> route.endpoint().answer(new Route.Body(path, body, charge, sender, key)),
+            charge ->
+                route.endpoint().answer(new Route.Body(path, body, charge, sender, key, since)),
             Runnable::run,
             (reply, problem) -> {
               var _ =
@@ -286,6 +290,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           Protocol.RETRY_KEY_HEADER + " needs 1 to 64 letters, digits or hyphens");
     }
     return writer == null ? null : new RetryKey(writer, 1);
+  }
+
+  private static long unchangedSince(FullHttpRequest request) {
+    String revision = request.headers().get(Protocol.UNCHANGED_SINCE_HEADER);
+    if (revision != null && !revision.matches("[0-9]{1,18}")) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, Protocol.UNCHANGED_SINCE_HEADER + " needs a revision");
+    }
+    return revision == null ? Long.MAX_VALUE : Long.parseLong(revision);
   }
 
   private static String path(FullHttpRequest request) {

@@ -37,8 +37,14 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
    * before it has decoded the bytes, since the charge may stop it and have it called again.
    *
    * @param retryKey what the request's header gives, if it has one
+   * @param unchangedSince the revision that another header gives, or {@link Long#MAX_VALUE}
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Body(
-      String path, byte[] bytes, MemoryCharge charge, Grant grant, @Nullable RetryKey retryKey) {}
+      String path,
+      byte[] bytes,
+      MemoryCharge charge,
+      Grant grant,
+      @Nullable RetryKey retryKey,
+      long unchangedSince) {}
 }
