@@ -24,6 +24,11 @@ public interface ClusterLink {
   /** How long this node has had no word from a leader that a quorum confirms. */
   long silenceMillis();
 
+  /** The Unix time that a commit would get now, given what this node's own clock says. */
+  default long clockMillis(long ownMillis) {
+    return ownMillis;
+  }
+
   /** Asks the cluster for a commit with no changes. The engine asks again if none comes. */
   void requestEmptyCommit();
 

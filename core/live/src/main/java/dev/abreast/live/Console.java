@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Console {
   private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
 
+  /** This much of a node's lag is only the age of its last question to the leader. */
+  private static final long HEALTHY_LAG_MILLIS = 300;
+
   /** What its groups and reads are charged to. Connections of one client may be given the same. */
   public volatile Account account = new Account();
 
@@ -103,9 +106,15 @@ public final class Console {
     });
   }
 
-  /** How late anything is that this console is sent now, through the node or the connection. */
-  public long lagMillis() {
-    return Math.max(lane.nodeLagMillis(), outlet.delayMillis());
+  /**
+   * How late a group reaches this console. A commit comes to the node, to the group and through the
+   * connection in turn, so their lags add up.
+   */
+  public long lagMillis(long groupMillis) {
+    long nodeMillis = lane.clusterLagMillis();
+    // A stalled coordinator is also why its groups are behind.
+    long sinceMillis = Math.max(groupMillis, lane.stalledMillis()) + outlet.delayMillis();
+    return Math.max(nodeMillis, Math.max(0, nodeMillis - HEALTHY_LAG_MILLIS) + sinceMillis);
   }
 
   /** Ends every group and read with no message, since the connection is gone. */

@@ -120,6 +120,11 @@ public final class Context {
     return true;
   }
 
+  /** The Unix time by the leader's clock, which is the one that revisions get. */
+  public long clockMillis() {
+    return cluster.clockMillis(host.wallMillis().getAsLong());
+  }
+
   public long nowMillis() {
     return host.monotonicMillis().getAsLong();
   }

@@ -57,7 +57,8 @@ public final class Lane {
   private int sweeps;
   private int deliveries;
   private long taskMillis;
-  private long nodeLagMillis;
+  private long clusterLagMillis;
+  private long stalledMillis;
 
   /** The coordinator's own: mailboxes that it has filled, and not yet told this lane about. */
   private List<Mailbox> post = new ArrayList<>();
@@ -80,7 +81,8 @@ public final class Lane {
   /** Runs a task now, and flushes what it sent. */
   void run(Runnable task) {
     taskMillis = engine.context.nowMillis();
-    nodeLagMillis = UNKNOWN;
+    clusterLagMillis = UNKNOWN;
+    stalledMillis = UNKNOWN;
     task.run();
     for (Console console; (console = unflushed.poll()) != null; ) {
       console.flush();
@@ -92,12 +94,20 @@ public final class Lane {
     return taskMillis;
   }
 
-  /** How far the whole node is behind the cluster, read at most once in a task. */
-  long nodeLagMillis() {
-    if (nodeLagMillis == UNKNOWN) {
-      nodeLagMillis = engine.lagMillis();
+  /** How far the graph is behind the cluster, read at most once in a task. */
+  long clusterLagMillis() {
+    if (clusterLagMillis == UNKNOWN) {
+      clusterLagMillis = engine.context.cluster.lagMillis();
     }
-    return nodeLagMillis;
+    return clusterLagMillis;
+  }
+
+  /** How far the coordinator is behind the graph, likewise. */
+  long stalledMillis() {
+    if (stalledMillis == UNKNOWN) {
+      stalledMillis = engine.coordinator.stalledMillis();
+    }
+    return stalledMillis;
   }
 
   void flushLater(Console console) {

@@ -4,11 +4,14 @@ import static dev.abreast.live.Freight.fuelOf;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.operator.Tuning;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +40,57 @@ final class ClockTest {
     assertThat(screen.rows(1, "late")).containsExactly(List.of(1L));
     node.pass(10_000);
     assertThat(node.revision()).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeWithASlowClockGoesByTheLeaders() {
+    node.cluster.slowMillis = 600_000;
+    node.commit(due(1, 3000), due(2, 6000));
+    screen.subscribe(1, Map.of("late", LATE));
+    node.pass(4000);
+    assertThat(screen.rows(1, "late")).hasSize(1);
+
+    screen.close();
+    node.pass(3000);
+    Screen reader = node.connect();
+    reader.send(new Request.Query(1, Map.of("now", NOW), new Freshness.Latest(), 2000));
+    node.settle();
+    assertThat(reader.readOnly(Response.Result.class).timeMillis()).isEqualTo(node.wallMillis);
+  }
+
+  @Test
+  void aViewThatIsDueAndSlowStopsNoOtherGroupsClock() {
+    node.commit(IntStream.range(0, 300).mapToObj(id -> truck(id, id)).toArray(String[]::new));
+    node.commit(due(1, 4000));
+    String pairs =
+        "MATCH (a:Truck), (b:Truck) WHERE (a.fuel * b.fuel + timestamp()) % 7 = 0 RETURN count(*)";
+    node.connect().subscribe(1, Map.of("pairs", new Member(pairs)));
+    screen.subscribe(1, Map.of("late", LATE));
+    node.settle();
+
+    node.slowLane.paused = true;
+    node.pass(6000);
+
+    assertThat(screen.rows(1, "late")).containsExactly(List.of(1L));
+  }
+
+  @Test
+  void firstIsNoLaterThanAChangeByTimeThatWasHeldBack() {
+    node.commit(due(1, 100), due(2, 500));
+    screen.subscribe(1, Map.of("late", LATE));
+    node.pass(300);
+    screen.read();
+    long lastUnchanged = node.revision();
+
+    for (int fuel = 0; fuel < 15; fuel++) {
+      node.commit(truck(1, fuel));
+      lastUnchanged =
+          node.wallMillis <= TestNode.START_MILLIS + 500 ? node.revision() : lastUnchanged;
+      node.pass(100);
+    }
+
+    assertThat(screen.readOnly(Response.Delta.class).first())
+        .isLessThanOrEqualTo(lastUnchanged + 1);
   }
 
   @Test
@@ -85,8 +139,8 @@ final class ClockTest {
 
   @Test
   void aPushByTimeAloneClaimsNoRevisionInsideABatchAsUnchanged() {
-    node.commit(truck(1, 1));
-    screen.subscribe(1, Map.of("now", NOW, "fuel", fuelOf(1)));
+    node.commit(truck(1, 1), due(1, 1150));
+    screen.subscribe(1, Map.of("late", LATE, "fuel", fuelOf(1)));
     node.pass(1100);
     screen.read();
     long base = node.revision();

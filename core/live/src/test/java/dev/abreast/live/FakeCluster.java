@@ -14,6 +14,9 @@ final class FakeCluster implements ClusterLink {
   volatile long lagMillis;
   volatile long silenceMillis;
 
+  /** How far the node's own clock is behind the leader's. */
+  volatile long slowMillis;
+
   FakeCluster(LongSupplier acknowledged) {
     this.acknowledged = acknowledged;
   }
@@ -40,6 +43,11 @@ final class FakeCluster implements ClusterLink {
   @Override
   public long silenceMillis() {
     return silenceMillis;
+  }
+
+  @Override
+  public long clockMillis(long ownMillis) {
+    return ownMillis + slowMillis;
   }
 
   @Override

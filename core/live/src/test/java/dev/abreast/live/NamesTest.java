@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
+import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
@@ -33,6 +35,33 @@ class NamesTest {
     for (int seed = 0; seed < 60; seed++) {
       try (Graph graph = new Graph()) {
         new Run(new Random(seed), graph).play();
+      }
+    }
+  }
+
+  @Test
+  void aPastReadIsByTheDefinitionOfItsRevisionWhateverCameAfter() {
+    try (Graph graph = new Graph()) {
+      var run = new Run(new Random(1), graph);
+      Map<String, Definition> old =
+          Map.of("q", new Definition.Query(new Member("RETURN 1"), false));
+      run.apply(CommitCodec.defining(old, true));
+      Definition wider = new Definition.Query(new Member("RETURN $more"), false);
+      for (var next : List.of(Map.of("q", wider), Map.<String, Definition>of())) {
+        run.apply(CommitCodec.defining(next, true));
+        var answers = new ArrayList<Response>();
+        var read =
+            new Request.Query(1, Map.of("m", Member.named("q")), new Freshness.Exactly(1), 0);
+        var _ = run.engine.read(read, Caller.ANONYMOUS, new Account(), answers::add);
+        run.threads.runUntilIdle();
+
+        assertThat(answers)
+            .singleElement()
+            .isInstanceOfSatisfying(
+                Response.Result.class,
+                result ->
+                    assertThat(((Rows) result.members().get("m")).rows())
+                        .containsExactly(List.of(1L)));
       }
     }
   }

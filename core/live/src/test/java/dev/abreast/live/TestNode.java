@@ -58,7 +58,7 @@ final class TestNode implements AutoCloseable {
             slowLane,
             2,
             () -> wallMillis - START_MILLIS,
-            () -> wallMillis);
+            () -> wallMillis - cluster.slowMillis);
     engine = new LiveEngine(graph, options, host, cluster);
     laneThreads = List.of(threads.pool(1), threads.pool(1));
     laneThreads.forEach(thread -> lanes.add(engine.lane(thread)));

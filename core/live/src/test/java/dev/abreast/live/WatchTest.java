@@ -271,6 +271,22 @@ final class WatchTest {
   }
 
   @Test
+  void theLagsOfTheNodeTheGroupAndTheConnectionAddUp() {
+    node.cluster.lagMillis = 700;
+    screen.delayMillis = 400;
+    node.laneThreads.forEach(thread -> thread.paused = true);
+    node.commit(truck(1, 51));
+    screen.onTimer();
+    assertThat(screen.read()).isEmpty();
+
+    node.pass(400);
+    screen.onTimer();
+
+    assertThat(screen.read()).containsExactly(new Response.Lagging(7, 1200));
+    node.laneThreads.forEach(thread -> thread.paused = false);
+  }
+
+  @Test
   void aModifyDoesNotMakeAGroupWhosePushIsLateLookUpToDate() {
     screen.setWritable(false);
     node.commit(truck(1, 51));

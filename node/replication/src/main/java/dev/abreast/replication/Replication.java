@@ -100,6 +100,11 @@ public interface Replication extends AutoCloseable {
   /** How long the node has had no word from a leader that a quorum confirms. At most the lag. */
   long silenceMillis();
 
+  /** As {@link dev.abreast.replication.feed.Feed#clockMillis}. */
+  default long clockMillis(long ownMillis) {
+    return ownMillis;
+  }
+
   /** Whether the node is verified, lags by under 3 s and, if a voter, may vote. */
   boolean ready();
 

@@ -155,6 +155,11 @@ final class RunningNode implements Replication {
   }
 
   @Override
+  public long clockMillis(long ownMillis) {
+    return feed.clockMillis(ownMillis);
+  }
+
+  @Override
   public boolean ready() {
     return waitingFor() == null;
   }

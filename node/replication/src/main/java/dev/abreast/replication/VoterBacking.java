@@ -105,6 +105,11 @@ final class VoterBacking implements Backing, Consensus {
   }
 
   @Override
+  public long clockMillis() {
+    return voter.clockMillis();
+  }
+
+  @Override
   public Progress progress() {
     return voter.progress();
   }

@@ -122,6 +122,11 @@ public final class ReplicationBridge implements Replication.Listener {
     }
 
     @Override
+    public long clockMillis(long ownMillis) {
+      return replication.clockMillis(ownMillis);
+    }
+
+    @Override
     public void requestEmptyCommit() {
       replication.requestEmptyCommit();
     }

@@ -283,7 +283,7 @@ public final class Subscription {
       return;
     }
     // On a busy lane the sweep is late, and an old push must not arrive before its notice.
-    tellOfLag(Math.max(console.lagMillis(), from.behindMillis(lane.nowMillis())));
+    tellOfLag(console.lagMillis(from.behindMillis(lane.nowMillis())));
     owedSinceMillis = NOT_OWED;
     if (starting && !ended) {
       starting = false;
@@ -351,9 +351,9 @@ public final class Subscription {
     return lagMillis > LAGGING_MILLIS;
   }
 
-  /** How late the node, the connection, the group's views or its next push are. */
+  /** How late the group's views or its next push are, with the node's and the connection's lag. */
   private long lagMillis() {
-    return mailbox == null ? 0 : Math.max(console.lagMillis(), ownLagMillis(mailbox));
+    return mailbox == null ? 0 : console.lagMillis(ownLagMillis(mailbox));
   }
 
   private long ownLagMillis(Mailbox from) {

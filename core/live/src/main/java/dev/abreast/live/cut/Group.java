@@ -54,7 +54,7 @@ public final class Group {
 
   private long sentRevision = -1;
 
-  /** The latest revision at which the group is known to be as last sent, time aside. */
+  /** The latest revision at which the group is known to be as last sent. */
   private long sameThrough = -1;
 
   /** One past the last revision before the newest cut at which the group was known. */
@@ -170,7 +170,16 @@ public final class Group {
     for (SharedView view : views) {
       same = Math.min(same, view.advancedTo > start ? view.knownBefore : view.knownThrough);
     }
-    sameThrough = Math.max(sameThrough, Math.max(start, same));
+    if (!mayHaveLapsed(frontier.newest.timeMillis())) {
+      sameThrough = Math.max(sameThrough, Math.max(start, same));
+    } else if (!mayHaveLapsed(frontier.previous.timeMillis())) {
+      sameThrough = Math.max(sameThrough, start);
+    }
+  }
+
+  private boolean mayHaveLapsed(long timeMillis) {
+    return readsClock
+        && Arrays.stream(views).anyMatch(view -> view.mayHaveLapsed(sameThrough, timeMillis));
   }
 
   /** Opens a cut at the node's revision, in place of any that is open. */
@@ -236,12 +245,13 @@ public final class Group {
     open = null;
     moved = false;
     first = sameThrough < openRevision ? sameThrough + 1 : first;
-    sameThrough = openRevision;
     boolean rung = openRevision >= rungAt;
     rungAt = rung ? NEVER : rungAt;
     boolean changed = sent == null || !Arrays.equals(versions, 0, members, sent, 0, members);
     boolean byData = changed && (sent == null || !readsClock || differInData(versions, sent));
     boolean due = byData || (changed && rung) || openRevision >= wantedAt;
+    // A change by time alone may be held back, and the console is then out of date.
+    sameThrough = due || !changed ? openRevision : sameThrough;
     if (!due || openRevision == sentRevision) {
       return null;
     }

@@ -74,12 +74,7 @@ public final class Reads {
       Consumer<Response> answer) {
     Turns<Account>.Turn turn = turns.newTurn(client);
     Call call = start(query.id(), query.members(), query.freshness(), client, turn, answer);
-    // A range index costs every later write, which one read doesn't repay.
-    plan(
-        query.members(),
-        caller.get(),
-        IndexDefinition::isOfValues,
-        call,
+    Consumer<Roster> run =
         roster -> {
           Runnable evaluate =
               () -> call.step(() -> evaluate(query, roster, caller.get(), client, call, answer));
@@ -89,7 +84,25 @@ public final class Reads {
               roster,
               call,
               () -> runInTurn(gate, turn, evaluate));
-        });
+        };
+    // A range index costs every later write, which one read doesn't repay.
+    Consumer<Roster> prepare = roster -> index(roster, IndexDefinition::isOfValues, call, run);
+    Caller asker = caller.get();
+    if (query.freshness() instanceof Freshness.Exactly(long at)
+        && usesNames(query.members())
+        && !asker.isConfined()) {
+      Runnable resolveThen =
+          () ->
+              prepare.accept(
+                  Roster.of(
+                      context.planner,
+                      query.members(),
+                      asker,
+                      context.readableGraph().definitionsAt(at)));
+      waits.until(at, query.waitMillis(), call, () -> onSlowLane(call, resolveThen));
+    } else {
+      onSlowLane(call, () -> resolveOrCatchUp(query.members(), asker, call, prepare));
+    }
     return call;
   }
 
@@ -124,27 +137,20 @@ public final class Reads {
 
   /** Checks members, and builds the indexes that they want, on the slow lane. */
   public void plan(Map<String, Member> members, Caller caller, Call call, Consumer<Roster> next) {
-    plan(members, caller, _ -> true, call, next);
+    Consumer<Roster> prepare = roster -> index(roster, _ -> true, call, next);
+    onSlowLane(call, () -> resolveOrCatchUp(members, caller, call, prepare));
   }
 
-  private void plan(
-      Map<String, Member> members,
-      Caller caller,
-      Predicate<IndexDefinition> isWorthIt,
-      Call call,
-      Consumer<Roster> next) {
-    Consumer<Roster> plan =
-        roster -> {
-          Snapshot newest = context.readableGraph().pinNewest();
-          List<IndexDefinition> wanted =
-              roster.panels().stream()
-                  .flatMap(panel -> context.planner.indexes(panel.key(), newest).stream())
-                  .filter(isWorthIt)
-                  .distinct()
-                  .toList();
-          indexes.ensure(wanted, call, () -> next.accept(roster));
-        };
-    onSlowLane(call, () -> resolveOrCatchUp(members, caller, call, plan));
+  private void index(
+      Roster roster, Predicate<IndexDefinition> isWorthIt, Call call, Consumer<Roster> next) {
+    Snapshot newest = context.readableGraph().pinNewest();
+    List<IndexDefinition> wanted =
+        roster.panels().stream()
+            .flatMap(panel -> context.planner.indexes(panel.key(), newest).stream())
+            .filter(isWorthIt)
+            .distinct()
+            .toList();
+    indexes.ensure(wanted, call, () -> next.accept(roster));
   }
 
   /** A name is refused only by a node that has seen every definition acknowledged so far. */
@@ -198,7 +204,7 @@ public final class Reads {
 
   private void awaitClock(long waitMillis, Call call, Runnable next) {
     var head = context.graph.head();
-    if (context.host.wallMillis().getAsLong() - head.timeMillis() > CLOCK_SLACK_MILLIS) {
+    if (context.clockMillis() - head.timeMillis() > CLOCK_SLACK_MILLIS) {
       context.requestRevision(head.revision() + 1);
       waits.until(head.revision() + 1, waitMillis, call, next);
     } else {

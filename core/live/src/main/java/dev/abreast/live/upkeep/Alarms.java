@@ -77,15 +77,26 @@ final class Alarms {
     }
   }
 
-  /** Asks for a commit if a threshold has passed on the wall clock, and in no revision. */
+  /** Asks for a commit if a threshold has passed on the leader's clock, and in no revision. */
   void commitIfNothingElseDoes() {
-    long wallMillis = context.host.wallMillis().getAsLong();
+    long clockMillis = context.clockMillis();
     long timeMillis = frontier.newest.timeMillis();
-    boolean quiet = wallMillis - timeMillis >= 2 * LiveEngine.TIMER_MILLIS;
-    boolean mayRingSoon = frontier.turnMillis >= quietUntilMillis - LiveEngine.TIMER_MILLIS;
-    if (quiet && mayRingSoon && isDue(wallMillis) && !isDue(timeMillis)) {
+    boolean quiet = clockMillis - timeMillis >= 2 * LiveEngine.TIMER_MILLIS;
+    // More than one tick, so that ticks of uneven length can't step over it.
+    boolean mayRingSoon = frontier.turnMillis >= quietUntilMillis - LiveEngine.TIMER_MILLIS * 3 / 2;
+    if (quiet && mayRingSoon && firstThresholdAfter(timeMillis) <= clockMillis) {
       context.requestRevision(frontier.revision() + 1);
     }
+  }
+
+  /** It looks past the views that are due already, since those may wait long for a slow group. */
+  private long firstThresholdAfter(long timeMillis) {
+    for (SharedView view : byThreshold) {
+      if (view.thresholdMillis > timeMillis) {
+        return view.thresholdMillis;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private boolean isDue(long timeMillis) {

@@ -71,6 +71,9 @@ public final class SharedView {
   /** The time from which the version no longer holds, whatever the data does. */
   long thresholdMillis = Long.MAX_VALUE;
 
+  /** The end of the last advance that passed its threshold. */
+  private long lapsedAt = -1;
+
   /** While it is behind: results of the parts for which the version is exact. */
   Map<ViewKey, Result> partResults = Map.of();
 
@@ -168,6 +171,11 @@ public final class SharedView {
     return isCurrent();
   }
 
+  /** Whether the clock may have changed it after a revision, and by a time. */
+  public boolean mayHaveLapsed(long afterRevision, long timeMillis) {
+    return lapsedAt > afterRevision || timeMillis >= thresholdMillis;
+  }
+
   /** The version at a revision that has been routed and has this time, if that is known. */
   public @Nullable Version versionAt(long revision, long timeMillis) {
     boolean holds =
@@ -218,6 +226,7 @@ public final class SharedView {
     // A second advance in one batch must not hide the gap that the first one left.
     knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
     advancedTo = advance.to.revision();
+    lapsedAt = advance.to.timeMillis() >= thresholdMillis ? advancedTo : lapsedAt;
     scannedThrough = Math.max(scannedThrough, advance.checkedThrough);
     if (state != ViewState.FOLLOWING
         || partsMoved

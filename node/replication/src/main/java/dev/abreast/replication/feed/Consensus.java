@@ -23,6 +23,9 @@ public interface Consensus {
   /** Why this voter may not vote yet, or null if it may. Any thread may ask. */
   @Nullable String waitingFor();
 
+  /** The time that this voter would give a commit now. */
+  long clockMillis();
+
   /** Whether this voter leads a majority, and has committed entries left to apply. */
   boolean isApplyingAsLeader();
 

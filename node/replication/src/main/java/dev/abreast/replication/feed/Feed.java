@@ -192,6 +192,14 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     return freshness.silenceNanos() / Timing.MILLISECOND;
   }
 
+  /**
+   * The Unix time that a commit would get now: this node's own, or the nearest to it that the
+   * leader's last answer allows. Any thread may ask.
+   */
+  public long clockMillis(long ownMillis) {
+    return freshness.clockMillis(ownMillis);
+  }
+
   /** Any thread may ask. */
   public NodeStatus status() {
     return new NodeStatus(

@@ -53,6 +53,7 @@ final class FreshnessCheck {
   private @Nullable Long differsSinceNanos;
   private long differingNanos;
   private volatile @Nullable String distrust;
+  private volatile @Nullable Mark newest;
   private volatile long confirmedNanos;
   private volatile long heardNanos;
   private volatile long appliedNanos;
@@ -179,6 +180,17 @@ final class FreshnessCheck {
     return environment.nanoTime() - appliedNanos;
   }
 
+  /** The leader read its clock after the request was sent, and before now. Any thread may ask. */
+  long clockMillis(long ownMillis) {
+    Mark last = newest;
+    if (last == null || last.leader().clockMillis() == Confirmation.NO_CLOCK) {
+      return ownMillis;
+    }
+    long readMillis = last.leader().clockMillis();
+    long sinceMillis = (environment.nanoTime() - last.sentNanos()) / Timing.MILLISECOND;
+    return Math.clamp(ownMillis, readMillis, readMillis + Math.max(0, sinceMillis));
+  }
+
   /** How long the leader has not answered. Any thread may ask. */
   long unansweredNanos() {
     return environment.nanoTime() - confirmedNanos;
@@ -223,6 +235,7 @@ final class FreshnessCheck {
   private void mark(Request request, Mark mark) {
     long revision = mark.leader().revision();
     confirmedNanos = request.sentNanos();
+    newest = mark;
     while (!unchecked.isEmpty() && unchecked.getLast().leader().revision() >= revision) {
       unchecked.removeLast();
     }

@@ -123,6 +123,7 @@ final class MessageReader {
     return new Confirmation(
         number(),
         in.hasRemaining() ? OptionalLong.of(number()) : OptionalLong.empty(),
+        laterNumber(),
         laterNumber());
   }
 

@@ -104,7 +104,10 @@ final class MessageWriter {
       case Outcomes m -> tag('w').number(m.id()).list(m.outcomes(), this::outcome);
       case Confirmed(long id, Confirmation leader) -> {
         tag('q').number(id).number(leader.revision());
-        leader.digest().ifPresent(digest -> number(digest).number(leader.epoch()));
+        leader
+            .digest()
+            .ifPresent(
+                digest -> number(digest).number(leader.epoch()).number(leader.clockMillis()));
       }
       case Disputed _ -> tag('d');
       case Outvoted m -> tag('o').list(m.voters(), this::address);

@@ -8,33 +8,49 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The time that a leader stamps on entries. A revision's time never goes back, so one clock set far
  * ahead would spoil deadlines and {@code timestamp()} for good. Every message carries its sender's
- * clock, and a leader whose own is far from the voters' median uses the median. Any thread may
- * call.
+ * clock, and a leader whose own is far from the voters' median uses the median.
+ *
+ * <p>That takes a majority that runs and agrees. Without one, the clock counts that is nearest to
+ * the last agreed time, run on by the monotonic clock. If there has been none, the earliest counts
+ * that the newest revision doesn't show to be slow. Any thread may call.
  */
 final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final long TOLERANCE_MILLIS = 10_000;
+  private static final long SILENT_MILLIS = 3_000;
 
   private final LongSupplier ownClock;
+  private final LongSupplier monotonicMillis;
 
-  /** Each voter's clock less our monotonic one, which a jump of our own clock leaves true. */
-  private final Map<Address, Long> offsetsMillis = new ConcurrentHashMap<>();
+  /** Its clock is kept less our monotonic one, which a jump of our own clock leaves true. */
+  private record Heard(long offsetMillis, long atMillis) {}
 
-  private final AtomicBoolean overruled = new AtomicBoolean();
+  private final Map<Address, Heard> heard = new ConcurrentHashMap<>();
+
+  /** The same offset for the time on which a majority last agreed, if one has since the start. */
+  private @Nullable Long agreedOffsetMillis;
+
+  private boolean overruled;
 
   ClusterClock(LongSupplier ownMillis) {
+    this(ownMillis, () -> NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  ClusterClock(LongSupplier ownMillis, LongSupplier monotonicMillis) {
+    this.monotonicMillis = monotonicMillis;
     ownClock =
         ownMillis instanceof SettableClock
             ? ownMillis
-            : new SlewedClock(ownMillis, ClusterClock::monotonicMillis)::millis;
+            : new SlewedClock(ownMillis, monotonicMillis)::millis;
   }
 
   long ownMillis() {
@@ -42,34 +58,57 @@ final class ClusterClock {
   }
 
   void hear(Address voter, long clockMillis) {
-    offsetsMillis.put(voter, clockMillis - monotonicMillis());
+    long now = monotonicMillis.getAsLong();
+    heard.put(voter, new Heard(clockMillis - now, now));
   }
 
-  /** Of two middle clocks the earlier counts, since only a time too late can't be taken back. */
-  long millis(List<Address> voters) {
+  synchronized long millis(List<Address> voters, long newestRevisionMillis) {
     long own = ownMillis();
-    long now = monotonicMillis();
-    long[] clocks = new long[voters.size() + 1];
-    int count = 0;
-    clocks[count++] = own;
-    for (Address voter : voters) {
-      Long offset = offsetsMillis.get(voter);
-      if (offset != null) {
-        clocks[count++] = now + offset;
-      }
+    long now = monotonicMillis.getAsLong();
+    long[] running = clocks(voters, own, now, SILENT_MILLIS);
+    // Of two middle clocks the earlier counts, since only a time too late can't be taken back.
+    long median = running[(running.length - 1) / 2];
+    long[] agreeing =
+        Arrays.stream(running).filter(one -> Math.abs(one - median) <= TOLERANCE_MILLIS).toArray();
+    long best;
+    if (agreeing.length > voters.size() / 2) {
+      best = median;
+      // The steadiest of them, so that a clock which drifts away doesn't take the record along.
+      agreedOffsetMillis =
+          nearest(agreeing, agreedOffsetMillis == null ? median : now + agreedOffsetMillis) - now;
+    } else {
+      long[] known = clocks(voters, own, now, Long.MAX_VALUE);
+      best =
+          agreedOffsetMillis == null
+              ? earliestFrom(known, newestRevisionMillis - TOLERANCE_MILLIS)
+              : nearest(known, now + agreedOffsetMillis);
     }
-    Arrays.sort(clocks, 0, count);
-    long median = clocks[(count - 1) / 2];
     // With one threshold, a clock that hovered there would make the time jump to and fro.
-    boolean wrong = Math.abs(own - median) > TOLERANCE_MILLIS / (overruled.get() ? 2 : 1);
-    if (overruled.getAndSet(wrong) != wrong && wrong) {
-      LOG.warn(
-          "This clock is {} ms off the voters' median, which commits get instead.", own - median);
+    boolean wrong = Math.abs(own - best) > TOLERANCE_MILLIS / (overruled ? 2 : 1);
+    if (wrong && !overruled) {
+      LOG.warn("This clock is {} ms off the voters' time, which commits get instead.", own - best);
     }
-    return wrong ? median : own;
+    overruled = wrong;
+    return wrong ? best : own;
   }
 
-  private static long monotonicMillis() {
-    return NANOSECONDS.toMillis(System.nanoTime());
+  /** This voter's clock and those heard within a span, in ascending order. */
+  private long[] clocks(List<Address> voters, long own, long now, long spanMillis) {
+    LongStream others =
+        voters.stream()
+            .map(heard::get)
+            .filter(last -> last != null && now - last.atMillis() <= spanMillis)
+            .mapToLong(last -> now + last.offsetMillis());
+    return LongStream.concat(LongStream.of(own), others).sorted().toArray();
+  }
+
+  private static long nearest(long[] clocks, long millis) {
+    return Arrays.stream(clocks)
+        .reduce((a, b) -> Math.abs(b - millis) < Math.abs(a - millis) ? b : a)
+        .orElseThrow();
+  }
+
+  private static long earliestFrom(long[] clocks, long millis) {
+    return Arrays.stream(clocks).filter(one -> one >= millis).findFirst().orElse(clocks[0]);
   }
 }

@@ -208,9 +208,9 @@ public final class RaftNode implements AutoCloseable {
     return running.isWhole() ? null : "catching up with the other voters";
   }
 
-  /** The time for a new entry: this machine's, unless most voters' clocks say otherwise. */
-  public long clusterTimeMillis() {
-    return clock.millis(voters());
+  /** The time for a new entry: this machine's, unless other voters' clocks say otherwise. */
+  public long clusterTimeMillis(long newestRevisionMillis) {
+    return clock.millis(voters(), newestRevisionMillis);
   }
 
   /** Runs a short task after a delay, unless the node has closed by then. */

@@ -50,7 +50,7 @@ final class StampRules {
         TICK_NANOS,
         () -> {
           // An only voter that is idle would otherwise not begin to follow a jump of its clock.
-          raft.clusterTimeMillis();
+          clockMillis();
           review();
           start();
         });
@@ -73,16 +73,19 @@ final class StampRules {
         && raft.leads();
   }
 
+  long clockMillis() {
+    return raft.clusterTimeMillis(graph.get().head().timeMillis());
+  }
+
   Stamp stamp() {
     Graph now = graph.get();
     Decision decided = decision;
     long steadyMillis = steadyStart + NANOSECONDS.toMillis(System.nanoTime());
     return decided == null || !decided.level().atLeast(now.level())
-        ? new Stamp(
-            now.level(), raft.clusterTimeMillis(), steadyMillis, now.limitBytes(), now.heapBytes())
+        ? new Stamp(now.level(), clockMillis(), steadyMillis, now.limitBytes(), now.heapBytes())
         : new Stamp(
             decided.level(),
-            raft.clusterTimeMillis(),
+            clockMillis(),
             steadyMillis,
             decided.limitBytes(),
             decided.heapBytes());

@@ -121,6 +121,11 @@ public final class Voter implements AutoCloseable {
     return raft.progress();
   }
 
+  /** The time that this voter would give a commit now. */
+  public long clockMillis() {
+    return rules.clockMillis();
+  }
+
   /** Writes a checkpoint soon, and offers no older one to another voter meanwhile. */
   public void renewCheckpoint() {
     raft.renewCheckpoint();

@@ -37,6 +37,17 @@ class LivenessTest {
   }
 
   @Test
+  void aNodeKeepsToItsOwnClockOnlyAsFarAsTheLeadersAllows() {
+    cluster.raft.clockMillis = 1_000_000;
+    cluster.network.run(1_000);
+
+    for (SimNode node : cluster.nodes) {
+      assertThat(node.feed.clockMillis(400_000)).isEqualTo(1_000_000);
+      assertThat(node.feed.clockMillis(9_000_000)).isBetween(1_000_000L, 1_000_500L);
+    }
+  }
+
+  @Test
   void aLeaderThatNobodyCanDialResigns() {
     cluster.network.misdirected.put(leader.address(), NOWHERE);
     followers.forEach(LivenessTest::cutLink);

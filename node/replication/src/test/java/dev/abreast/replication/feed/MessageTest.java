@@ -31,9 +31,13 @@ class MessageTest {
     assertExtends(confirm, 10, new Confirm(5, true, null, 0, Confirm.NO_INDEX));
     assertExtends(confirm, 42, new Confirm(5, true, HEAD, 2, Confirm.NO_INDEX));
     assertExtends(
-        new Confirmed(5, Confirmation.of(HEAD, 2)),
+        new Confirmed(5, Confirmation.of(HEAD, 2, 9)),
+        33,
+        new Confirmed(5, Confirmation.of(HEAD, 2, Confirmation.NO_CLOCK)));
+    assertExtends(
+        new Confirmed(5, Confirmation.of(HEAD, 2, 9)),
         17,
-        new Confirmed(5, new Confirmation(7, OptionalLong.empty(), 0)));
+        new Confirmed(5, new Confirmation(7, OptionalLong.empty(), 0, 0)));
     assertExtends(
         new Place(List.of(), true, true, true), 7, new Place(List.of(), true, true, false));
     assertExtends(

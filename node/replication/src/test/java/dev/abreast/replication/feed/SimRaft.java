@@ -50,6 +50,10 @@ public final class SimRaft implements AutoCloseable {
   private final Map<Address, Member> members = new LinkedHashMap<>();
   private final Consumer<Entry> committed;
   private final List<Long> revisions = new ArrayList<>(List.of(0L));
+
+  /** What the leader's clock says. With 0, it is like one that doesn't tell. */
+  long clockMillis;
+
   private Address excluded;
   private Address starved;
   private int renewals;
@@ -150,6 +154,11 @@ public final class SimRaft implements AutoCloseable {
       this.machine = machine;
       members.put(process.address, this);
       nextEntry = entriesHeld;
+    }
+
+    @Override
+    public long clockMillis() {
+      return clockMillis;
     }
 
     @Override

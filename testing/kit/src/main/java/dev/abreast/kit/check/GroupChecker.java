@@ -112,7 +112,7 @@ public final class GroupChecker {
       boolean inSpan = push.first() > before && push.first() <= push.revision();
       if (verdict.check(Promise.FIRST_IS_TRUE, inSpan, seen, follows)
           && push.first() - 1 > before) {
-        replay.checkUnchanged(Promise.FIRST_IS_TRUE, held, push.first() - 1, seen);
+        replay.checkAllUnchanged(Promise.FIRST_IS_TRUE, held, push.first() - 1, seen);
       }
     }
     try {

@@ -204,6 +204,11 @@ public final class Replay {
     compare(state, at, _ -> promise, member -> !RandomQueries.readsClock(member), seen);
   }
 
+  /** The same for all members. */
+  void checkAllUnchanged(Promise promise, GroupChecker.State state, long at, Seen seen) {
+    compare(state, at, _ -> promise, _ -> true, seen);
+  }
+
   private void compare(
       GroupChecker.State state,
       long at,

@@ -1,0 +1,67 @@
+package dev.abreast.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.replication.peer.Address;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClusterClockTest {
+  private static final long START = 1_800_000_000_000L;
+  private static final long DAY = 86_400_000;
+  private static final Address OTHER = new Address("b", 1);
+  private static final Address THIRD = new Address("c", 1);
+  private static final List<Address> VOTERS = List.of(new Address("a", 1), OTHER, THIRD);
+
+  private long passed;
+  private long ownError;
+  private final ClusterClock clock =
+      new ClusterClock(() -> START + passed + ownError, () -> passed);
+
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY, -600_000, 600_000, DAY})
+  void ofTwoClocksThatHaveAgreedTheOneThatJumpsIsOverruled(long jump) {
+    assertThat(errorAfter(5, 0)).isZero();
+    assertThat(errorAfter(60, jump)).isZero();
+
+    assertThat(errorAfter(5, 0)).isZero();
+    ownError = jump;
+    assertThat(errorAfter(600, 0)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-600_000, DAY})
+  void ofTwoClocksThatNeverAgreedTheNewestRevisionTellsWhichIsRight(long error) {
+    assertThat(errorAfter(5, error)).isZero();
+  }
+
+  @Test
+  void theWrongClockOfAStoppedVoterMakesNoMajority() {
+    clock.hear(THIRD, START + DAY);
+    assertThat(errorAfter(5, 0)).isZero();
+
+    assertThat(errorAfter(5, DAY)).isZero();
+  }
+
+  @Test
+  void aMajorityThatRunsOverrulesTheLastAgreedTime() {
+    clock.hear(THIRD, START);
+    assertThat(errorAfter(5, 0)).isZero();
+
+    ownError = -DAY;
+    assertThat(errorAfter(5, -DAY)).isEqualTo(-DAY);
+  }
+
+  /** How far off the time is after hearing the other voter once a second. */
+  private long errorAfter(int seconds, long otherError) {
+    long time = 0;
+    for (int i = 0; i < seconds; i++) {
+      passed += 1000;
+      clock.hear(OTHER, START + passed + otherError);
+      time = clock.millis(VOTERS, START);
+    }
+    return time - START - passed;
+  }
+}
