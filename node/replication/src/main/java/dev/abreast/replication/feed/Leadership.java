@@ -166,7 +166,9 @@ final class Leadership implements Upstream {
           }
         });
     long heard = Math.max(feed.host.epoch(), feed.downstream.highestEpoch());
-    Confirmation answer = Confirmation.of(feed.ring.head(), Epochs.suiting(heard, voters.size()), consensus.clockMillis());
+    Confirmation answer =
+        Confirmation.of(
+            feed.ring.head(), Epochs.suiting(heard, voters.size()), consensus.clockMillis());
     feed.freshness.onConfirmed(hearing.id(), answer, voters.size() > 1);
   }
 }

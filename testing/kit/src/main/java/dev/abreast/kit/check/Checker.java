@@ -41,6 +41,7 @@ public final class Checker implements Consumer<Event> {
     final Long2IntOpenHashMap mayCrossTheEnd = new Long2IntOpenHashMap();
 
     String node = "no node";
+    @Nullable String cluster;
     boolean stalls;
     long backlogMillis;
     @Nullable Long committedMillis;
@@ -133,7 +134,7 @@ public final class Checker implements Consumer<Event> {
 
   private void onSent(ClientState client, Seen seen) {
     byte[] json = seen.event().body();
-    Request request = RequestJson.decode(json, 0, json.length, null);
+    Request request = RequestJson.decode(json, 0, json.length, client.cluster);
     switch (request) {
       case Request.Commit(long id, Commit commit) -> {
         client.calls.put(id, new Asked(request, acknowledgedRevision));
@@ -166,6 +167,9 @@ public final class Checker implements Consumer<Event> {
     } catch (ProtocolViolation e) {
       verdict.check(Promise.ANSWERS_FIT_REQUESTS, false, seen, e::toString);
       return;
+    }
+    if (response instanceof Response.Hello hello) {
+      client.cluster = hello.cluster();
     }
     Asked asked = client.calls.remove(response.id());
     Request request = asked == null ? null : asked.request();
