@@ -16,6 +16,8 @@ Of two clocks the leader took the earlier, even if that one had just jumped back
 
 The median counts only while a majority of the voters has been heard in the last 3 s and agrees. Each voter remembers that time against its monotonic clock, and without a majority takes the clock that is nearest to it. If it has seen no agreement, it takes the earliest clock that is not behind the newest revision.
 
+The first version still failed the script's second mode, where a second wrong clock appeared within those 3 s. So a majority's new time must now last for longer than that.
+
 One case can't be decided: two voters start with different clocks, and both are later than the newest revision. The earlier is taken, and time then runs, though it may be behind.
 
 ## Test

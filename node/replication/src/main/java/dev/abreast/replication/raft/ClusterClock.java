@@ -39,6 +39,9 @@ final class ClusterClock {
   /** The same offset for the time on which a majority last agreed, if one has since the start. */
   private @Nullable Long agreedOffsetMillis;
 
+  /** Since when a majority has seemed to agree on another time, if it does. */
+  private @Nullable Long departedMillis;
+
   private boolean overruled;
 
   ClusterClock(LongSupplier ownMillis) {
@@ -71,8 +74,9 @@ final class ClusterClock {
     long[] agreeing =
         Arrays.stream(running).filter(one -> Math.abs(one - median) <= TOLERANCE_MILLIS).toArray();
     long best;
-    if (agreeing.length > voters.size() / 2) {
+    if (isSettled(agreeing.length > voters.size() / 2, median, now)) {
       best = median;
+      departedMillis = null;
       // The steadiest of them, so that a clock which drifts away doesn't take the record along.
       agreedOffsetMillis =
           nearest(agreeing, agreedOffsetMillis == null ? median : now + agreedOffsetMillis) - now;
@@ -90,6 +94,18 @@ final class ClusterClock {
     }
     overruled = wrong;
     return wrong ? best : own;
+  }
+
+  /** A new time must last until each of its voters has been heard again: one may have stopped. */
+  private boolean isSettled(boolean hasMajority, long median, long now) {
+    if (!hasMajority
+        || agreedOffsetMillis == null
+        || Math.abs(median - now - agreedOffsetMillis) <= TOLERANCE_MILLIS) {
+      departedMillis = null;
+      return hasMajority;
+    }
+    departedMillis = departedMillis == null ? now : departedMillis;
+    return now - departedMillis > SILENT_MILLIS;
   }
 
   /** This voter's clock and those heard within a span, in ascending order. */

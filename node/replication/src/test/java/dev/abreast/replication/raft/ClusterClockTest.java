@@ -37,12 +37,15 @@ final class ClusterClockTest {
     assertThat(errorAfter(5, error)).isZero();
   }
 
-  @Test
-  void theWrongClockOfAStoppedVoterMakesNoMajority() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void theWrongClockOfAStoppedVoterMakesNoMajority(int secondsStopped) {
     clock.hear(THIRD, START + DAY);
-    assertThat(errorAfter(5, 0)).isZero();
+    assertThat(errorAfter(secondsStopped, 0)).isZero();
 
-    assertThat(errorAfter(5, DAY)).isZero();
+    for (int second = 0; second < 10; second++) {
+      assertThat(errorAfter(1, DAY)).isZero();
+    }
   }
 
   @Test
@@ -51,7 +54,7 @@ final class ClusterClockTest {
     assertThat(errorAfter(5, 0)).isZero();
 
     ownError = -DAY;
-    assertThat(errorAfter(5, -DAY)).isEqualTo(-DAY);
+    assertThat(errorAfter(10, -DAY)).isEqualTo(-DAY);
   }
 
   /** How far off the time is after hearing the other voter once a second. */
