@@ -76,10 +76,4 @@ const read = async (n, query, more) => {
     code: r.code ?? r.members?.m.error?.code,
   };
 };
-const post = (n, route, body) =>
-  fetch(n.url + route, {
-    method: "POST",
-    headers: { "content-type": "application/json" },
-    body: JSON.stringify(body),
-  }).then((r) => r.json());
-module.exports = { start, until, allReady, mustBeReady, leader, cli, ask, commit, read, post };
+module.exports = { start, until, allReady, mustBeReady, leader, cli, ask, commit, read };

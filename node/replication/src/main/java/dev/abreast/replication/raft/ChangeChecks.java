@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  */
 final class ChangeChecks {
   private static final long ANSWER_MILLIS = 2_500;
-  private static final long RETRY_MILLIS = 100;
+  private static final long RETRY_MILLIS = 50;
 
   /** How long a newcomer may take to start, and a voter to reach the end of the leader's log. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
@@ -178,7 +178,8 @@ final class ChangeChecks {
         RaftMessages.refusal("it did not answer in time"), 2 * ANSWER_MILLIS, MILLISECONDS);
   }
 
-  private static CompletableFuture<Void> pause() {
+  /** The gap before a question is asked again. */
+  static CompletableFuture<Void> pause() {
     return new CompletableFuture<Void>().completeOnTimeout(null, RETRY_MILLIS, MILLISECONDS);
   }
 }

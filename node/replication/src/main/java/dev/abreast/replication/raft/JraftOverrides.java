@@ -170,6 +170,12 @@ final class JraftOverrides {
         Peers.addresses(entry.getOldConf().getPeers()));
   }
 
+  /** Whether the newest entry that names the voters has committed, and ends any change. */
+  boolean areVotersSettled() {
+    ConfigurationEntry entry = log().getConfiguration(Long.MAX_VALUE);
+    return entry.isStable() && entry.getId().getIndex() <= node.getLastCommittedIndex();
+  }
+
   private LogManagerImpl log() {
     LogManagerImpl found = log;
     if (found == null) {

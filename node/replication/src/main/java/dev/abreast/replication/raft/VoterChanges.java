@@ -31,13 +31,14 @@ final class VoterChanges {
 
   private static final int MOST_MARGIN = 1_000;
   private static final long REMOVAL_MILLIS = 5_000;
-  private static final long RETRY_MILLIS = 50;
+  private static final long SETTLING_MILLIS = 2_000;
 
   /** The first newcomer may start Raft only once it is sent the log, and JRaft soon gives up. */
   private static final int FIRST_NEWCOMER_ATTEMPTS = 8;
 
   private final Address self;
   private final NodeImpl node;
+  private final JraftOverrides overrides;
   private final RaftDisk disk;
   private final ChangeChecks checks;
   private final Transport transport;
@@ -47,13 +48,18 @@ final class VoterChanges {
   private final AtomicInteger adding = new AtomicInteger();
   private volatile int margin;
 
-  VoterChanges(RunningRaft.Parts parts, NodeImpl node, Supplier<CompletableFuture<Void>> handOver) {
+  VoterChanges(
+      RunningRaft.Parts parts,
+      NodeImpl node,
+      JraftOverrides overrides,
+      Supplier<CompletableFuture<Void>> handOver) {
     self = parts.config().self();
     disk = parts.disk();
     checks = new ChangeChecks(parts);
     transport = parts.transport();
     workers = parts.workers();
     this.node = node;
+    this.overrides = overrides;
     this.handOver = handOver;
   }
 
@@ -87,7 +93,7 @@ final class VoterChanges {
   CompletableFuture<Void> remove(Address voter) {
     return asLeader(voters -> {
       if (!voters.contains(voter)) {
-        return CompletableFuture.completedFuture(null);
+        return onceSettled(voters);
       }
       List<Address> staying = voters.stream().filter(each -> !each.equals(voter)).toList();
       List<Address> alive =
@@ -104,7 +110,7 @@ final class VoterChanges {
   private CompletableFuture<Void> add(Address voter, Consumer<Capabilities> vet, int attempt) {
     return asLeader(voters -> {
       if (voters.contains(voter)) {
-        return CompletableFuture.completedFuture(null);
+        return onceSettled(voters);
       }
       boolean mayRetry = voters.size() == 1 && attempt < FIRST_NEWCOMER_ATTEMPTS;
       Supplier<CompletableFuture<Void>> retry = () -> add(voter, vet, attempt + 1);
@@ -113,6 +119,25 @@ final class VoterChanges {
           .thenComposeAsync(
               _ -> ifUnchanged(voters, () -> addPeer(voter, mayRetry ? retry : null)), workers);
     });
+  }
+
+  /** For a change that the log has already. An earlier request may yet fail to commit it. */
+  private CompletableFuture<Void> onceSettled(List<Address> voters) {
+    return onceSettled(voters, System.nanoTime() + MILLISECONDS.toNanos(SETTLING_MILLIS));
+  }
+
+  private CompletableFuture<Void> onceSettled(List<Address> voters, long deadlineNanos) {
+    if (overrides.areVotersSettled()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (System.nanoTime() - deadlineNanos > 0) {
+      return CompletableFuture.failedFuture(
+          new AbreastException(
+              ErrorCode.UNAVAILABLE, "a change of the voters has not committed yet: try again"));
+    }
+    return ChangeChecks.pause()
+        .thenComposeAsync(
+            _ -> ifUnchanged(voters, () -> onceSettled(voters, deadlineNanos)), workers);
   }
 
   private CompletableFuture<Void> addPeer(
@@ -203,9 +228,7 @@ final class VoterChanges {
                 .formatted(refusal.getErrorMsg()));
       }
       // A new leader changes no voter until its first entry has committed.
-      return new CompletableFuture<Void>()
-          .completeOnTimeout(null, RETRY_MILLIS, MILLISECONDS)
-          .thenComposeAsync(_ -> askForRemoval(deadlineNanos), workers);
+      return ChangeChecks.pause().thenComposeAsync(_ -> askForRemoval(deadlineNanos), workers);
     });
   }
 }

@@ -131,6 +131,24 @@ class VoterChangeTest extends PlayedVotersTestBase {
   }
 
   @Test
+  void aRepeatedRequestIsNotDoneWhileTheFirstHasNotCommitted() throws Exception {
+    startAsLeader();
+    others.forEach(
+        played -> played.obeys = request -> !hasSeenTheChange(played) || isHeartbeat(request));
+    Played newcomer = newcomer();
+    newcomer.obeys = _ -> true;
+    CompletableFuture<Void> added = add(newcomer);
+    await(() -> hasSeenTheChange(first));
+
+    assertThatThrownBy(add(newcomer)::join).hasMessageContaining("has not committed yet");
+
+    first.obeys = _ -> true;
+    first.requests.forEach(Asked::agree);
+    added.join();
+    add(newcomer).join();
+  }
+
+  @Test
   void aLeaderHandsOverRatherThanLogItsOwnRemoval() throws Exception {
     startAsLeader();
     catchUp(first);
