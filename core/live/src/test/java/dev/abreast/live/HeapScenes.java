@@ -36,6 +36,7 @@ final class HeapScenes {
     PAUSED_ROWS(HeapScenes::pausedRows),
     FAILED_ROWS(HeapScenes::failedRows),
     SAMPLED_VALUES(HeapScenes::sampledValues),
+    WIDE_EXPLAIN(HeapScenes::wideExplain),
     GENERATED(HeapScenes::generated);
 
     private final Consumer<HeapScenes> play;
@@ -136,6 +137,16 @@ final class HeapScenes {
     node.settle();
     assertThat(client.answers).isOne();
     assertThat(client.refusals).isEmpty();
+  }
+
+  private void wideExplain() {
+    define(
+        "MATCH (u:User) WHERE $words CONTAINS u.name RETURN u.id",
+        Map.of("words", "x".repeat(900_000)));
+    var client = new Client();
+    client.send("explain", members(1000, "{'name':'q'}"));
+    node.settle();
+    assertThat(client.refusals).containsExactly("too_large");
   }
 
   /** Random queries, reads, stalls, departures and rewrites, each of which may meet the others. */

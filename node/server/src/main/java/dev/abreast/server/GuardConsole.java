@@ -9,6 +9,7 @@ import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.Outlet;
 import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.Account;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the guards of one commit as a group, the way that a client would. So it shares views with
- * the node's consoles, and is under the same limits. Its lane's thread owns all but the volatile
- * fields.
+ * the node's consoles, and each view is under the same limits. Consoles that fill the node do not
+ * keep it out. Its lane's thread owns all but the volatile fields.
  *
  * <p>A guard that reads claims may be the permission for those after it. As in the log, they run
  * only once it holds, or their cost would tell of rows that the caller may not see.
@@ -90,6 +91,7 @@ final class GuardConsole implements GuardViews, Outlet {
             .anyMatch(guard ->
                 LiveEngine.readsClock(Program.parse(guard.query().query(), false).shape()));
     console = lane.open(this);
+    console.account = Account.forGuards();
     console.setCaller(Caller.BOUND);
     console.handle(
         new Request.Subscribe(

@@ -16,8 +16,10 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.Result;
@@ -117,18 +119,33 @@ public final class Reads {
         start(explain.id(), explain.members(), new Freshness.Latest(), client, turn, answer);
     Runnable describe =
         () -> {
-          var plans = new LinkedHashMap<String, @Nullable Object>();
-          for (Panel panel : resolve(explain.members(), caller).panels()) {
-            plans.put(
-                panel.name(),
-                context.planner.explain(panel.key(), context.readableGraph().pinNewest()));
-          }
+          Roster roster = resolve(explain.members(), caller);
+          var plans = context.work.charged(charge -> describe(roster, charge));
           if (call.end()) {
             answer.accept(new Response.Explained(explain.id(), plans));
           }
         };
     call.step(() -> runInTurn(gate, turn, () -> call.step(describe)));
     return call;
+  }
+
+  /** A plan shows its parameters, so a short request for named queries can have a vast answer. */
+  private Map<String, @Nullable Object> describe(Roster roster, MemoryCharge charge) {
+    var plans = new LinkedHashMap<String, @Nullable Object>();
+    long chars = 0;
+    for (Panel panel : roster.panels()) {
+      String plan = context.planner.explain(panel.key(), context.readableGraph().pinNewest());
+      chars += plan.length();
+      if (chars > Limits.PUSH_BYTES) {
+        throw new AbreastException(
+            ErrorCode.TOO_LARGE,
+            "the plans are past %d MiB; explain fewer members at once"
+                .formatted(Limits.PUSH_BYTES >> 20));
+      }
+      charge.add(plan.length());
+      plans.put(panel.name(), plan);
+    }
+    return plans;
   }
 
   private void runInTurn(Executor gate, Turns<Account>.Turn turn, Runnable work) {
