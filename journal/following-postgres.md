@@ -46,6 +46,22 @@ two checks still shows.
 The catalog has no mark for `USING`. It rewrites the column's entry and the table's file, and `SET NOT NULL` or `VACUUM FULL` each do only one of those. So one
 alone is accepted and saved in the bookmark, and both between two checks stop the follower.
 
+## Partitions that the catalog can't vouch for
+
+A partition that was unlogged for a time looks like one that was vacuumed, and after a crash an attached one looks like a new one.
+
+| Option | Why not, or why |
+| --- | --- |
+| Stop at every new file | `VACUUM FULL` and `TRUNCATE` are ordinary work. |
+| Publish each partition by name, so that PostgreSQL refuses to make it unlogged | It would make the application's migrations fail. |
+| Judge by the rows' `xmin` alone | It says nothing of an empty partition. It is kept as a short cut: one old row proves that only a vacuum made the file. |
+| Compare the rows with the stream and the graph | Chosen. The stream is read twice, so that a backlog of any length needn't be held. |
+
+The transactions that an audit has covered apply even if new doubts have come up, or else frequent truncates could keep the follower auditing for ever.
+
+The first audit compared the whole table, which took 67 s for 600,000 rows on a busy machine because one empty partition had been vacuumed. It now compares
+only the rewritten partitions, and counts the rest. Marking the end of the backlog with a heartbeat was wrong too: that commit waits for a synchronous standby.
+
 ## Commits in flight
 
 The follower first kept two commits in flight, on the guess that more would be smaller and no sooner. Timing its steps at 30,000 transactions a second, on a busy

@@ -1,6 +1,5 @@
-// What the follower's cases share: a PostgreSQL server of their own, the follower as a process, and a proxy.
+// What the follower's cases share: a PostgreSQL server of their own, and the follower as a process.
 const h = require("./harness");
-const net = require("node:net");
 const { Client } = require("pg");
 const { fs, os, path, cp, sleep, now, cleanups, LAUNCHER, PORT } = h;
 const CONTROL = !!h.E("CONTROL", 0);
@@ -21,8 +20,7 @@ async function until(f, ms = 20000, step = 100) {
     if (v || now() > end) return v;
   }
 }
-// With `from`, it starts as a standby on a copy of that stopped server's folder.
-async function postgres(settings = {}, port = PORT + 20, from) {
+async function postgres(settings = {}, port = PORT + 20) {
   const top = sh("mktemp", "-d", path.join(os.tmpdir(), "abreast-pg-XXXXXX")).trim();
   const dir = `${top}/data`;
   const pg = { top, dir, port, url: `postgres://postgres@127.0.0.1:${port}/postgres` };
@@ -30,7 +28,6 @@ async function postgres(settings = {}, port = PORT + 20, from) {
   pg.start = async () => {
     if (!(await pg.ctl("-w", "start"))) throw Error(`PostgreSQL did not start: ${pg.log()}`);
   };
-  pg.stop = (mode = "fast", seconds = 60) => pg.ctl("-w", "-t", `${seconds}`, "-m", mode, "stop");
   pg.log = () => fs.readFileSync(`${top}/log`, "utf8").slice(-3000);
   pg.session = async (database = "postgres") => {
     const c = new Client({ host: "127.0.0.1", port, user: "postgres", database });
@@ -55,23 +52,19 @@ async function postgres(settings = {}, port = PORT + 20, from) {
     } catch {}
     fs.rmSync(top, { recursive: true, force: true });
   });
-  if (from) {
-    sh("cp", "-a", from.dir, dir);
-    sh("touch", `${dir}/standby.signal`);
-  } else
-    await shAsync(
-      `${BIN}/initdb`,
-      "-D",
-      dir,
-      "-U",
-      "postgres",
-      "-A",
-      "trust",
-      "-E",
-      "UTF8",
-      "--locale=C",
-      "--no-sync",
-    );
+  await shAsync(
+    `${BIN}/initdb`,
+    "-D",
+    dir,
+    "-U",
+    "postgres",
+    "-A",
+    "trust",
+    "-E",
+    "UTF8",
+    "--locale=C",
+    "--no-sync",
+  );
   const all = {
     port,
     listen_addresses: "127.0.0.1",
@@ -150,43 +143,6 @@ async function setUp(schema, { settings, node = {} } = {}) {
     )
       throw Error(`the follower is stuck: ${f.out}`);
   };
-  // Good is that the follower has stopped, or that both sides give the same rows.
-  const judge = async (f, sql, cypher) => {
-    await drain(f);
-    const [theirs, ours] = [await pg.sql(sql), await c.read(cypher)].map((rows) =>
-      JSON.stringify(rows),
-    );
-    h.log(`  PostgreSQL: ${theirs}\n  the graph:  ${ours}\n  the follower is ${f.state()}`);
-    return !f.up || theirs === ours;
-  };
-  return { nodes, pg, c, drain, judge };
+  return { nodes, pg, c, drain };
 }
-// Passes connections on to a port. `onLink({ client, server })` may take over a link by returning true.
-async function proxy(port, to, onLink) {
-  const links = new Set();
-  const s = net.createServer((client) => {
-    const l = { client, server: net.connect(to.port ?? to, "127.0.0.1") };
-    links.add(l);
-    for (const [a, b] of [
-      [l.client, l.server],
-      [l.server, l.client],
-    ]) {
-      a.setNoDelay();
-      a.on("error", () => {});
-      a.on("close", () => {
-        if (!l.cut) {
-          b.end();
-          b.resume();
-          links.delete(l);
-        }
-      });
-    }
-    if (!onLink?.(l)) {
-      l.client.pipe(l.server);
-      l.server.pipe(l.client);
-    }
-  });
-  await new Promise((r) => s.listen(port, "127.0.0.1", r));
-  return { links, url: `postgres://postgres@127.0.0.1:${port}/postgres` };
-}
-module.exports = { ...h, CONTROL, BIN, sh, until, postgres, follow, setUp, proxy };
+module.exports = { ...h, CONTROL, until, follow, setUp };

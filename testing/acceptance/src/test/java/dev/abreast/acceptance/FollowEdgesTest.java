@@ -29,6 +29,9 @@ class FollowEdgesTest extends WithDatabase {
       """;
   private static final String ALL = "[[7, DEPOT, 1], [8, VISITS, 2]]";
 
+  private static final String SHARE_LABELS =
+      "MATCH (b:AbreastFollower) CREATE (:AbreastFollower {id: 'old', lsn: 1, mapping: b.mapping, edited: false, facts: []})";
+
   @BeforeEach
   void startNode() throws Exception {
     shell.abreast("sandbox", "--port", port).awaitOutput("http://");
@@ -135,23 +138,47 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
-  void aStopThatEachStartCanJudgeIsNotKept() throws Exception {
+  void theUsersOwnEdgesOfAMappedTypeGoWithADeletedRow() throws Exception {
     Program follower = followFleet();
     write(
-        "MATCH (d:depots {id: 2}), (t:trucks {id: 7}) CREATE (t)-[:DEPOT]->(d), (:Van:trucks {id: 9})-[:DEPOT]->(d)");
+        """
+        MATCH (d:depots {id: 2}), (t:trucks {id: 7})
+        CREATE (t)-[:DEPOT]->(d), (t)-[:VISITS]->(d), (:Van:trucks {id: 9})-[:DEPOT]->(d),
+          (:trucks {id: 'spare'})-[:DEPOT]->(d)\
+        """);
     database.execute("DELETE FROM depots WHERE id = 2");
-    expectStop(follower, "an edge of your own");
+    awaitRows(follower, EDGES, "[[7, DEPOT, 1]]");
+  }
 
-    write("MATCH (:trucks {id: 7})-[e:DEPOT]->(:depots {id: 2}) DELETE e");
+  @Test
+  void aStopThatEachStartCanJudgeIsNotKept() throws Exception {
+    Program follower = followFleet();
+    database.execute("SET session_replication_role = replica; DELETE FROM depots WHERE id = 1");
+    expectStop(follower, "a foreign key does not hold");
 
-    awaitRows(follow(), EDGES, "[[7, DEPOT, 1]]");
+    database.execute("UPDATE trucks SET depot_id = 2 WHERE id = 7");
+
+    awaitRows(follow(), EDGES, "[[7, DEPOT, 2], [8, VISITS, 2]]");
+  }
+
+  @Test
+  void aSharedLabelIsNotForgottenWithTheOtherFollower() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    write(SHARE_LABELS);
+    expectStop(follow("--recopy"), "the follower old has the label");
+    write("MATCH (b:AbreastFollower {id: 'old'}) DELETE b");
+    expectStop(follow(), "an earlier run stopped");
+
+    // This is all that is left if the other's vertex went under release 0.3.0.
+    followFleet().process().destroyForcibly().waitFor();
+    write("MATCH (b:AbreastFollower), (t:trucks {id: 7}) SET t.km = 99 REMOVE b.proof");
+    expectStop(follow(), "the graph lacks rows of public.trucks or has other values");
   }
 
   @Test
   void aFollowerCanGiveUpALabelThatItShares() throws Exception {
     followFleet().process().destroyForcibly().waitFor();
-    write(
-        "MATCH (b:AbreastFollower) CREATE (:AbreastFollower {id: 'old', lsn: 1, mapping: b.mapping, edited: false, facts: []})");
+    write(SHARE_LABELS);
     expectStop(follow(), "the follower old has the label");
     expectStop(follow(), "an earlier run stopped");
 

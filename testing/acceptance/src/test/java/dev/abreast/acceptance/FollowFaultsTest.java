@@ -110,10 +110,6 @@ class FollowFaultsTest extends WithDatabase {
     assertThat(steps.stream().distinct()).containsExactly(0L, 1L, 2L, 3L);
   }
 
-  private long revision() {
-    return client.query(Map.of()).join().revision();
-  }
-
   private void awaitRevision(long least, Program follower) throws Exception {
     Shell.await(() -> revision() >= least || !follower.process().isAlive());
   }

@@ -98,6 +98,42 @@ class FollowSchemaTest extends WithDatabase {
   }
 
   @Test
+  void anEnumsNameThatHasPassedToAnotherValueStopsItAndNewValuesDoNot() throws Exception {
+    String add = "ALTER TYPE mood ADD VALUE 'sad'";
+    String use = "UPDATE trucks SET moods = '{sad}'";
+    expectStopAfter(
+        "'sad' of public.trucks.moods",
+        add,
+        use,
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+        add);
+
+    followAnew().process().destroyForcibly().waitFor();
+    for (String change :
+        List.of(add, use, add.replace("sad", "blue"), add.replace("sad", "glad"), STEP)) {
+      database.execute(change);
+    }
+    awaitRows(follow(), STEPS, "[[1]]");
+  }
+
+  @Test
+  void aColumnsNameThatWasLentToAnotherStopsItAndADroppedNeighbourDoesNot() throws Exception {
+    expectStopAfter(
+        "the column public.trips.km has been",
+        "ALTER TABLE trips ADD metres int; ALTER TABLE trips RENAME km TO old; ALTER TABLE trips RENAME metres TO km",
+        "UPDATE trips SET km = old * 1000",
+        "ALTER TABLE trips RENAME km TO metres; ALTER TABLE trips RENAME old TO km");
+
+    database.execute(
+        "CREATE TABLE fees (twice int GENERATED ALWAYS AS (2 * id) STORED, id int PRIMARY KEY)");
+    follow("--recopy").awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("INSERT INTO fees (id) VALUES (1)");
+    database.execute("ALTER TABLE fees DROP twice, ALTER id SET DEFAULT 2");
+    database.execute("INSERT INTO fees DEFAULT VALUES");
+    awaitRows(follow(), "MATCH (f:fees) RETURN count(f)", "[[2]]");
+  }
+
+  @Test
   void harmlessChangesAreFollowedAndRememberedOverARestart() throws Exception {
     Program follower = followAnew();
     int steps = 0;

@@ -125,7 +125,7 @@ class FollowTest extends WithDatabase {
           .containsEntry("holes", "{1,NULL}")
           .containsEntry("none", List.of())
           .containsEntry("d", LocalDate.parse("2027-01-05"))
-          .containsEntry("endless", LocalDate.parse("9999-12-31"))
+          .containsEntry("endless", LocalDate.parse("+99999-12-31"))
           .containsEntry("ts", LocalDateTime.parse("2027-01-05T14:30:00.5"))
           .containsEntry("tz", DateTime.parse("2027-01-05T13:30Z"))
           .containsEntry("t", LocalTime.parse("14:30"))
@@ -215,6 +215,38 @@ class FollowTest extends WithDatabase {
     Shell.await(() -> database.value("SELECT active FROM pg_replication_slots").equals("f"));
     database.execute("SELECT pg_replication_slot_advance('abreast', pg_current_wal_lsn())");
     expectStop(follow(), "the slot is past the graph");
+  }
+
+  @Test
+  void unusualKeysAndValuesAreFollowed() throws Exception {
+    database.execute(
+        """
+        CREATE DOMAIN cents AS numeric(18, 0);
+        CREATE TABLE codes (id varchar(5) PRIMARY KEY); INSERT INTO codes VALUES ('ab');
+        CREATE TABLE pages (site int, path text, PRIMARY KEY (site, path));
+        INSERT INTO pages VALUES (1, repeat('p:', 1500)), (2, repeat('p:', 1500)), (1, repeat('p:', 1501));
+        CREATE TABLE hits (id int PRIMARY KEY, fee cents, code char(5) REFERENCES codes, site int, path text,
+          other int, FOREIGN KEY (site, path) REFERENCES pages);
+        ALTER TABLE hits ALTER path SET STORAGE EXTERNAL, ADD FOREIGN KEY (other) REFERENCES hits NOT VALID\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    assertThat(follower.err()).contains("public.hits (other) is NOT VALID");
+    String hits = "MATCH (c:codes)<--(h:hits)-->(p:pages) RETURN h.fee, c.id, p.site, size(p.path)";
+
+    database.execute(
+        "INSERT INTO hits VALUES (1, 123456789012345678, 'ab', 1, repeat('p:', 1500))");
+    awaitRows(follower, hits, "[[123456789012345678, ab, 1, 3000]]");
+    database.execute("UPDATE hits SET site = 2");
+    awaitRows(follower, hits, "[[123456789012345678, ab, 2, 3000]]");
+
+    database.execute("CREATE TABLE files (id int PRIMARY KEY, body bytea)");
+    follower.process().destroyForcibly().waitFor();
+    follower = follow("--recopy").awaitOutput("Following");
+    database.execute("INSERT INTO files VALUES (1, repeat('x', 9000000)::bytea)");
+    expectStop(follower, "public.files.body has a value of over 16 MiB");
+    follower = follow("--recopy");
+    awaitRows(follower, "MATCH (f:files) RETURN f.id, f.body", "[[1, null]]");
+    assertThat(follower.err()).contains("Left out: public.files.body");
   }
 
   @Test

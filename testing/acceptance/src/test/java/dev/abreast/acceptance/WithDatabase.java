@@ -48,6 +48,14 @@ abstract class WithDatabase extends InShell {
     assertThat(follower.err()).contains(cause).doesNotContain("\tat ");
   }
 
+  void signal(String name, Shell.Program program) throws Exception {
+    shell.start("bash", "-c", "kill -" + name + " " + program.process().pid()).result();
+  }
+
+  long revision() {
+    return client.query(Map.of()).join().revision();
+  }
+
   List<List<Object>> rows(String query) {
     return client.query(Map.of("rows", new Member(query))).join().rows("rows");
   }

@@ -3,6 +3,8 @@ package dev.abreast.follow;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * row may come before the one that it refers to. And deleting a vertex removes its edges, which
  * would be wrong for a row that is inserted again while others still refer to it.
  */
-final class Batch {
+final class Batch implements RowChanges {
   private static final int ROW_BYTES = 200;
   private static final int VALUE_BYTES = 48;
 
@@ -47,6 +49,7 @@ final class Batch {
   private final Set<Object> deleted = new HashSet<>();
 
   private long heapBytes;
+  private int transactions;
 
   /**
    * @param before waits until the graph is at the state just before this batch
@@ -60,27 +63,35 @@ final class Batch {
     return rows.size() + unlinks.size();
   }
 
+  int transactions() {
+    return transactions;
+  }
+
   /** About how much memory it takes. */
   long heapBytes() {
     return heapBytes;
   }
 
-  void insert(Table table, @Nullable Object[] values) {
+  @Override
+  public void insert(Table table, @Nullable Object[] values) {
     Object key = table.key(values);
     Row earlier = rows.get(key);
     keep(key, new Row(table, values, earlier == null || earlier.isNew()));
   }
 
-  /**
-   * @param old the key, or all values, before the update; null if the key is the same
-   */
-  void update(Table table, @Nullable Object @Nullable [] old, @Nullable Object[] values) {
-    fill(values, old);
+  @Override
+  public void update(Table table, @Nullable Object @Nullable [] old, @Nullable Object[] values) {
+    Table.fill(values, old);
     Object key = table.key(values);
     Object oldKey = old == null ? key : table.key(old);
     Row earlier = rows.get(oldKey);
-    fill(values, earlier == null ? null : earlier.values());
+    Table.fill(values, earlier == null ? null : earlier.values());
     if (key.equals(oldKey)) {
+      for (Table.Reference reference : table.references) {
+        if (isPartlySent(reference, values)) {
+          readBack(table, reference, key, values);
+        }
+      }
       keep(key, new Row(table, values, earlier != null && earlier.isNew()));
     } else {
       readBack(table, oldKey, values);
@@ -89,11 +100,13 @@ final class Batch {
     }
   }
 
-  void delete(Table table, @Nullable Object[] old) {
+  @Override
+  public void delete(Table table, @Nullable Object[] old) {
     remove(table, table.key(old));
   }
 
-  void truncate(Table table) {
+  @Override
+  public void truncate(Table table) {
     truncated.add(table);
     rows.replaceAll((_, row) -> row.table().equals(table) ? new Row(table, null, false) : row);
     Table.Reference link = table.link;
@@ -111,7 +124,9 @@ final class Batch {
             });
   }
 
-  void endTransaction() {
+  @Override
+  public void endTransaction() {
+    transactions++;
     for (Object key : removing) {
       Row row = rows.get(key);
       if (row != null && row.values() == null && !row.isNew()) {
@@ -122,8 +137,9 @@ final class Batch {
   }
 
   /** Gives the changes, with every vertex before any edge. */
-  void write(Consumer<Change> out) {
-    List<Change> outdated = new OldEdges(rows, deleted, truncated, before).outdated(tables);
+  void write(Connection database, Consumer<Change> out) throws SQLException {
+    List<Change> outdated =
+        new OldEdges(rows, deleted, truncated, before, database).outdated(tables);
     unlinks.forEach(out);
     outdated.forEach(out);
     rows.forEach((key, row) -> {
@@ -141,27 +157,53 @@ final class Batch {
     });
   }
 
-  private static void fill(@Nullable Object[] values, @Nullable Object @Nullable [] from) {
-    for (int i = 0; from != null && i < values.length; i++) {
-      if (Table.isUnchanged(values[i]) && from[i] != null) {
-        values[i] = from[i];
-      }
-    }
+  /** Some columns of a foreign key may be sent, and others not. */
+  private static boolean isPartlySent(Table.Reference reference, @Nullable Object[] values) {
+    return !Table.isUnchanged(reference.to(), values)
+        && !Table.hasNull(reference.to(), values)
+        && reference.to().parts().stream()
+            .anyMatch(part -> Table.isUnchanged(values[part.place()]));
   }
 
   /** A row with a new key is a new vertex, which needs the large values that were not sent. */
   private void readBack(Table table, Object oldKey, @Nullable Object[] values) {
+    for (Table.Reference reference : table.references) {
+      readBack(table, reference, oldKey, values);
+    }
+    readBack(table.properties, oldKey, values);
+    for (int i = 0; i < values.length; i++) {
+      if (Table.isUnchanged(values[i])) {
+        throw table.keyLeftOut(i);
+      }
+    }
+  }
+
+  /** The columns of a foreign key are in its properties, or else in the id at its edge's end. */
+  private void readBack(
+      Table table, Table.Reference reference, Object oldKey, @Nullable Object[] values) {
+    List<Integer> places = reference.to().parts().stream().map(Table.KeyPart::place).toList();
+    readBack(
+        table.properties.stream().filter(property -> places.contains(property.place())).toList(),
+        oldKey,
+        values);
+    if (places.stream().anyMatch(place -> Table.isUnchanged(values[place]))) {
+      List<VertexId> start = List.of((VertexId) oldKey);
+      var edges = before.get().edgesAt(start, true, reference.type(), reference.to().label());
+      if (edges.size() == 1) {
+        Table.texts(reference.to(), edges.getFirst().to())
+            .forEach((place, text) ->
+                values[place] = Table.isUnchanged(values[place]) ? text : values[place]);
+      }
+    }
+  }
+
+  private void readBack(List<Table.Property> properties, Object oldKey, @Nullable Object[] values) {
     Map<?, ?> stored = null;
-    for (Table.Property property : table.properties) {
+    for (Table.Property property : properties) {
       if (Table.isUnchanged(values[property.place()])) {
         stored = stored == null ? before.get().properties(oldKey) : stored;
         Object value = stored.get(property.name());
         values[property.place()] = value == null ? null : new Table.Stored(value);
-      }
-    }
-    for (int i = 0; i < values.length; i++) {
-      if (Table.isUnchanged(values[i])) {
-        throw table.keyLeftOut(i);
       }
     }
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param place its position is below 0 while no copy is whole, and then differs for each attempt
  * @param isEdited whether the user gave the mapping
  * @param facts the lines of the {@link CatalogAssumption}s that the copy relies on
+ * @param unreached the lines of those that are {@link Unreached}
  * @param labels those under which a copy, whole or not, may have left vertices
  * @param stop why only a new copy can go on, or null
  */
@@ -23,6 +24,7 @@ record Bookmark(
     Mapping mapping,
     boolean isEdited,
     List<String> facts,
+    List<String> unreached,
     List<String> labels,
     @Nullable String stop) {
   static final String LABEL = "AbreastFollower";
@@ -40,6 +42,7 @@ record Bookmark(
           parsed,
           isEdited,
           texts(facts),
+          properties.get("unreached") instanceof List<?> lines ? texts(lines) : List.of(),
           labels,
           properties.get("stop") instanceof String stop ? stop : null);
     }
@@ -82,10 +85,16 @@ record Bookmark(
     return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("facts", facts)));
   }
 
+  static Change expect(String name, List<String> unreached) {
+    return new Change.Put(
+        new VertexId(LABEL, name), Update.setting(Map.of("unreached", unreached)));
+  }
+
   Change write(String name) {
     Map<String, @Nullable Object> properties = place.properties();
     properties.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited, "facts", facts));
     properties.put("labels", hasCopy() ? null : labels);
+    properties.put("unreached", unreached.isEmpty() ? null : unreached);
     properties.put("stop", stop);
     return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));
   }

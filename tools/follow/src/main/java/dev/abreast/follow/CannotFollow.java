@@ -26,7 +26,14 @@ public final class CannotFollow extends RuntimeException {
     CannotFollow stop =
         withoutNewCopy(
             "the graph is past the database, which has been restored or has lost transactions in a failover");
-    return place.last() == null && !place.isCopy() ? stop.kept() : stop;
+    return place.hasNoProof() ? stop.kept() : stop;
+  }
+
+  static CannotFollow unseenPartition(String partition, String table) {
+    return withoutNewCopy(
+            "the new partition %s of %s has been unlogged, or may have had rows when it was attached"
+                .formatted(partition, table))
+        .kept();
   }
 
   CannotFollow kept() {

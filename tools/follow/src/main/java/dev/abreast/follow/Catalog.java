@@ -30,6 +30,7 @@ record Catalog(Map<String, Catalog.Relation> tables) {
 
   /**
    * @param type as the replication stream names it
+   * @param modifier its own, or its domain's
    * @param baseType what is under any domain, and for an array its elements' type
    * @param ignoresCase whether it may call different texts equal
    */
@@ -55,7 +56,7 @@ record Catalog(Map<String, Catalog.Relation> tables) {
     }
   }
 
-  private static final String NAMES =
+  static final String NAMES =
       """
       ARRAY(SELECT a.attname::text FROM unnest(%s) WITH ORDINALITY k(number, place)
             JOIN pg_attribute a ON a.attrelid = %s AND a.attnum = k.number ORDER BY place)\
@@ -71,7 +72,8 @@ record Catalog(Map<String, Catalog.Relation> tables) {
                      WHERE p.relreplident = 'f' AND a.attgenerated = 'v' AND NOT a.attisdropped
                        AND coalesce(pg_partition_root(p.oid), p.oid) = c.oid)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-      LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND c.relreplident <> 'n'
+      LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
+           AND c.relreplident <> 'n'
            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
            AND NOT EXISTS (SELECT FROM pg_partition_tree(c.oid) t JOIN pg_class p ON p.oid = t.relid
                            WHERE t.isleaf AND (p.relreplident = 'n' OR NOT i.indisprimary))
@@ -85,15 +87,16 @@ record Catalog(Map<String, Catalog.Relation> tables) {
 
   private static final String COLUMNS =
       """
-      WITH RECURSIVE base(oid, name, is_array) AS (
-          SELECT oid, CASE typtype WHEN 'e' THEN 'anyenum' ELSE typname END, false FROM pg_type
+      WITH RECURSIVE base(oid, name, is_array, modifier) AS (
+          SELECT oid, CASE typtype WHEN 'e' THEN 'anyenum' ELSE typname END, false, -1 FROM pg_type
           WHERE typtype <> 'd' AND NOT (typelem <> 0 AND typlen = -1 AND typdelim = ',')
         UNION ALL
-          SELECT t.oid, b.name, b.is_array OR t.typtype <> 'd' FROM base b JOIN pg_type t
+          SELECT t.oid, b.name, b.is_array OR t.typtype <> 'd', greatest(b.modifier, t.typtypmod)
+          FROM base b JOIN pg_type t
           ON b.oid = CASE WHEN t.typtype = 'd' THEN t.typbasetype
                           WHEN t.typlen = -1 AND t.typdelim = ',' THEN t.typelem END)
-      SELECT a.attrelid::regclass::text, a.attname, a.attnum, a.atttypid, a.atttypmod, b.name,
-             b.is_array, a.attgenerated <> '',
+      SELECT a.attrelid::regclass::text, a.attname, a.attnum, a.atttypid,
+             greatest(a.atttypmod, b.modifier), b.name, b.is_array, a.attgenerated <> '',
              b.name = 'citext' OR a.attcollation IN (
                SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
       FROM pg_attribute a JOIN base b ON b.oid = a.atttypid JOIN pg_class c ON c.oid = a.attrelid
@@ -127,6 +130,21 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       }
     }
     return new Catalog(tables);
+  }
+
+  /**
+   * What follows {@code FROM} to read one partition, also for a user who may read only its table.
+   */
+  static String rowsOf(Connection connection, long oid) throws SQLException {
+    String sql =
+        """
+        SELECT CASE WHEN has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
+          THEN oid::regclass::text ELSE pg_partition_root(oid)::text || ' WHERE tableoid = ' || oid END
+        FROM pg_class WHERE oid = ?::oid AND relispartition\
+        """;
+    return Postgres.texts(connection, sql, oid).stream()
+        .findFirst()
+        .orElseThrow(() -> new SQLException("a partition has just been dropped", "40001"));
   }
 
   private static Relation relation(ResultSet row) throws SQLException {

@@ -110,7 +110,7 @@ record CatalogAssumption(
           ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)::text
         FROM types JOIN pg_type y ON y.oid = type AND typtype = 'c'
         UNION ALL SELECT 'version', t, name, 0, '', xmin::text FROM columns
-        UNION ALL SELECT 'file', t, '', 0, '', relfilenode::text
+        UNION ALL SELECT 'file', t, '', part, '', relfilenode::text
         FROM parts WHERE relfilenode NOT IN (0, part))
       SELECT kind, coalesce(t::regclass::text, ''), name,
              EXISTS (SELECT FROM pg_index JOIN pg_attribute ON attrelid = t AND attname = name::name
@@ -139,6 +139,11 @@ record CatalogAssumption(
   private boolean isUsedBy(Mapping mapping) {
     Mapping.Entry entry = mapping.tables().get(table);
     return entry == null ? table.isEmpty() : column.isEmpty() || isInKey || entry.names(column);
+  }
+
+  /** The transaction that added an enum's value, or last renamed it. */
+  int writer() {
+    return (int) Long.parseLong(detail.substring(detail.indexOf('.') + 1));
   }
 
   /** As the bookmark keeps it: what it is about, a tab, and the detail. */

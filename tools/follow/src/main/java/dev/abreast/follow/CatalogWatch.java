@@ -4,10 +4,10 @@ import static dev.abreast.follow.Postgres.texts;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.follow.CatalogAssumption.Kind;
+import dev.abreast.model.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A transaction may go to the graph only after a {@link #check} that began after it was read.
  * The check looks at the catalog in a snapshot that shows the transaction, and so shows any change
  * that came before it or with it. If the {@link CatalogAssumption}s still hold there, there was
- * none.
+ * none, unless the check leaves {@link Doubts}.
  */
 final class CatalogWatch {
-  /** A server that takes longer to answer a question about its catalog counts as lost. */
-  private static final int TIMEOUT_MILLIS = 60_000;
-
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A snapshot, and a digest of the catalog's rows from which the facts come. It is quick. */
@@ -49,22 +47,35 @@ final class CatalogWatch {
       """;
 
   /**
-   * Gives the name of a partition unless all its rows must have come through the stream. They have
-   * if it is logged, and either was made in its place or has never held a row. Attaching a table
-   * rewrites the entry of each of its columns, but not that of a system column.
+   * About a new partition: its name, whether it is unlogged, whether it was attached after the
+   * transaction that made it, and whether it may ever have held a row. Attaching a table rewrites
+   * the entry of each of its columns, but not that of a system column.
    */
-  private static final String UNSEEN_ROWS =
+  private static final String NEW_PARTITION =
       """
-      SELECT c.oid::regclass::text FROM pg_class c WHERE c.oid = ?::oid AND (relpersistence <> 'p' OR
+      SELECT c.oid::regclass::text, relpersistence <> 'p',
         NOT EXISTS (SELECT FROM pg_attribute own JOIN pg_attribute system USING (attrelid)
                     WHERE attrelid = c.oid AND own.attnum > 0 AND system.attname = 'tableoid'
-                      AND own.xmin = system.xmin AND own.cmin = system.cmin)
-        AND EXISTS (SELECT FROM pg_partition_tree(c.oid) JOIN pg_class leaf ON leaf.oid = relid
-                    WHERE isleaf AND (pg_relation_size(relid) > 0 OR leaf.reltuples >= 0
-                                      OR leaf.relfilenode <> leaf.oid)))\
+                      AND own.xmin = system.xmin),
+        EXISTS (SELECT FROM pg_partition_tree(c.oid) JOIN pg_class leaf ON leaf.oid = relid
+                WHERE isleaf AND (pg_relation_size(relid) > 0 OR leaf.reltuples >= 0
+                                  OR leaf.relfilenode <> leaf.oid))
+      FROM pg_class c WHERE c.oid = ?::oid\
       """;
 
-  private record Stamp(String snapshot, String digest) {}
+  /**
+   * What only an {@link Audit} can settle.
+   *
+   * @param added the new partitions that have had rows, each with its table
+   * @param rewritten the partitions that may have been unlogged for a time, each with its table
+   * @param isOfAllRows whether something else may have overwritten rows in the graph
+   */
+  record Doubts(Map<Long, String> added, Map<Long, String> rewritten, boolean isOfAllRows) {}
+
+  private record NewPartition(
+      String name, boolean isUnlogged, boolean isAttached, boolean hasHadRows) {}
+
+  private record Stamp(Snapshot snapshot, String digest) {}
 
   private record EnumValue(String table, String column, String label) {}
 
@@ -76,31 +87,82 @@ final class CatalogWatch {
   private final List<Integer> unchecked = new ArrayList<>();
 
   private final Map<Long, String> tablesByOid = new HashMap<>();
-  private final Set<EnumValue> enumValues = new HashSet<>();
+  private final Map<Long, CatalogAssumption> partitionsByOid = new HashMap<>();
+  private final Map<EnumValue, CatalogAssumption> enumValues = new HashMap<>();
+  private final Unreached unreached;
+  private final Map<Long, String> addedPartitions = new HashMap<>();
+  private final Map<Long, String> rewrittenPartitions = new HashMap<>();
+  private boolean doubtsAllRows;
+  private boolean isAuditing;
   private List<CatalogAssumption> facts = List.of();
   private List<String> relied;
   private boolean hasNewFacts;
   private String stampQuery = STAMP.formatted("");
   private String digest = "";
+  private Snapshot lastSnapshot;
 
   CatalogWatch(Connection connection, String publication, Bookmark bookmark) throws SQLException {
     this.connection = connection;
     this.publication = publication;
     mapping = bookmark.mapping();
     relied = bookmark.facts();
-    connection.setNetworkTimeout(Runnable::run, TIMEOUT_MILLIS);
+    lastSnapshot = Snapshot.of(connection);
+    unreached = new Unreached(bookmark.unreached(), lastSnapshot);
     check();
   }
 
-  /** The lines of the facts, if a check has found others than the bookmark was last given. */
-  @Nullable List<String> takeNewFacts() {
-    List<String> taken = hasNewFacts ? relied : null;
-    hasNewFacts = false;
-    return taken;
+  /** What the bookmark has yet to be told. Facts that are in doubt stay out of it. */
+  List<Change> takeNews() {
+    List<Change> news = new ArrayList<>();
+    if (hasNewFacts && !hasDoubts()) {
+      news.add(Bookmark.relyOn(publication, relied));
+      hasNewFacts = false;
+    }
+    if (unreached.takeChange()) {
+      news.add(Bookmark.expect(publication, unreached.lines()));
+    }
+    return news;
+  }
+
+  /** While there are any, a check doesn't let a transaction go to the graph. */
+  boolean hasDoubts() {
+    return !addedPartitions.isEmpty() || !rewrittenPartitions.isEmpty() || doubtsAllRows;
+  }
+
+  /**
+   * From here on, checks seek no further doubts. That takes locks, and could wait behind a
+   * migration that is waiting for the audit's.
+   */
+  Doubts beginAudit() {
+    isAuditing = true;
+    return new Doubts(Map.copyOf(addedPartitions), Map.copyOf(rewrittenPartitions), doubtsAllRows);
+  }
+
+  void doubtAllRows() {
+    doubtsAllRows = true;
+  }
+
+  /** What the bookmark is to be told once an audit has settled today's doubts. */
+  List<Change> newsAfterAudit() {
+    return List.of(
+        Bookmark.relyOn(publication, relied), Bookmark.expect(publication, unreached.lines()));
+  }
+
+  /** The transactions whose changes of schema the last check has seen. */
+  Snapshot lastSnapshot() {
+    return lastSnapshot;
   }
 
   void hasRead(int transaction) {
     unchecked.add(transaction);
+    unreached.hasRead(transaction);
+  }
+
+  void hasRowIn(long relation) {
+    CatalogAssumption partition = unreached.isEmpty() ? null : partitionsByOid.get(relation);
+    if (partition != null) {
+      unreached.remove(partition);
+    }
   }
 
   int uncheckedCount() {
@@ -122,6 +184,7 @@ final class CatalogWatch {
       LockSupport.parkNanos(pauseNanos);
     }
     unchecked.clear();
+    lastSnapshot = stamp.snapshot();
     if (!stamp.digest().equals(digest)) {
       List<CatalogAssumption> found = CatalogAssumption.read(connection, publication, mapping);
       requireSameDatabase(found);
@@ -141,43 +204,57 @@ final class CatalogWatch {
     return tablesByOid.get(oid);
   }
 
+  List<ColumnOrder> ordersOf(long relation) throws SQLException {
+    return ColumnOrder.ofAltered(connection, publication, relation);
+  }
+
+  /** Those that may hold rows where the stream is. */
   List<Long> partitionsOf(Table table) {
     return facts.stream()
         .filter(fact -> fact.kind() == Kind.PARTITION && fact.table().equals(table.relation.name()))
+        .filter(fact -> !unreached.has(fact))
         .map(CatalogAssumption::oid)
         .toList();
   }
 
   /** Only the rows show a value that was added, used and renamed between two checks. */
-  void requireEnumValue(Table table, Catalog.Column column, String label) throws SQLException {
+  void requireEnumValue(Table table, Catalog.Column column, String label, int transaction)
+      throws SQLException {
     var value = new EnumValue(table.relation.name(), column.name(), label);
-    if (!enumValues.contains(value)) {
+    if (!enumValues.containsKey(value)) {
       check();
-      if (!enumValues.contains(value)) {
-        throw CannotFollow.withoutNewCopy(
-                "the enum value '%s' of %s.%s has been renamed"
-                    .formatted(label, value.table(), value.column()))
-            .kept();
-      }
     }
+    CatalogAssumption fact = enumValues.get(value);
+    if (fact == null || mayBeAnother(fact, transaction)) {
+      throw CannotFollow.withoutNewCopy(
+              "the enum value '%s' of %s.%s has been renamed"
+                  .formatted(label, value.table(), value.column()))
+          .kept();
+    }
+  }
+
+  /** Whether the value got its name after a transaction, and so did one that may have had it. */
+  private boolean mayBeAnother(CatalogAssumption value, int transaction) {
+    Predicate<CatalogAssumption> isLater =
+        fact -> unreached.has(fact) && fact.writer() - transaction >= 0;
+    return !unreached.isEmpty()
+        && isLater.test(value)
+        && enumValues.values().stream()
+            .filter(other -> other.table().equals(value.table()))
+            .filter(other -> other.column().equals(value.column()) && !other.equals(value))
+            .anyMatch(isLater);
   }
 
   private Stamp stamp() throws SQLException {
     return Postgres.query(
-            connection, stampQuery, row -> new Stamp(row.getString(1), row.getString(2)))
+            connection,
+            stampQuery,
+            row -> new Stamp(Snapshot.parse(row.getString(1)), row.getString(2)))
         .getFirst();
   }
 
-  /**
-   * @param snapshot the oldest open transaction, the first that had not ended, and the open ones
-   *     between. The stream gives only the low half of such a number
-   */
-  private boolean showsAllRead(String snapshot) {
-    List<Integer> numbers =
-        Arrays.stream(snapshot.split("[:,]")).map(text -> (int) Long.parseLong(text)).toList();
-    Set<Integer> open = new HashSet<>(numbers.subList(2, numbers.size()));
-    int end = numbers.get(1);
-    return unchecked.stream().allMatch(read -> read - end < 0 && !open.contains(read));
+  private boolean showsAllRead(Snapshot snapshot) {
+    return unchecked.stream().allMatch(snapshot::shows);
   }
 
   /** If PostgreSQL's commits waited for the follower, each would wait for the other for ever. */
@@ -229,15 +306,51 @@ final class CatalogWatch {
             "the column %s.%s has been altered and its table rewritten, which may have changed its values"
                 .formatted(fact.table(), fact.column()));
       }
-      if (fact.kind() == Kind.PARTITION || fact.kind() == Kind.BRANCH) {
-        List<String> names = texts(connection, UNSEEN_ROWS, fact.oid());
-        if (!names.isEmpty()) {
-          throw CannotFollow.withoutNewCopy(
-              "the new partition %s of %s is unlogged, or may have had rows when it was attached"
-                  .formatted(names.getFirst(), fact.table()));
-        }
+      if (!isAuditing && (fact.kind() == Kind.PARTITION || fact.kind() == Kind.BRANCH)) {
+        judgeNewPartition(fact);
       }
     }
+    for (CatalogAssumption fact : found) {
+      if (!isAuditing && fact.kind() == Kind.PARTITION && isRewritten(fact, added)) {
+        rewrittenPartitions.put(fact.oid(), fact.table());
+      }
+    }
+    if (!added.isEmpty()) {
+      unreached.add(added, Snapshot.of(connection));
+    }
+  }
+
+  private void judgeNewPartition(CatalogAssumption fact) throws SQLException {
+    Postgres.RowReader<NewPartition> reader =
+        row ->
+            new NewPartition(
+                row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getBoolean(4));
+    for (NewPartition partition : Postgres.query(connection, NEW_PARTITION, reader, fact.oid())) {
+      if (partition.isUnlogged() || (partition.isAttached() && partition.hasHadRows())) {
+        throw CannotFollow.unseenPartition(partition.name(), fact.table());
+      }
+      if (partition.hasHadRows() && fact.kind() == Kind.PARTITION) {
+        addedPartitions.put(fact.oid(), fact.table());
+      }
+    }
+  }
+
+  /**
+   * Whether a partition has a new file, and may have been unlogged on the way. That writes each row
+   * anew, while a vacuum keeps rows from before all that the slot has yet to send.
+   */
+  private boolean isRewritten(CatalogAssumption partition, List<CatalogAssumption> added)
+      throws SQLException {
+    if (added.stream().noneMatch(f -> f.kind() == Kind.FILE && f.oid() == partition.oid())) {
+      return false;
+    }
+    String oldRow =
+        """
+        SELECT 1 FROM (SELECT xmin AS made FROM %s LIMIT 100000) sample, pg_replication_slots
+        WHERE slot_name = ? AND age(made) > age(catalog_xmin) LIMIT 1\
+        """
+            .formatted(Catalog.rowsOf(connection, partition.oid()));
+    return texts(connection, oldRow, publication).isEmpty();
   }
 
   private void relyOn(List<CatalogAssumption> found) {
@@ -248,8 +361,11 @@ final class CatalogWatch {
     for (CatalogAssumption fact : found) {
       if (fact.kind() == Kind.TABLE || fact.kind() == Kind.PARTITION) {
         tablesByOid.put(fact.oid(), fact.table());
+      }
+      if (fact.kind() == Kind.PARTITION) {
+        partitionsByOid.put(fact.oid(), fact);
       } else if (fact.kind() == Kind.ENUM_VALUE) {
-        enumValues.add(new EnumValue(fact.table(), fact.column(), fact.label()));
+        enumValues.put(new EnumValue(fact.table(), fact.column(), fact.label()), fact);
       }
     }
     stampQuery =

@@ -17,6 +17,8 @@ import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns PostgreSQL's text for the values of one column into properties. */
 final class ColumnValues {
@@ -76,9 +78,31 @@ final class ColumnValues {
         String plain = text.contains(".") ? text.replaceFirst("\\.?0*$", "") : text;
         yield plain.matches("-?\\d{1,18}") ? Long.valueOf(plain) : plain;
       }
-      case "bpchar" -> text.replaceFirst(" +$", "");
+      case "bpchar" -> unpadded(text);
       default -> text;
     };
+  }
+
+  /** The spaces that fill a {@code char(n)} are no part of its value. */
+  static String unpadded(String text) {
+    return text.replaceFirst(" +$", "");
+  }
+
+  /** Whether a property has this text's value, as this release or an earlier one would store it. */
+  boolean matches(String text, @Nullable Object stored) {
+    return text.contains("infinity") && !(stored instanceof String)
+        ? stored != null
+        : isSame(parse(text), stored);
+  }
+
+  private static boolean isSame(Object value, @Nullable Object stored) {
+    if (value instanceof List<?> list && stored instanceof List<?> other) {
+      return list.size() == other.size()
+          && IntStream.range(0, list.size()).allMatch(i -> isSame(list.get(i), other.get(i)));
+    }
+    return value instanceof Number number && stored instanceof Double other
+        ? other.equals(number.doubleValue()) || other == number.doubleValue()
+        : value.equals(stored);
   }
 
   /** A value that its property type can't hold stays text. */
@@ -156,10 +180,13 @@ final class ColumnValues {
     return text.endsWith("infinity");
   }
 
-  /** The infinities become the last and the first time with a year of four digits. */
+  /**
+   * The infinities lie beyond all other times that become properties, whose years have 4 digits.
+   */
   private static LocalDateTime local(String text) {
     if (isInfinite(text)) {
-      return LocalDateTime.parse(text.startsWith("-") ? "0001-01-01T00:00" : "9999-12-31T23:59:59");
+      return LocalDateTime.parse(
+          text.startsWith("-") ? "-99999-01-01T00:00" : "+99999-12-31T00:00");
     }
     return LocalDateTime.parse(text.replace(' ', 'T'));
   }

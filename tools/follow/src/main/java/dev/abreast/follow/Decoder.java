@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the messages of PostgreSQL's {@code pgoutput} plugin, version 1, into a {@link Batch}. */
+/** Reads the messages of PostgreSQL's {@code pgoutput} plugin, version 1, as {@link RowChanges}. */
 final class Decoder {
   private static final int IGNORED = -1;
 
@@ -32,6 +32,8 @@ final class Decoder {
   private Place place;
   private Place.@Nullable Transaction open;
   private boolean isRepeating;
+  private int transaction;
+  private long relation;
 
   /** The stream must start at {@link Place#resumeLsn}. */
   Decoder(MappingResolver schema, CatalogWatch watch, Place place, Consumer<String> notes) {
@@ -47,6 +49,16 @@ final class Decoder {
     return place;
   }
 
+  /** The transaction that began last. */
+  int transaction() {
+    return transaction;
+  }
+
+  /** The table or partition of the last row. */
+  long relation() {
+    return relation;
+  }
+
   boolean isInTransaction() {
     return open != null;
   }
@@ -56,7 +68,7 @@ final class Decoder {
     return isRepeating;
   }
 
-  void read(ByteBuffer in, Batch batch) throws SQLException {
+  void read(ByteBuffer in, RowChanges batch) throws SQLException {
     char kind = (char) in.get();
     switch (kind) {
       case 'B' -> begin(in);
@@ -79,6 +91,7 @@ final class Decoder {
         }
       }
       case 'O', 'Y', 'M' -> {} // An origin, a type and a free message.
+      case 'A' -> {} // PostgreSQL 18 may report a rollback, though it has sent none of its rows.
       default -> throw new BrokenInvariant("PostgreSQL sent a message of kind " + kind);
     }
   }
@@ -86,12 +99,12 @@ final class Decoder {
   private void begin(ByteBuffer in) {
     long commitLsn = in.getLong();
     long commitMicros = in.getLong();
-    int id = in.getInt();
-    open = new Place.Transaction(commitLsn, commitMicros, Integer.toUnsignedLong(id));
+    transaction = in.getInt();
+    open = new Place.Transaction(commitLsn, commitMicros, Integer.toUnsignedLong(transaction));
     if (isRepeating && !open.equals(place.last())) {
       throw CannotFollow.otherHistory(place);
     }
-    watch.hasRead(id);
+    watch.hasRead(transaction);
   }
 
   private void readRelation(ByteBuffer in) throws SQLException {
@@ -111,6 +124,7 @@ final class Decoder {
       throw CannotFollow.withoutNewCopy("the replica identity of " + root + " has been changed");
     }
     List<Column> missing = new ArrayList<>(table.columns);
+    List<ColumnOrder> orders = watch.ordersOf(oid);
     int[] places = new int[in.getShort()];
     for (int i = 0; i < places.length; i++) {
       boolean isInKey = in.get() != 0;
@@ -122,8 +136,12 @@ final class Decoder {
         notes.accept("Left out: %s.%s is new. --recopy takes it in.".formatted(root, sent));
       }
       boolean keepsItsRole = isInKey || !table.relation.key().contains(sent);
-      boolean isRead =
-          column != null && column.type() == type && keepsItsRole && missing.remove(column);
+      int place = i;
+      boolean isSame =
+          column != null
+              && column.type() == type
+              && orders.stream().noneMatch(order -> order.rulesOut(sent, place));
+      boolean isRead = isSame && keepsItsRole && missing.remove(column);
       places[i] = isRead ? table.columns.indexOf(column) : IGNORED;
     }
     if (!missing.isEmpty()) {
@@ -134,8 +152,10 @@ final class Decoder {
     layouts.put(oid, new Layout(table, places));
   }
 
-  private void readRow(char kind, ByteBuffer in, Batch batch) throws SQLException {
-    Layout layout = layout(oid(in));
+  private void readRow(char kind, ByteBuffer in, RowChanges batch) throws SQLException {
+    relation = oid(in);
+    watch.hasRowIn(relation);
+    Layout layout = layout(relation);
     boolean isOld = in.get() != 'N';
     @Nullable Object[] first = tuple(in, layout);
     if (kind == 'I') {
@@ -150,7 +170,7 @@ final class Decoder {
     }
   }
 
-  private void readTruncate(ByteBuffer in, Batch batch) throws SQLException {
+  private void readTruncate(ByteBuffer in, RowChanges batch) throws SQLException {
     int count = in.getInt();
     in.get(); // Its options.
     Map<Table, Set<Long>> emptied = new LinkedHashMap<>();
@@ -184,7 +204,7 @@ final class Decoder {
         Column column = layout.table().columns.get(place);
         if (column.isEnum() && values[place] instanceof String text) {
           for (String label : column.isArray() ? ColumnValues.elements(text) : List.of(text)) {
-            watch.requireEnumValue(layout.table(), column, label);
+            watch.requireEnumValue(layout.table(), column, label, transaction);
           }
         }
       }

@@ -3,9 +3,11 @@ package dev.abreast.follow;
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.follow.Catalog.ForeignKey;
 import dev.abreast.follow.Catalog.Relation;
+import dev.abreast.model.Limits;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +22,24 @@ import java.util.stream.Collectors;
 final class DefaultMapping {
   /** Matches over 15 significant digits, or a size beyond a double's range. */
   private static final String WIDE = "[1-9](\\.?[0-9]){14,}\\.?[1-9]|0{250}";
+
+  /** The columns of a table's foreign keys that need not hold for all of its rows. */
+  private static final String PARTIAL_KEYS =
+      """
+      SELECT DISTINCT array_to_string(%s, ',') FROM pg_constraint
+      WHERE contype = 'f' AND conparentid = 0 AND coalesce(pg_partition_root(conrelid), conrelid) = ?::oid
+        AND (NOT convalidated OR pg_partition_root(conrelid) <> conrelid) ORDER BY 1\
+      """
+          .formatted(Catalog.NAMES.formatted("conkey", "conrelid"));
+
+  /** No value that PostgreSQL stores in fewer bytes is too large, however well it compresses. */
+  private static final int SMALL_BYTES = 16 << 10;
+
+  private static final String HAS_LARGE_VALUES =
+      """
+      SELECT 1 FROM pg_class WHERE coalesce(pg_partition_root(oid), oid) = ?::oid
+        AND pg_relation_size(reltoastrelid) > 0\
+      """;
 
   private final Map<String, Relation> usable = new LinkedHashMap<>();
   private final Connection connection;
@@ -64,6 +84,13 @@ final class DefaultMapping {
                 .formatted(table.name(), key.name(), key.table()));
       }
     }
+    for (String key : Postgres.texts(connection, PARTIAL_KEYS, table.oid())) {
+      if (MappingResolver.named(table, key).isEmpty()) {
+        notes.accept(
+            "No edge: the foreign key on %s (%s) is NOT VALID, or is declared only on partitions."
+                .formatted(table.name(), key));
+      }
+    }
     if (isJoinTable(table, keys)) {
       return new Mapping.Entry(
           null,
@@ -105,6 +132,25 @@ final class DefaultMapping {
       }
     }
     return wide;
+  }
+
+  /** The columns that hold a value which no property can. */
+  private List<String> tooLarge(Relation table) throws SQLException {
+    if (Postgres.texts(connection, HAS_LARGE_VALUES, table.oid()).isEmpty()) {
+      return List.of();
+    }
+    List<String> names = List.copyOf(table.columns().keySet());
+    String test =
+        "bool_or(CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s::text) > %3$d END)";
+    String tests =
+        names.stream()
+            .map(name -> test.formatted(Postgres.quoted(name), SMALL_BYTES, Limits.REQUEST_BYTES))
+            .collect(Collectors.joining(", "));
+    String sql =
+        "SELECT array_positions(ARRAY[%s], true) FROM %s".formatted(tests, Slot.only(table));
+    Integer[] places =
+        Postgres.query(connection, sql, row -> (Integer[]) row.getArray(1).getArray()).getFirst();
+    return Arrays.stream(places).map(place -> names.get(place - 1)).toList();
   }
 
   /** An id is a key's text, so an edge needs each reference to have that very text. */
@@ -162,14 +208,17 @@ final class DefaultMapping {
     return Objects.requireNonNull(usable.get(key.table()));
   }
 
-  private Map<String, String> properties(Relation table, List<String> leftOut) {
+  private Map<String, String> properties(Relation table, List<String> leftOut) throws SQLException {
     Map<String, String> properties = new LinkedHashMap<>();
     Set<String> taken = new HashSet<>(table.columns().keySet());
+    List<String> tooLarge = tooLarge(table);
     for (Column column : table.columns().values()) {
       String name = column.name();
       if (column.isGenerated()) {
         notes.accept(
             "Left out: " + table.name() + "." + name + " " + MappingResolver.GENERATED + ".");
+      } else if (tooLarge.contains(name)) {
+        notes.accept("Left out: " + table.name() + "." + name + " " + Table.TOO_LARGE + ".");
       } else if (!leftOut.contains(name)) {
         properties.put(name, name.equals("id") ? unused(name, taken) : name);
       }

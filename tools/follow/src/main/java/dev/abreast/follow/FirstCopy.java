@@ -1,21 +1,16 @@
 package dev.abreast.follow;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.abreast.model.Change;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads every table as it was in one snapshot: first for its vertices, and then for its edges. */
 final class FirstCopy {
-  private static final int FETCH_ROWS = 1000;
+  private static final int REPORT_ROWS = 1000;
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The snapshot's file of a table differs from the present one after a truncate or a rewrite. */
@@ -30,6 +25,9 @@ final class FirstCopy {
   private final Consumer<String> notes;
   private long reportedNanos = System.nanoTime();
 
+  /** The rows so far of the table that is being read. */
+  private long count;
+
   /** Puts {@code connection} in the exported snapshot, and keeps the tables from changing shape. */
   FirstCopy(
       Connection connection, String snapshot, Collection<Table> tables, Consumer<String> notes)
@@ -40,10 +38,8 @@ final class FirstCopy {
     connection.setAutoCommit(false);
     Postgres.execute(
         connection,
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; LOCK %s IN ACCESS SHARE MODE"
-            .formatted(
-                snapshot,
-                tables.stream().map(table -> Slot.only(table.relation)).collect(joining(", "))));
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; %s"
+            .formatted(snapshot, Rows.lock(tables)));
     for (Table table : tables) {
       if (!Postgres.texts(connection, REWRITTEN, table.relation.oid()).isEmpty()) {
         // An older snapshot would see it as empty.
@@ -62,8 +58,8 @@ final class FirstCopy {
     }
     for (Table table : tables) {
       if (table.hasEdges()) {
-        long count = read(table, "edges", row -> table.writeEdges(table.key(row), row, true, out));
-        rows += table.link == null ? 0 : count;
+        long found = read(table, "edges", row -> table.writeEdges(table.key(row), row, true, out));
+        rows += table.link == null ? 0 : found;
       }
     }
     return rows;
@@ -71,29 +67,21 @@ final class FirstCopy {
 
   private long read(Table table, String purpose, Consumer<@Nullable Object[]> out)
       throws SQLException {
-    List<String> names = table.columns.stream().map(c -> Postgres.quoted(c.name())).toList();
-    String sql = "SELECT " + String.join(", ", names) + " FROM " + Slot.only(table.relation);
     long estimate = estimate(table);
-    long count = 0;
-    try (Statement statement = connection.createStatement()) {
-      statement.setFetchSize(FETCH_ROWS);
-      try (ResultSet result = statement.executeQuery(sql)) {
-        while (result.next()) {
-          @Nullable Object[] row = new @Nullable Object[names.size()];
-          for (int i = 0; i < row.length; i++) {
-            row[i] = result.getString(i + 1);
-          }
+    count = 0;
+    Rows.read(
+        connection,
+        table,
+        row -> {
           out.accept(row);
-          if (++count % FETCH_ROWS == 0 && System.nanoTime() - reportedNanos > REPORT_NANOS) {
+          if (++count % REPORT_ROWS == 0 && System.nanoTime() - reportedNanos > REPORT_NANOS) {
             reportedNanos = System.nanoTime();
             String of = estimate < count ? "" : " of about %,d".formatted(estimate);
             notes.accept(
                 "Copying the %s of %s: %,d rows%s"
                     .formatted(purpose, table.relation.name(), count, of));
           }
-        }
-      }
-    }
+        });
     return count;
   }
 

@@ -11,14 +11,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.ReplicationSlotInfo;
 
 /** Copies a database if the graph has no copy, and then follows it through failures of either. */
@@ -83,8 +81,8 @@ public final class Follower {
   public void run() throws SQLException, InterruptedException {
     while (true) {
       String trouble;
-      try (Connection connection = postgres.connect()) {
-        attempt(connection);
+      try (Sessions sessions = new Sessions(postgres)) {
+        attempt(sessions);
         trouble = "another follower named " + options.name() + " is at work";
       } catch (SQLException e) {
         if (!hasReachedBoth || !Postgres.isTransient(e)) {
@@ -130,8 +128,8 @@ public final class Follower {
   }
 
   /** Returns only if another follower is at work. */
-  private void attempt(Connection connection) throws SQLException, InterruptedException {
-    Slot slot = new Slot(options.name(), connection);
+  private void attempt(Sessions sessions) throws SQLException, InterruptedException {
+    Slot slot = new Slot(options.name(), sessions.main);
     boolean isAlone = slot.take();
     Bookmark bookmark = graph.bookmark(slot.name);
     hasReachedBoth = true;
@@ -139,24 +137,18 @@ public final class Follower {
       return;
     }
     if (bookmark == null || !bookmark.hasCopy() || mustRecopy) {
-      bookmark = copy(connection, slot, bookmark);
+      bookmark = copy(sessions, slot, bookmark);
     } else if (options.mapping() != null && !options.mapping().equals(bookmark.mapping())) {
       throw new CannotFollow(
           "the graph was copied with another mapping. Run again with --recopy to copy the database anew");
     } else if (bookmark.stop() != null) {
       throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
     }
-    try {
-      requireUnshared(bookmark.labels(), Bookmark::labels);
-    } catch (CannotFollow shared) {
-      // The other's rows stay, even if its vertex is deleted.
-      CannotFollow stop = CannotFollow.withoutNewCopy(String.valueOf(shared.getMessage()));
-      remember(stop);
-      throw stop;
-    }
+    requireOwnRows(bookmark.labels());
     Sender sender = new Sender(client, slot.name, bookmark.place(), false);
     try {
-      follow(connection, slot, bookmark, sender);
+      Runnable onReady = () -> lastTrouble = "";
+      new Streams(sessions, slot, sender, graph, notes).follow(bookmark, onReady);
     } catch (CannotFollow stop) {
       // A database without the slot may be a clone, which says nothing of the real one.
       if (stop.mustBeKept && slot.confirmedLsn() != null) {
@@ -169,40 +161,6 @@ public final class Follower {
       if (now != null && now.place().lsn() == sender.acknowledged().lsn()) {
         throw stop;
       }
-    }
-  }
-
-  /** Ends only by throwing. */
-  private void follow(Connection connection, Slot slot, Bookmark bookmark, Sender sender)
-      throws SQLException, InterruptedException {
-    CatalogWatch watch = new CatalogWatch(connection, slot.name, bookmark);
-    MappingResolver schema =
-        new MappingResolver(bookmark.mapping(), Catalog.read(connection), notes);
-    if (slot.confirmedLsn() == null) {
-      throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
-    }
-    Place place = bookmark.place();
-    try (Connection replication = postgres.connectForReplication();
-        SlotStream stream = new SlotStream(replication, slot.name, place.resumeLsn())) {
-      // The slot is ours now. PostgreSQL would skip what it no longer has without a word.
-      long confirmed = Objects.requireNonNullElse(slot.confirmedLsn(), place.resumeLsn());
-      if (confirmed > place.resumeLsn()) {
-        throw CannotFollow.withoutNewCopy(
-            "the slot is past the graph, which has been restored or shares the name " + slot.name);
-      }
-      if (slot.endOfLog() < place.lsn() || (place.isCopy() && confirmed < place.lsn())) {
-        throw CannotFollow.otherHistory(place);
-      }
-      Decoder decoder = new Decoder(schema, watch, place, notes);
-      var forwarder =
-          new SlotForwarder(slot, stream, decoder, watch, sender, graph, schema.tables.values());
-      forwarder.verify();
-      notes.accept(
-          "Following from "
-              + LogSequenceNumber.valueOf(place.lsn()).asString()
-              + ". The graph is ready.");
-      lastTrouble = "";
-      forwarder.run();
     }
   }
 
@@ -225,19 +183,22 @@ public final class Follower {
   }
 
   /** Replaces what an earlier copy left, if there was one, and returns the new bookmark. */
-  private Bookmark copy(Connection connection, Slot slot, @Nullable Bookmark old)
-      throws SQLException {
+  private Bookmark copy(Sessions sessions, Slot slot, @Nullable Bookmark old)
+      throws SQLException, InterruptedException {
     boolean isEdited = options.mapping() != null;
     if (old != null && old.isEdited() && !isEdited) {
       // The default one might show what the user had left out.
       throw new CannotFollow("the last copy was made with --mapping, so a new one needs it too");
     }
-    Catalog catalog = Catalog.read(connection);
+    Connection reading = sessions.open();
+    Catalog catalog = Catalog.read(reading);
     Mapping mapping =
-        options.mapping() != null
-            ? options.mapping()
-            : DefaultMapping.of(connection, catalog, notes);
+        options.mapping() != null ? options.mapping() : DefaultMapping.of(reading, catalog, notes);
     MappingResolver schema = new MappingResolver(mapping, catalog, notes);
+    if (old != null) {
+      List<String> kept = old.labels().stream().filter(mapping.labels()::contains).toList();
+      requireOwnRows(kept);
+    }
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     List<String> owned = old == null ? List.of() : giveUpShared(old.labels());
     if (!options.recopy()) {
@@ -250,12 +211,12 @@ public final class Follower {
     }
     List<String> replaced =
         Stream.concat(owned.stream(), mapping.labels().stream()).distinct().toList();
-    slot.publish(schema.tables.values());
+    new Slot(slot.name, reading).publish(schema.tables.values());
     // This claims the slot, and shuts out whatever an earlier process still has on its way.
     Place attempt = Place.ofCopy(ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0));
     // A copy at one revision leaves nothing behind if it is interrupted.
     List<String> written = options.inSteps() ? replaced : owned;
-    Bookmark claim = new Bookmark(attempt, mapping, isEdited, List.of(), written, null);
+    Bookmark claim = new Bookmark(attempt, mapping, isEdited, List.of(), List.of(), written, null);
     Sender sender =
         new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
@@ -264,8 +225,9 @@ public final class Follower {
     // Another may have claimed one meanwhile.
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     slot.dropSlot();
-    try (Connection replication = postgres.connectForReplication();
-        Connection reading = postgres.connect()) {
+    try (reading;
+        Connection replication = sessions.openForReplication();
+        Repeater _ = sender.keepStage()) {
       ReplicationSlotInfo made =
           replication
               .unwrap(PGConnection.class)
@@ -288,16 +250,30 @@ public final class Follower {
               mapping,
               isEdited,
               facts,
+              List.of(),
               mapping.labels(),
               null);
       for (String label : replaced) {
         graph.vertices(label, vertex -> sender.accept(new Change.Delete(vertex)));
       }
+      sender.endDeletes();
       long rows = copy.write(sender);
+      reading.commit();
+      requireUntorn(slot, bookmark);
       sender.finish(bookmark.write(slot.name), bookmark.place());
       sender.awaitAll();
       notes.accept("Copied %,d rows of %d tables.".formatted(rows, schema.tables.size()));
       return bookmark;
+    }
+  }
+
+  /** Even in a snapshot, PostgreSQL takes partitions and enums' names from its present catalog. */
+  private static void requireUntorn(Slot slot, Bookmark copy) throws SQLException {
+    try {
+      new CatalogWatch(slot.connection, slot.name, copy).check();
+    } catch (CannotFollow stop) {
+      throw new SQLException(
+          "the schema changed during the copy, which starts again", "40001", stop);
     }
   }
 
@@ -331,6 +307,17 @@ public final class Follower {
           }
         });
     return own;
+  }
+
+  /** The rows of a follower that shared a label stay, even if its vertex is deleted. */
+  private void requireOwnRows(List<String> labels) throws InterruptedException {
+    try {
+      requireUnshared(labels, Bookmark::labels);
+    } catch (CannotFollow shared) {
+      CannotFollow stop = CannotFollow.withoutNewCopy(String.valueOf(shared.getMessage()));
+      remember(stop);
+      throw stop;
+    }
   }
 
   /** Two followers under one label would overwrite and delete each other's rows. */

@@ -7,10 +7,12 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Reads back from the graph what PostgreSQL does not send. */
@@ -18,7 +20,7 @@ final class GraphReader {
   private static final int PAGE_ROWS = 50_000;
 
   /** So many of the longest ids fit a request. */
-  private static final int PAGE_IDS = 2000;
+  static final int PAGE_IDS = 2000;
 
   private final Client client;
 
@@ -45,22 +47,63 @@ final class GraphReader {
 
   /** The properties of a {@link VertexId} or an {@link EdgeId}; none if it is absent. */
   Map<?, ?> properties(Object key) {
-    List<List<@Nullable Object>> found;
-    if (key instanceof EdgeId edge) {
-      found =
-          rows(
-              "MATCH (:%s {id: $from})-[e:%s]->(:%s {id: $to}) RETURN properties(e)"
-                  .formatted(
-                      quoted(edge.from().label()), quoted(edge.type()), quoted(edge.to().label())),
-              Map.of("from", edge.from().id(), "to", edge.to().id()));
-    } else {
-      VertexId vertex = (VertexId) key;
-      found =
-          rows(
-              "MATCH (v:%s {id: $id}) RETURN properties(v)".formatted(quoted(vertex.label())),
-              Map.of("id", vertex.id()));
+    return properties(List.of(key)).getOrDefault(key, Map.of());
+  }
+
+  /** The same for keys of one table, without those that are absent. */
+  Map<Object, Map<?, ?>> properties(List<Object> keys) {
+    Map<Object, Map<?, ?>> found = new HashMap<>();
+    for (var row : rowsOf(keys, "key[0], properties(x)")) {
+      found.putIfAbsent(
+          keys.get(((Long) requireNonNull(row.getFirst())).intValue()),
+          (Map<?, ?>) requireNonNull(row.getLast()));
     }
-    return found.isEmpty() ? Map.of() : (Map<?, ?>) requireNonNull(found.getFirst().getFirst());
+    return found;
+  }
+
+  /** How many of these keys of one table the graph has. */
+  long count(List<Object> keys) {
+    return sum(rowsOf(keys, "count(*)"));
+  }
+
+  /** How many rows of a table the graph has. */
+  long count(Table table) {
+    String label = table.start.label();
+    Table.Reference link = table.link;
+    String query =
+        link == null
+            ? "MATCH (a:%s) WHERE labels(a)[0] = $own".formatted(quoted(label))
+            : "MATCH (a:%s)-[:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other"
+                .formatted(quoted(label), quoted(link.type()));
+    String other = link == null ? label : link.to().label();
+    return sum(rows(query + " RETURN count(*)", Map.of("own", label, "other", other)));
+  }
+
+  /**
+   * Returns columns about the vertex or edge {@code x} of each key, whose place is {@code key[0]}.
+   */
+  private List<List<@Nullable Object>> rowsOf(List<Object> keys, String columns) {
+    List<List<Object>> ids = new ArrayList<>();
+    for (Object key : keys) {
+      long place = ids.size();
+      ids.add(
+          key instanceof EdgeId edge
+              ? List.of(place, edge.from().id(), edge.to().id())
+              : List.of(place, ((VertexId) key).id()));
+    }
+    List<List<@Nullable Object>> found = new ArrayList<>();
+    for (List<List<Object>> page : pages(ids)) {
+      Object first = keys.getFirst();
+      String own = (first instanceof EdgeId edge ? edge.from() : (VertexId) first).label();
+      String pattern =
+          first instanceof EdgeId edge
+              ? "(a:%s {id: key[1]})-[x:%s]->(:%s {id: key[2]}) WHERE labels(a)[0] = $own"
+                  .formatted(quoted(own), quoted(edge.type()), quoted(edge.to().label()))
+              : "(x:%s {id: key[1]}) WHERE labels(x)[0] = $own".formatted(quoted(own));
+      String query = "UNWIND $keys AS key MATCH " + pattern + " RETURN " + columns;
+      found.addAll(rows(query, Map.of("keys", page, "own", own)));
+    }
+    return found;
   }
 
   boolean hasVertices(String label) {
@@ -86,21 +129,29 @@ final class GraphReader {
     }
   }
 
-  /** The edges of a type that lead from these vertices, all of one label, to a label. */
-  List<EdgeId> edgesFrom(List<VertexId> vertices, String type, String label) {
+  /**
+   * The edges of a type that lead from these vertices, all of one label, to a label, or else the
+   * other way.
+   */
+  List<EdgeId> edgesAt(List<VertexId> vertices, boolean isOutward, String type, String label) {
     List<EdgeId> edges = new ArrayList<>();
-    for (List<@Nullable Object> row : rowsAt(vertices, true, type, label, "id, other.id")) {
-      VertexId from = new VertexId(vertices.getFirst().label(), requireNonNull(row.getFirst()));
-      edges.add(new EdgeId(from, type, new VertexId(label, requireNonNull(row.getLast()))));
+    for (var row : rowsAt(vertices, isOutward, type, label, "id, collect(other.id)")) {
+      VertexId own = new VertexId(vertices.getFirst().label(), requireNonNull(row.getFirst()));
+      for (Object id : (List<?>) requireNonNull(row.getLast())) {
+        VertexId other = new VertexId(label, id);
+        edges.add(isOutward ? new EdgeId(own, type, other) : new EdgeId(other, type, own));
+      }
     }
     return edges;
   }
 
   /** How many edges of a type lead from these vertices to a label, or else the other way. */
   long countEdges(List<VertexId> vertices, boolean isOutward, String type, String label) {
-    return rowsAt(vertices, isOutward, type, label, "count(*)").stream()
-        .mapToLong(row -> (Long) requireNonNull(row.getFirst()))
-        .sum();
+    return sum(rowsAt(vertices, isOutward, type, label, "count(*)"));
+  }
+
+  private static long sum(List<List<@Nullable Object>> counts) {
+    return counts.stream().mapToLong(row -> (Long) requireNonNull(row.getFirst())).sum();
   }
 
   /**
@@ -115,12 +166,15 @@ final class GraphReader {
             .formatted(
                 quoted(own), isOutward ? "-" : "<-", quoted(type), isOutward ? "->" : "-", columns);
     List<List<@Nullable Object>> found = new ArrayList<>();
-    for (int from = 0; from < vertices.size(); from += PAGE_IDS) {
-      List<VertexId> page = vertices.subList(from, Math.min(from + PAGE_IDS, vertices.size()));
+    for (List<VertexId> page : pages(vertices)) {
       List<Object> ids = page.stream().map(VertexId::id).toList();
       found.addAll(rows(query, Map.of("ids", ids, "own", own, "label", label)));
     }
     return found;
+  }
+
+  private static <T> List<List<T>> pages(List<T> all) {
+    return all.stream().gather(Gatherers.windowFixed(PAGE_IDS)).toList();
   }
 
   private List<List<@Nullable Object>> rows(String query, Map<String, @Nullable Object> params) {

@@ -40,7 +40,7 @@ final class MappingResolver {
       return "is unlogged, or has a partition that is";
     }
     if (table.key().isEmpty()) {
-      return "has no primary key, or one that is deferrable or not its replica identity";
+      return "has no primary key, or one that is deferrable, not valid or not its replica identity";
     }
     if (table.hasVirtualIdentity()) {
       return "has REPLICA IDENTITY FULL and a virtual column, which PostgreSQL can't publish";

@@ -5,9 +5,12 @@ import dev.abreast.follow.Table.Reference;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +31,7 @@ final class OldEdges {
   private final Set<Object> deleted;
   private final Set<Table> truncated;
   private final Supplier<GraphReader> before;
+  private final Connection database;
 
   /** The keys of the rows that each table had before, of those in the batch. */
   private final Map<Table, List<Object>> oldKeys = new HashMap<>();
@@ -38,11 +42,13 @@ final class OldEdges {
       Map<Object, Row> rows,
       Set<Object> deleted,
       Set<Table> truncated,
-      Supplier<GraphReader> before) {
+      Supplier<GraphReader> before,
+      Connection database) {
     this.rows = rows;
     this.deleted = deleted;
     this.truncated = truncated;
     this.before = before;
+    this.database = database;
     rows.forEach((key, row) -> {
       if (!row.isNew()) {
         oldKeys.computeIfAbsent(row.table(), _ -> new ArrayList<>()).add(key);
@@ -58,7 +64,7 @@ final class OldEdges {
    *
    * @throws CannotFollow if a row still refers to one that is deleted
    */
-  List<Change> outdated(Collection<Table> tables) {
+  List<Change> outdated(Collection<Table> tables) throws SQLException {
     List<Change> unlinks = new ArrayList<>();
     for (Table table : tables) {
       for (Reference reference : table.references) {
@@ -96,30 +102,59 @@ final class OldEdges {
     }
     return starts.isEmpty()
         ? List.of()
-        : before.get().edgesFrom(starts, reference.type(), reference.to().label());
+        : before.get().edgesAt(starts, true, reference.type(), reference.to().label());
   }
 
   /**
-   * Throws unless the edges at deleted vertices are all among {@code rewritten}. If one of those
-   * still leads there, the commit that links it again is refused.
+   * Throws unless the edges at deleted vertices are all among {@code rewritten}, or the user's own.
+   * If one of those still leads there, the commit that links it again is refused.
    */
   private void requireOnly(
-      List<EdgeId> rewritten, Table table, Reference reference, boolean isAtStart) {
+      List<EdgeId> rewritten, Table table, Reference reference, boolean isAtStart)
+      throws SQLException {
     String label = isAtStart ? table.start.label() : reference.to().label();
     String other = isAtStart ? reference.to().label() : table.start.label();
     List<VertexId> ends = deletedByLabel.get(label);
     if (ends == null || truncated.contains(table)) {
       return;
     }
-    long released =
-        rewritten.stream()
-            .filter(edge -> deleted.contains(isAtStart ? edge.from() : edge.to()))
-            .count();
-    if (before.get().countEdges(ends, isAtStart, reference.type(), other) > released) {
-      throw CannotFollow.withoutNewCopy(
-          "a foreign key does not hold, or spells its key otherwise: a row of %s, or an edge of your own with the type %s, still refers to a row under %s that is gone"
-              .formatted(table.relation.name(), reference.type(), label));
+    Set<EdgeId> released = new HashSet<>(rewritten);
+    released.removeIf(edge -> !deleted.contains(isAtStart ? edge.from() : edge.to()));
+    if (before.get().countEdges(ends, isAtStart, reference.type(), other) <= released.size()) {
+      return;
     }
+    for (EdgeId edge : before.get().edgesAt(ends, isAtStart, reference.type(), other)) {
+      if (!released.contains(edge) && isOfRow(edge, table, reference)) {
+        throw CannotFollow.withoutNewCopy(
+            "a foreign key does not hold, or spells its key otherwise: a row of %s still refers to a row under %s that is gone"
+                .formatted(table.relation.name(), label));
+      }
+    }
+  }
+
+  /** Whether PostgreSQL has a row for an edge, which is otherwise the user's own. */
+  private boolean isOfRow(EdgeId edge, Table table, Reference reference) throws SQLException {
+    Map<Integer, String> wanted = Table.texts(table.start, edge.from());
+    wanted.putAll(Table.texts(reference.to(), edge.to()));
+    List<EdgeId> found = new ArrayList<>();
+    try {
+      Rows.readMatching(
+          database,
+          table,
+          wanted,
+          row -> {
+            if (edge.from().equals(table.vertex(table.start, row))
+                && edge.to().equals(table.vertex(reference.to(), row))) {
+              found.add(edge);
+            }
+          });
+    } catch (SQLException e) {
+      // An id that is no value of the key's type names no row.
+      if (!String.valueOf(e.getSQLState()).startsWith("22")) {
+        throw e;
+      }
+    }
+    return !found.isEmpty();
   }
 
   private List<Object> oldKeysOf(Table table) {

@@ -35,6 +35,11 @@ record Place(long lsn, Place.@Nullable Transaction last, boolean isCopy) {
         : ofCopy(lsn);
   }
 
+  /** Whether no release but 0.3.0 has moved the bookmark. */
+  boolean hasNoProof() {
+    return last == null && !isCopy;
+  }
+
   /** Where a stream starts, and how much of its log PostgreSQL may forget. */
   long resumeLsn() {
     return last == null ? lsn : last.commitLsn();

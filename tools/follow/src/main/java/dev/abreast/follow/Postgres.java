@@ -22,12 +22,21 @@ public final class Postgres {
   private static final Pattern URL =
       Pattern.compile("(?:jdbc:)?postgres(?:ql)?://(?:([^:/]*)(?::(.*))?@)?([^/?@]+)/?([^@]*)");
 
-  /** Values arrive as text, whose form these fix. A row that a policy would hide is an error. */
+  /**
+   * Values arrive as text, whose form these fix. A row that a policy would hide is an error. No
+   * timeout ends slow work, but the server does end a session whose other end has gone.
+   */
   private static final String SETTINGS =
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = 'iso_8601'; SET extra_float_digits = 3;
-      SET bytea_output = 'hex'; SET row_security = off; SET statement_timeout = 0;
-      SET idle_in_transaction_session_timeout = 0; SET search_path = pg_catalog; SET jit = off
+      SET bytea_output = 'hex'; SET row_security = off; SET search_path = pg_catalog; SET jit = off;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
+        'lock_timeout', 'transaction_timeout', 'idle_session_timeout',
+        'idle_in_transaction_session_timeout');
+      SELECT set_config(name, most::text, false) FROM pg_settings JOIN (VALUES
+        ('wal_sender_timeout', 60000), ('tcp_keepalives_idle', 30), ('tcp_keepalives_interval', 10),
+        ('tcp_keepalives_count', 6)) limits(name, most) USING (name)
+      WHERE setting::int NOT BETWEEN 1 AND most
       """;
 
   /** Reads the row that a result is at. */
@@ -55,6 +64,7 @@ public final class Postgres {
     properties.setProperty("ApplicationName", APPLICATION);
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("socketTimeout", "60"); // Until a connection is set up.
   }
 
   private static String decode(String text) {
@@ -69,6 +79,8 @@ public final class Postgres {
     Connection connection = DriverManager.getConnection(jdbcUrl, with);
     try {
       execute(connection, SETTINGS);
+      // Under any timeout, the driver takes a pause within a message of the stream for its end.
+      connection.setNetworkTimeout(Runnable::run, 0);
       return connection;
     } catch (SQLException e) {
       connection.close();
@@ -118,9 +130,12 @@ public final class Postgres {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  /** Whether the server is away or busy, or has rolled back what it would take a second time. */
+  /**
+   * Whether the server is away, busy, read-only or short of room, or has cancelled or rolled back
+   * what it would take a second time.
+   */
   static boolean isTransient(SQLException failure) {
     return String.valueOf(failure.getSQLState())
-        .matches("08(?!004|P01)...|40...|57P0[1235]|53300|55006");
+        .matches("08(?!004|P01)...|40...|57P0[1235]|57014|53[0-3]00|55006|55P03|25006|58030");
   }
 }

@@ -1,8 +1,10 @@
 package dev.abreast.follow;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,8 @@ final class Sender implements Consumer<Change> {
 
   /** Small commits don't wait for each other's answers, unless the cluster stalls. */
   private static final int MOST_IN_FLIGHT = 64;
+
+  private static final long QUIET_MILLIS = 10_000;
 
   private record Sent(CompletableFuture<?> answer, long bytes, @Nullable Place place) {}
 
@@ -42,6 +47,10 @@ final class Sender implements Consumer<Change> {
   private long bytes;
   private String stage = "";
   private int parts;
+  private long sentNanos;
+
+  /** Deletes of vertices with too many edges for one step, until the other ends have gone. */
+  private final List<Change> hubs = new ArrayList<>();
 
   /**
    * @param place where the bookmark is, or null if there is none
@@ -56,20 +65,37 @@ final class Sender implements Consumer<Change> {
   }
 
   @Override
-  public void accept(Change change) {
+  public synchronized void accept(Change change) {
     long size = bytesOf(change);
     if (bytes + size > PART_BYTES && !changes.isEmpty()) {
-      if (parts == 0) {
-        stage = UUID.randomUUID().toString();
-      }
-      send(inSteps ? null : new Stage(stage, parts++, false));
+      sendPart();
     }
     changes.add(change);
     bytes += size;
   }
 
+  /** Must come between the deletes of a copy and its rows. */
+  synchronized void endDeletes() {
+    if (inSteps && !changes.isEmpty()) {
+      sendPart();
+      hubs.forEach(hub -> commit(List.of(hub), null).join());
+    }
+  }
+
+  /** Keeps a stage from expiring while changes are slow to come, until the result is closed. */
+  Repeater keepStage() {
+    return new Repeater(QUIET_MILLIS, this::sendIfQuiet);
+  }
+
+  private synchronized void sendIfQuiet() {
+    if (parts > 0 && System.nanoTime() - sentNanos > TimeUnit.MILLISECONDS.toNanos(QUIET_MILLIS)) {
+      awaitRoom(); // A failure stays first in line, for the next caller to meet.
+      sendPart();
+    }
+  }
+
   /** Sends the rest, with a change that moves the bookmark to {@code place}. */
-  void finish(Change bookmark, Place place) {
+  synchronized void finish(Change bookmark, Place place) {
     accept(bookmark);
     send(parts == 0 ? null : new Stage(stage, parts, true));
     Sent last = inFlight.removeLast();
@@ -79,7 +105,7 @@ final class Sender implements Consumer<Change> {
   }
 
   /** Waits until another commit could go. It throws if one has failed. */
-  void awaitRoom() {
+  synchronized void awaitRoom() {
     while (inFlight.size() >= MOST_IN_FLIGHT
         || (inFlight.size() > 1 && bytesInFlight > PART_BYTES)
         || (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone())) {
@@ -87,29 +113,78 @@ final class Sender implements Consumer<Change> {
     }
   }
 
-  void awaitAll() {
+  synchronized void awaitAll() {
     while (!inFlight.isEmpty()) {
       awaitOldest();
     }
   }
 
+  /** Goes back to the last acknowledged place, once all that followed a refusal has ended too. */
+  synchronized void discard() {
+    inFlight.forEach(each -> each.answer().exceptionally(_ -> null).join());
+    inFlight.clear();
+    bytesInFlight = 0;
+    changes = new ArrayList<>();
+    bytes = 0;
+    parts = 0;
+    sent = acknowledged;
+  }
+
   /** Where the bookmark is known to be, or to have been. */
-  Place acknowledged() {
+  synchronized Place acknowledged() {
     return Objects.requireNonNull(acknowledged);
   }
 
+  private void sendPart() {
+    if (parts == 0) {
+      stage = UUID.randomUUID().toString();
+    }
+    send(inSteps ? null : new Stage(stage, parts++, false));
+  }
+
   private void send(@Nullable Stage part) {
-    // A step must not apply after one that failed, and the bookmark doesn't move between steps.
+    CompletableFuture<?> answer = CompletableFuture.completedFuture(null);
     if (inSteps) {
-      awaitAll();
+      step(changes);
     } else {
       awaitRoom();
+      answer = commit(changes, part);
     }
-    List<Guard> guards = List.of(Bookmark.isAt(name, sent));
-    inFlight.add(new Sent(client.commit(new Commit(guards, changes).asPart(part)), bytes, null));
+    inFlight.add(new Sent(answer, bytes, null));
     bytesInFlight += bytes;
     changes = new ArrayList<>();
     bytes = 0;
+    sentNanos = System.nanoTime();
+  }
+
+  /**
+   * A step must not apply after one that failed, so each waits for its answer. Only the graph knows
+   * how much a delete removes, so one that it finds too large goes again in halves.
+   */
+  private void step(List<Change> step) {
+    try {
+      commit(step, null).join();
+    } catch (RuntimeException e) {
+      if (!isTooLarge(e)) {
+        throw e;
+      } else if (step.size() > 1) {
+        step(step.subList(0, step.size() / 2));
+        step(step.subList(step.size() / 2, step.size()));
+      } else if (step.getFirst() instanceof Change.Delete) {
+        hubs.addAll(step);
+      } else {
+        throw e;
+      }
+    }
+  }
+
+  static boolean isTooLarge(RuntimeException thrown) {
+    return AbreastException.find(thrown).filter(f -> f.code() == ErrorCode.TOO_LARGE).isPresent();
+  }
+
+  private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part) {
+    List<Guard> guards = List.of(Bookmark.isAt(name, sent));
+    return client.commit(new Commit(guards, all).asPart(part));
   }
 
   private void awaitOldest() {

@@ -31,7 +31,7 @@ final class Slot {
       """;
 
   final String name;
-  private final Connection connection;
+  final Connection connection;
 
   Slot(String name, Connection connection) {
     this.name = name;
@@ -63,13 +63,32 @@ final class Slot {
     return found.isEmpty() ? null : found.getFirst();
   }
 
+  /** Whether a session is reading the slot, as one does for a moment after its stream is closed. */
+  boolean isActive() throws SQLException {
+    return texts(connection, "SELECT active FROM pg_replication_slots WHERE slot_name = ?", name)
+        .contains("t");
+  }
+
+  /** Whether PostgreSQL has sent all that the slot has up to this position. */
+  boolean hasSent(long lsn) throws SQLException {
+    String sql =
+        """
+        SELECT 1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid
+        WHERE slot_name = ? AND sent_lsn - '0/0' < ?\
+        """;
+    return texts(connection, sql, name, lsn).isEmpty();
+  }
+
   long endOfLog() throws SQLException {
     return Long.parseLong(texts(connection, "SELECT pg_current_wal_lsn() - '0/0'").getFirst());
   }
 
-  /** Commits a transaction that changes nothing, and which the slot sends. */
-  void sendHeartbeat() throws SQLException {
-    texts(connection, "SELECT pg_logical_emit_message(true, ?, '')", name);
+  /**
+   * Commits a transaction that changes nothing, and which the slot sends. Returns a position in it.
+   */
+  long sendHeartbeat() throws SQLException {
+    String sql = "SELECT pg_logical_emit_message(true, ?, '') - '0/0'";
+    return Long.parseLong(texts(connection, sql, name).getFirst());
   }
 
   /** One that is already right is kept, so a user who owns no table can be given it. */

@@ -1,5 +1,6 @@
 package dev.abreast.follow;
 
+import dev.abreast.model.Change;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -11,8 +12,9 @@ final class SlotForwarder {
   /** A batch of this size goes even if more transactions are waiting. */
   private static final int BATCH_BYTES = 1 << 20;
 
-  /** So does one of this many transactions, which may all have changed one row. */
-  private static final int BATCH_TRANSACTIONS = 10_000;
+  /** The size up to which a backlog goes as one batch, where partitions call for that. */
+  private static final long BACKLOG_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** Each batch costs PostgreSQL a check of its catalog, so batches begin this far apart. */
   private static final long PACE_NANOS = 2_000_000;
@@ -27,6 +29,7 @@ final class SlotForwarder {
   private final Decoder decoder;
   private final CatalogWatch watch;
   private final Sender sender;
+  private final Pace pace;
   private final GraphReader graph;
   private final Collection<Table> tables;
 
@@ -39,6 +42,7 @@ final class SlotForwarder {
       Decoder decoder,
       CatalogWatch watch,
       Sender sender,
+      Pace pace,
       GraphReader graph,
       Collection<Table> tables) {
     this.slot = slot;
@@ -46,8 +50,10 @@ final class SlotForwarder {
     this.decoder = decoder;
     this.watch = watch;
     this.sender = sender;
+    this.pace = pace;
     this.graph = graph;
     this.tables = tables;
+    pace.restart();
     sentLsn = sender.acknowledged().lsn();
     batch = new Batch(tables, this::settledGraph);
   }
@@ -67,42 +73,63 @@ final class SlotForwarder {
         hasAsked = true;
       }
     }
+    batch = new Batch(tables, this::settledGraph);
   }
 
-  /** Ends only by throwing. */
-  void run() throws SQLException, InterruptedException {
+  /**
+   * Returns only when the watch has doubts.
+   *
+   * <p>A partition that came and went between two looks at the catalog leaves no trace, and the
+   * states between would lack its rows. So if it can, the first batch reaches to the first look.
+   *
+   * @param auditedLsn the position up to which an audit has settled all doubts, or 0
+   */
+  void run(long auditedLsn) throws SQLException, InterruptedException {
+    boolean hasPartitions = tables.stream().anyMatch(table -> table.relation.isPartitioned());
+    long backlogLsn = auditedLsn == 0 ? slot.endOfLog() : auditedLsn;
     while (true) {
       ByteBuffer message = stream.next(IDLE_MILLIS);
       if (message != null) {
         decoder.read(message, batch);
       }
+      if (decoder.isInTransaction()) {
+        continue;
+      }
+      long lsn = decoder.place().lsn();
+      if (message == null && lsn < backlogLsn && slot.hasSent(backlogLsn)) {
+        backlogLsn = 0;
+      }
+      boolean isInBacklog = hasPartitions && lsn < backlogLsn;
       boolean isDue =
-          !stream.hasMore()
-              || batch.heapBytes() > BATCH_BYTES
-              || watch.uncheckedCount() > BATCH_TRANSACTIONS;
-      if (!decoder.isInTransaction() && isDue) {
-        pass(message == null);
+          isInBacklog
+              ? batch.heapBytes() > BACKLOG_BYTES
+              : !stream.hasMore() || batch.heapBytes() > BATCH_BYTES || lsn == auditedLsn;
+      if (isDue || pace.isFull(batch.transactions(), lsn, isInBacklog)) {
+        long startNanos = System.nanoTime();
+        watch.check();
+        if (watch.hasDoubts() && lsn > auditedLsn) {
+          return;
+        }
+        pass(message == null, lsn == auditedLsn && lsn > sentLsn, startNanos);
       }
     }
   }
 
-  private void pass(boolean isIdle) throws SQLException {
-    long startNanos = System.nanoTime();
-    watch.check();
-    List<String> facts = watch.takeNewFacts();
+  private void pass(boolean isIdle, boolean mustMove, long startNanos) throws SQLException {
+    List<Change> news = watch.takeNews();
     Place read = decoder.place();
-    if (batch.size() > 0 || facts != null || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
-      batch.write(sender);
-      if (facts != null) {
-        sender.accept(Bookmark.relyOn(slot.name, facts));
-      }
+    if (mustMove || batch.size() > 0 || !news.isEmpty() || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
+      pace.sending(batch.transactions(), read.lsn());
+      batch.write(slot.connection, sender);
+      news.forEach(sender);
       sender.finish(Bookmark.moveTo(slot.name, read), read);
       sentLsn = read.lsn();
-      batch = new Batch(tables, this::settledGraph);
     }
+    batch = new Batch(tables, this::settledGraph);
     // The next batch is what arrives during these waits.
     sender.awaitRoom();
     LockSupport.parkNanos(startNanos + PACE_NANOS - System.nanoTime());
+    pace.acknowledged(sender.acknowledged().lsn());
     stream.confirm(sender.acknowledged().resumeLsn());
     if (isIdle && slot.endOfLog() - sentLsn > IDLE_LOG_BYTES) {
       slot.sendHeartbeat();

@@ -16,6 +16,7 @@ import org.postgresql.replication.PGReplicationStream;
 final class SlotStream implements AutoCloseable {
   private static final int MOST_BYTES_AHEAD = 4 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 100;
+  private static final int STATUS_MILLIS = 1000;
 
   private final Connection connection;
   private final PGReplicationStream stream;
@@ -38,7 +39,7 @@ final class SlotStream implements AutoCloseable {
             .withSlotOption("proto_version", 1)
             .withSlotOption("publication_names", slot)
             .withSlotOption("messages", true)
-            .withStatusInterval(1, TimeUnit.SECONDS)
+            .withStatusInterval(STATUS_MILLIS, TimeUnit.MILLISECONDS)
             .withAutomaticFlush(false)
             .start();
     reader = Thread.ofPlatform().name("slot").daemon().start(this::readAhead);
@@ -47,7 +48,9 @@ final class SlotStream implements AutoCloseable {
   private void readAhead() {
     try {
       for (ByteBuffer message; (message = stream.read()) != null; ) {
-        room.acquire(weight(message));
+        while (!room.tryAcquire(weight(message), STATUS_MILLIS, TimeUnit.MILLISECONDS)) {
+          stream.forceUpdateStatus(); // Or else PostgreSQL takes the follower for dead.
+        }
         messages.add(message);
       }
       failure = new SQLException("PostgreSQL ended the stream", "08006");

@@ -5,12 +5,13 @@ import dev.abreast.follow.Catalog.Relation;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Table {
   /** A large value that an update left alone, which PostgreSQL does not send again. */
   static final Object UNCHANGED = new Object();
+
+  static final String TOO_LARGE =
+      "has a value of over " + (Limits.REQUEST_BYTES >> 20) + " MiB, which no property can hold";
 
   /** A value that was read back from the graph. */
   record Stored(Object value) {}
@@ -127,6 +131,11 @@ final class Table {
     for (Property property : properties) {
       Object value = row[property.place()];
       if (value instanceof String text) {
+        if (text.length() > Limits.REQUEST_BYTES) {
+          throw CannotFollow.withoutNewCopy(
+              "%s.%s %s. A mapping can leave the column out, as the default one now will"
+                  .formatted(relation.name(), columns.get(property.place()).name(), TOO_LARGE));
+        }
         set.put(property.name(), property.values().parse(text));
       } else if (value instanceof Stored stored) {
         set.put(property.name(), stored.value());
@@ -143,23 +152,58 @@ final class Table {
             .formatted(relation.name(), columns.get(place).name()));
   }
 
-  /** Null if a column is. The parts of a composite key are joined by colons. */
+  /** Null if a column is. */
   @Nullable VertexId vertex(End end, @Nullable Object[] row) {
-    StringJoiner joined = new StringJoiner(":");
+    if (hasNull(end, row)) {
+      return null;
+    }
+    List<Object> parts = new ArrayList<>(end.parts().size());
     for (KeyPart part : end.parts()) {
       Object value = row[part.place()];
-      if (value == null) {
-        return null;
-      }
-      if (!(value instanceof String text)) {
+      if (!((value instanceof Stored stored ? stored.value() : value) instanceof String text)) {
         throw keyLeftOut(part.place());
       }
-      Object id = ColumnValues.id(part.column(), text);
-      if (end.parts().size() == 1) {
-        return new VertexId(end.label(), id);
-      }
-      joined.add(id.toString().replace("\\", "\\\\").replace(":", "\\:"));
+      Column own = columns.get(part.place());
+      boolean isPadded = own.baseType().equals("bpchar") && !own.isArray();
+      parts.add(ColumnValues.id(part.column(), isPadded ? ColumnValues.unpadded(text) : text));
     }
-    return new VertexId(end.label(), joined.toString());
+    return new VertexId(end.label(), Ids.of(parts));
+  }
+
+  static boolean hasNull(End end, @Nullable Object[] row) {
+    for (KeyPart part : end.parts()) {
+      if (row[part.place()] == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The texts that name a vertex, by their places in a row. None, if its id doesn't hold them. */
+  static Map<Integer, String> texts(End end, VertexId vertex) {
+    List<String> parts = Ids.parts(vertex.id(), end.parts().size());
+    Map<Integer, String> texts = new HashMap<>();
+    for (int i = 0; i < parts.size(); i++) {
+      texts.put(end.parts().get(i).place(), parts.get(i));
+    }
+    return texts;
+  }
+
+  /** Whether a vertex or an edge has the properties of a row that is all text. */
+  boolean matches(@Nullable Object[] row, Map<?, ?> stored) {
+    return properties.stream()
+        .allMatch(property ->
+            row[property.place()] instanceof String text
+                ? property.values().matches(text, stored.get(property.name()))
+                : stored.get(property.name()) == null);
+  }
+
+  /** Takes the values that an update left out from an earlier state of the row. */
+  static void fill(@Nullable Object[] values, @Nullable Object @Nullable [] from) {
+    for (int i = 0; from != null && i < values.length; i++) {
+      if (isUnchanged(values[i]) && from[i] != null) {
+        values[i] = from[i];
+      }
+    }
   }
 }

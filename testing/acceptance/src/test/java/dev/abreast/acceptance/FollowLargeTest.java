@@ -1,0 +1,54 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.acceptance.Shell.Program;
+import org.junit.jupiter.api.Test;
+
+/** Work that is too much for one commit, or for the follower to read ahead. */
+class FollowLargeTest extends WithDatabase {
+  private static final String DOCS = "MATCH (d:docs) RETURN count(d)";
+
+  @Test
+  void deletesThatRemoveTooMuchTogetherGoInSmallerCommits() throws Exception {
+    shell
+        .start("env", "ABREAST_JAVA_OPTS=-Xmx2g", Shell.LAUNCHER, "sandbox", "--port", port)
+        .awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, body text);
+        INSERT INTO docs SELECT generate_series(1, 270), repeat('x', 1 << 20)\
+        """);
+    follow("--in-steps").awaitOutput("Following").process().destroyForcibly().waitFor();
+    Program follower = follow("--recopy", "--in-steps").awaitOutput("Following");
+    awaitRows(follower, DOCS, "[[270]]");
+    follower.process().destroyForcibly().waitFor();
+
+    database.execute(
+        "DO $$ BEGIN FOR i IN 1..270 LOOP DELETE FROM docs WHERE id = i; COMMIT; END LOOP; END $$");
+    awaitRows(follow(), DOCS, "[[0]]");
+  }
+
+  @Test
+  void postgresHearsFromAFollowerThatWaitsForTheGraph() throws Exception {
+    Program node = shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, body text);
+        ALTER ROLE app SET wal_sender_timeout = '8s'\
+        """);
+    Program follower = follow("--timeout=180").awaitOutput("Following");
+    String sender = "SELECT active_pid FROM pg_replication_slots";
+    String first = database.value(sender);
+    signal("STOP", node);
+    try {
+      database.execute(
+          "TRUNCATE docs; INSERT INTO docs SELECT generate_series(1, 6000), repeat('x', 1000)");
+      Thread.sleep(11_000);
+      assertThat(database.value(sender)).isEqualTo(first);
+    } finally {
+      signal("CONT", node);
+    }
+    awaitRows(follower, DOCS, "[[6000]]");
+  }
+}

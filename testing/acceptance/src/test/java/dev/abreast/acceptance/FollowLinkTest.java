@@ -1,0 +1,133 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.acceptance.Shell.Program;
+import java.sql.Connection;
+import java.sql.Statement;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The follower gets past connections that are slow, cancelled or silently dead. */
+class FollowLinkTest extends WithDatabase {
+  private static final String NOTES = "MATCH (n:notes) RETURN n.body";
+  private static final String READ_NOTES = "FROM ONLY public.notes";
+
+  @BeforeEach
+  void startNode() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, 'old')");
+  }
+
+  @Test
+  void aStreamThatDiesInSilenceIsReplaced() throws Exception {
+    try (DatabaseLink link = link("nothing stalls")) {
+      Program follower = shell.abreast("follow", link.url, url).awaitOutput("Following");
+      link.forgetStreams();
+      expectFollowing(follower);
+    }
+  }
+
+  @Test
+  void aSessionThatHasFallenSilentLosesTheLock() throws Exception {
+    database.execute("ALTER ROLE app SET wal_sender_timeout = '10s'");
+    Program silent = follow().awaitOutput("Following");
+    signal("STOP", silent);
+    try {
+      expectFollowing(follow());
+    } finally {
+      silent.process().destroyForcibly();
+    }
+  }
+
+  @Test
+  void aPauseWithinAMessageIsNotItsEnd() throws Exception {
+    try (DatabaseLink link = link("dolor")) {
+      Program follower =
+          shell.abreast("follow", link.url + "?socketTimeout=30", url).awaitOutput("Following");
+      database.execute("UPDATE notes SET body = 'lorem ipsum dolor sit amet'");
+      link.awaitStall();
+      Thread.sleep(2500);
+      link.resume();
+      awaitRows(follower, NOTES, "[[lorem ipsum dolor sit amet]]");
+      assertThat(follower.err()).doesNotContain("Waiting");
+    }
+  }
+
+  @Test
+  void aCancelAndALockAreWaitedOut() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF trips DEFAULT\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    try (Connection locking = database.connect();
+        Statement statement = locking.createStatement()) {
+      statement.execute("ALTER ROLE app SET lock_timeout = '100ms'");
+      statement.execute("BEGIN; LOCK rest");
+      database.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots");
+      String waiting =
+          "SELECT count(*) > 0 FROM pg_locks WHERE waitstart < now() - interval '1 second'";
+      Shell.await(() -> database.value(waiting).equals("t") || !follower.process().isAlive());
+    }
+    expectFollowing(follower);
+  }
+
+  @Test
+  void aSlowCopyKeepsItsLock() throws Exception {
+    database.execute("ALTER ROLE app SET idle_session_timeout = '2s'");
+    try (DatabaseLink link = link(READ_NOTES)) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      Thread.sleep(3000);
+      assertThat(database.value("SELECT pg_try_advisory_lock(hashtext('abreast'))")).isEqualTo("f");
+      link.resume();
+      expectFollowing(follower);
+    }
+  }
+
+  @Test
+  void aSlowCopyKeepsItsStage() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE large (id int PRIMARY KEY, pad text);
+        INSERT INTO large SELECT generate_series(1, 2000), repeat('x', 1000)\
+        """);
+    try (DatabaseLink link = link(READ_NOTES)) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      // The claim and the one full part take a revision each.
+      Shell.await(() -> revision() > 2);
+      link.resume();
+      awaitRows(follower, "MATCH (l:large) RETURN count(l)", "[[2000]]");
+    }
+  }
+
+  @Test
+  void aMigrationDuringTheCopyIsNeverHalfInIt() throws Exception {
+    database.execute(
+        """
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE TABLE early (id int PRIMARY KEY, mood mood); INSERT INTO early VALUES (1, 'calm');
+        CREATE TABLE period (id int PRIMARY KEY, mood mood); INSERT INTO period VALUES (1, 'calm')\
+        """);
+    try (DatabaseLink link = link(READ_NOTES)) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      database.execute("ALTER TYPE mood RENAME VALUE 'calm' TO 'mild'");
+      link.resume();
+      awaitRows(follower, "MATCH (e:early), (p:period) RETURN e.mood, p.mood", "[[mild, mild]]");
+    }
+  }
+
+  private DatabaseLink link(String stallAt) throws Exception {
+    return new DatabaseLink(database, port + 18, stallAt);
+  }
+
+  private void expectFollowing(Program follower) throws Exception {
+    database.execute("UPDATE notes SET body = 'new'");
+    awaitRows(follower, NOTES, "[[new]]");
+  }
+}

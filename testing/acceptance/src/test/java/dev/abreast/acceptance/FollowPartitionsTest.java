@@ -1,0 +1,122 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.acceptance.Shell.Program;
+import dev.abreast.model.Freshness;
+import dev.abreast.model.Member;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Rows that enter or leave a partition outside the stream stop the follower, and no others do. */
+class FollowPartitionsTest extends WithDatabase {
+  private static final String SCHEMA =
+      """
+      DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+      CREATE TABLE depots (id int PRIMARY KEY, trips int); INSERT INTO depots VALUES (1, 2);
+      CREATE TABLE trips (id int PRIMARY KEY DEFAULT 0, km float8 DEFAULT 0, depot_id int DEFAULT 1 REFERENCES depots)
+        PARTITION BY RANGE (id);
+      CREATE TABLE early PARTITION OF trips FOR VALUES FROM (0) TO (10);
+      CREATE TABLE idle PARTITION OF trips FOR VALUES FROM (90) TO (99);
+      CREATE TABLE visits (trip_id int REFERENCES trips, depot_id int REFERENCES depots, hours int,
+        PRIMARY KEY (trip_id, depot_id)) PARTITION BY RANGE (trip_id);
+      CREATE TABLE all_visits PARTITION OF visits DEFAULT;
+      INSERT INTO trips VALUES (1, 1), (2, 1); INSERT INTO visits VALUES (1, 1, 5)\
+      """;
+  private static final String TRIPS = "MATCH (t:trips) RETURN t.id ORDER BY t.id";
+  private static final String LATE = " FOR VALUES FROM (10) TO (20);";
+  private static final String MAKE_LATE = "CREATE TABLE late PARTITION OF trips" + LATE;
+  private static final String FILL_LATE = "INSERT INTO late VALUES (11, 1, 1);";
+  private static final String ATTACH_FILLED =
+      "CREATE TABLE late (LIKE trips);"
+          + FILL_LATE
+          + "ALTER TABLE trips ATTACH PARTITION late"
+          + LATE;
+
+  @BeforeEach
+  void startNode() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+  }
+
+  @Test
+  void changesToAnUnloggedPartitionStopItThoughItIsLoggedAgain() throws Exception {
+    for (String change :
+        new String[] {
+          "UPDATE visits SET hours = 6", "DELETE FROM visits", "INSERT INTO visits VALUES (2, 1)"
+        }) {
+      whileDown("ALTER TABLE all_visits SET UNLOGGED", change, "ALTER TABLE all_visits SET LOGGED");
+      expectStop(follow(), "a partition of public.visits has been rewritten");
+    }
+  }
+
+  @Test
+  void soDoesAPartitionThatIsLoadedBeforeItIsLogged() throws Exception {
+    whileDown(
+        MAKE_LATE.replace("TABLE", "UNLOGGED TABLE") + FILL_LATE + "ALTER TABLE late SET LOGGED");
+    expectStop(follow(), "the new partition public.late");
+  }
+
+  @Test
+  void aCrashHidesNoFilledPartition() throws Exception {
+    whileDown(ATTACH_FILLED);
+    database.crash();
+    database.start();
+    expectStop(follow(), "the new partition public.late");
+    assertThat(rows(TRIPS).toString()).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void noRevisionFallsBetweenAnAttachAndItsDetach() throws Exception {
+    whileDown(
+        ATTACH_FILLED
+            + "UPDATE depots SET trips = 3; INSERT INTO depots SELECT generate_series(2, 9000)",
+        "ALTER TABLE trips DETACH PARTITION late; UPDATE depots SET trips = 2; DELETE FROM depots WHERE id > 2");
+    long first = revision();
+    awaitRows(follow(), "MATCH (d:depots) RETURN d.trips", "[[2], [2]]");
+    var stored = Map.of("n", new Member("MATCH (d:depots {id: 1}) RETURN d.trips"));
+    for (long at = first; at <= revision(); at++) {
+      assertThat(client.query(stored, new Freshness.Exactly(at)).join().rows("n"))
+          .hasToString("[[2]]");
+    }
+  }
+
+  @Test
+  void ordinaryWorkOnPartitionsIsFollowed() throws Exception {
+    whileDown(
+        MAKE_LATE + FILL_LATE,
+        "UPDATE trips SET id = 12 WHERE id = 2",
+        "VACUUM FULL",
+        "ALTER TABLE visits ADD luck float8 DEFAULT random()",
+        "UPDATE trips SET km = 2 WHERE id = 11");
+    Program follower = follow();
+    awaitRows(follower, TRIPS, "[[1], [11], [12]]");
+
+    database.execute(
+        "TRUNCATE trips CASCADE; CREATE TABLE last PARTITION OF trips FOR VALUES FROM (20) TO (30);"
+            + "INSERT INTO trips VALUES (21)");
+    awaitRows(follower, TRIPS, "[[21]]");
+  }
+
+  @Test
+  void aKeyThatItsPartitionsLackIsNoKey() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE depots (id int PRIMARY KEY);
+        CREATE TABLE events (id int NOT NULL) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF events DEFAULT; INSERT INTO events VALUES (1), (1);
+        ALTER TABLE ONLY events ADD PRIMARY KEY (id)\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    database.execute("UPDATE events SET id = 2");
+    assertThat(follower.err()).contains("Left out: public.events");
+  }
+
+  private void whileDown(String... transactions) throws Exception {
+    database.execute(SCHEMA);
+    follow("--recopy").awaitOutput("Following").process().destroyForcibly().waitFor();
+    for (String transaction : transactions) {
+      database.execute(transaction);
+    }
+  }
+}
