@@ -24,8 +24,11 @@ class AdmissionTest extends PlayedVotersTestBase {
     assertThat(asker.send(asker.transport, RaftMessages.Ask.BARRIER).join())
         .isInstanceOf(LogPosition.class);
 
-    asker.await(request ->
-        request instanceof AppendEntriesRequest append && append.getData().endsWith(expected));
+    await(() ->
+        asker.requests.stream()
+            .anyMatch(asked ->
+                asked.request() instanceof AppendEntriesRequest append
+                    && append.getData().endsWith(expected)));
   }
 
   /** It may have led that term, or voted for its leader. */
