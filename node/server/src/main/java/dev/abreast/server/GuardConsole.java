@@ -69,7 +69,14 @@ final class GuardConsole implements GuardViews, Outlet {
     try {
       step.run();
     } catch (RuntimeException e) {
-      failure = Refusals.of(e);
+      fail(Refusals.of(e));
+    }
+  }
+
+  /** Only the first counts. Once its group has ended, every request for it is refused too. */
+  private void fail(Failure cause) {
+    if (failure == null) {
+      failure = cause;
     }
   }
 
@@ -191,7 +198,7 @@ final class GuardConsole implements GuardViews, Outlet {
         delta.members().forEach((name, change) -> update(name, change.applyTo(results.get(name))));
         reach(delta.revision());
       }
-      case Response.Refused refused -> failure = refused.failure();
+      case Response.Refused refused -> fail(refused.failure());
       case null, default -> {}
     }
   }

@@ -38,7 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class LongGuards {
   private static final int MOST_OPEN = 64;
-  private static final long EVALUATION_NANOS = SECONDS.toNanos(3);
+
+  /** Views have 3 s to start. That is counted in looks, so a pause of the process is only one. */
+  private static final int LOOKS = 30;
+
+  private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
 
   /** A client that was refused may take this long to come again. */
   private static final long OPEN_NANOS = SECONDS.toNanos(15);
@@ -78,11 +82,15 @@ final class LongGuards {
   }
 
   /**
+   * @param looks how often its views were found not to be ready
    * @param askedNanos when its commit last came
    * @param waitNanos how long the next hold waits for the views
    */
   private record Open(
-      @Nullable GuardViews views, long sinceNanos, AtomicLong askedNanos, AtomicLong waitNanos) {}
+      @Nullable GuardViews views,
+      AtomicInteger looks,
+      AtomicLong askedNanos,
+      AtomicLong waitNanos) {}
 
   private record Submission(List<byte[]> commits, Consumer<List<Outcome>> done) {}
 
@@ -156,8 +164,7 @@ final class LongGuards {
   private @Nullable Failure failureOf(Open known) {
     GuardViews views = known.views();
     Failure failure = views == null ? TOO_EXPENSIVE : views.failure();
-    boolean isSlow =
-        views != null && !views.isReady() && log.nanoTime() - known.sinceNanos() > EVALUATION_NANOS;
+    boolean isSlow = known.looks().get() == LOOKS;
     if (failure == null && known.waitNanos().get() >= 2 * HOLD_NANOS) {
       return TOO_SLOW;
     }
@@ -270,12 +277,14 @@ final class LongGuards {
       closeOneIdle();
     }
     if (open.size() < MOST_OPEN && !open.containsKey(content)) {
-      long now = log.nanoTime();
       Open opened =
           new Open(
-              log.openViews(commit), now, new AtomicLong(now), new AtomicLong(VIEW_WAIT_NANOS));
+              log.openViews(commit),
+              new AtomicInteger(),
+              new AtomicLong(log.nanoTime()),
+              new AtomicLong(VIEW_WAIT_NANOS));
       open.put(content, opened);
-      log.schedule(EVALUATION_NANOS, () -> stopIfSlow(opened));
+      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, opened));
       log.schedule(OPEN_NANOS, () -> close(content, opened));
     }
   }
@@ -287,9 +296,15 @@ final class LongGuards {
         .ifPresent(idle -> close(idle.getKey(), idle.getValue()));
   }
 
-  private static void stopIfSlow(Open known) {
-    if (known.views() != null && !known.views().isReady()) {
-      known.views().close();
+  private synchronized void stopIfSlow(ByteBuffer content, Open known) {
+    GuardViews views = known.views();
+    if (views == null || views.isReady() || !known.equals(open.get(content))) {
+      return;
+    }
+    if (known.looks().incrementAndGet() == LOOKS) {
+      views.close();
+    } else {
+      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, known));
     }
   }
 

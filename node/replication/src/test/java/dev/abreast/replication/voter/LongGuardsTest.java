@@ -86,6 +86,17 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   }
 
   @Test
+  void aPauseOfTheLeaderIsNotTheViewsTime() {
+    ask();
+    nowNanos += MILLISECONDS.toNanos(5000);
+    pass(200);
+    isReady = true;
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1);
+    assertThat(outcomes).singleElement().isInstanceOf(Committed.class);
+  }
+
+  @Test
   void commitsThatWereGivenUpMakeRoomForAnother() {
     for (int i = 0; i < 100; i++) {
       Guard other = new Guard.Some(new Member("UNWIND range(1, 100000) AS i RETURN i + " + i));

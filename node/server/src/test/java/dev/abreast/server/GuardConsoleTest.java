@@ -1,0 +1,74 @@
+package dev.abreast.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Graph;
+import dev.abreast.live.ClusterLink;
+import dev.abreast.live.Host;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.LiveOptions;
+import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+
+/** The views of a long guard, on a real engine that runs on this thread. */
+final class GuardConsoleTest implements ClusterLink {
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private long silenceMillis;
+
+  @Test
+  void aGroupThatEndedForNowIsNotReportedAsFaulty() {
+    try (Graph graph = new Graph()) {
+      var host = new Host(tasks::add, tasks::add, 1, tasks::add, 1, () -> 0, () -> 0);
+      var engine = new LiveEngine(graph, LiveOptions.forHeap(1 << 28), host, this);
+      var commit = new Commit(List.of(new Guard.Some(new Member("RETURN 1"))), List.of());
+      var views = new GuardConsole(engine.lane(tasks::add), CommitCodec.encode(commit));
+      runTasks();
+      assertThat(views.isReady()).isTrue();
+
+      silenceMillis = 60_000;
+      engine.onTimer();
+      views.verdictsAt(1, _ -> {});
+      runTasks();
+      assertThat(views.failure()).extracting(Failure::code).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  @Override
+  public String clusterId() {
+    return "test";
+  }
+
+  @Override
+  public void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed) {
+    confirmed.accept(0);
+  }
+
+  @Override
+  public long lagMillis() {
+    return 0;
+  }
+
+  @Override
+  public long silenceMillis() {
+    return silenceMillis;
+  }
+
+  @Override
+  public void requestEmptyCommit() {}
+}
