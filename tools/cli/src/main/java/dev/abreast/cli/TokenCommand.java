@@ -1,5 +1,8 @@
 package dev.abreast.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.server.access.Decimals;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.access.Secret;
 import dev.abreast.server.access.Tokens;
@@ -73,7 +76,7 @@ final class TokenCommand implements Callable<Integer> {
           "--seconds must be from 1 to " + MAX_SECONDS + ", not " + seconds);
     }
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    claims.forEach((name, text) -> values.put(name, Members.value(text)));
+    claims.forEach((name, text) -> values.put(name, claim(text)));
     if (!Collections.disjoint(values.keySet(), Set.of("role", "sub", "exp"))) {
       throw new IllegalArgumentException(
           "give role, sub and exp as --role, --subject and --seconds");
@@ -84,5 +87,13 @@ final class TokenCommand implements Callable<Integer> {
             ? tokens.signingKey(role)
             : tokens.mint(role, subject, Duration.ofSeconds(seconds), values));
     return Exit.OK;
+  }
+
+  private static @Nullable Object claim(String text) {
+    Object value = Members.value(text);
+    if (!(value instanceof String) && !Decimals.areExactIn(text.getBytes(UTF_8))) {
+      throw new IllegalArgumentException(Decimals.TOO_LONG);
+    }
+    return value;
   }
 }

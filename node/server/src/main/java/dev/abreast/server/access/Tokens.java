@@ -162,19 +162,10 @@ public final class Tokens {
     } catch (AbreastException unreadable) {
       throw new BadJOSEException("in its claims, " + unreadable.failure().message());
     }
-    if (mayBeRounded(claims)) {
-      throw new BadJOSEException("a claim has a decimal too long to be exact; make it a string");
+    if (!Decimals.areExactIn(payload)) {
+      throw new BadJOSEException(Decimals.TOO_LONG);
     }
     return claims;
-  }
-
-  private static boolean mayBeRounded(@Nullable Object claim) {
-    return switch (claim) {
-      case Double number -> Math.abs(number) >= 0x1p53;
-      case Map<?, ?> map -> mayBeRounded(map.values());
-      case Collection<?> elements -> elements.stream().anyMatch(Tokens::mayBeRounded);
-      case null, default -> false;
-    };
   }
 
   private DefaultJWTClaimsVerifier<SecurityContext> verifier(

@@ -112,6 +112,19 @@ class TokensTest {
   }
 
   @Test
+  void aDecimalThatWouldPassForAnotherIsRefused() throws Exception {
+    for (String rounded :
+        List.of(
+            "1234567890.1234567891", "{'iat':0.10000000000000001}", "1e-400", "1e-9999999999")) {
+      assertRefused(withClaims("'exp':2000,'site':" + rounded));
+    }
+    String exact =
+        "'exp':2000,'iat':999.123456789012345678,'at':[1.50,-0.0,2e3,0.30000000000000004]";
+    assertThat(tokens.verify(withClaims(exact)).caller().claims())
+        .containsEntry("at", List.of(1.5, -0.0, 2000.0, 0.1 + 0.2));
+  }
+
+  @Test
   void anExpiryLongAgoDoesNotWrapAround() throws Exception {
     assertRefused(withClaims("'exp':-9300000000000000"));
   }
