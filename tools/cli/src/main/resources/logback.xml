@@ -1,10 +1,11 @@
 <configuration>
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <conversionRule conversionWord="plain" class="dev.abreast.cli.PlainLogText"/>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
       <charset>UTF-8</charset>
-      <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS, UTC}Z %-5level %logger{0}: %msg%n</pattern>
+      <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS, UTC}Z %-5level %logger{0}: %plain(%msg%n%ex){}%nopex%n</pattern>
     </encoder>
   </appender>
   <logger name="dev.abreast" level="${ABREAST_LOG:-INFO}"/>

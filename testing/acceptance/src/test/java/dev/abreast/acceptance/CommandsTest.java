@@ -15,6 +15,23 @@ class CommandsTest extends InShell {
   private static final String TRUCKS = "trucks=MATCH (t:Truck) RETURN t.id AS id, t.name AS name";
 
   @Test
+  void errorsAndTheLogSpellOutTheControlCharactersThatTheyQuote() throws Exception {
+    var node = shell.loneVoter("data", port).awaitOutput("serves clients");
+    Shell.await(() -> Wire.probe(port, "GET") == 200);
+    String create = "CREATE (:Load {id: 'a\\u001b[2K\\rcommitted'})";
+    shell.abreast("commit", url, "--cypher", create).result();
+
+    var again = shell.abreast("commit", url, "--cypher", create);
+    assertThat(again.exitCode()).isNotZero();
+    assertThat(again.err()).contains("a\\u001b[2K\\u000dcommitted");
+
+    String runaway =
+        "/* \033[8m */ UNWIND range(1, 99999) AS a UNWIND range(1, 99999) AS b RETURN count(a + b)";
+    assertThat(shell.abreast("query", url, runaway).exitCode()).isNotZero();
+    node.awaitOutput("/* \\u001b[8m */");
+  }
+
+  @Test
   void commitQueryWatchAndExplain() throws Exception {
     shell.cluster(port, "--voters", 1);
     var watch =

@@ -97,27 +97,28 @@ final class Exit {
     }
     return switch (problem) {
       case AbreastException expected -> {
-        command
-            .getErr()
-            .println("abreast: " + expected.code().wireName() + ": " + expected.getMessage());
+        tell(command, expected.code().wireName() + ": " + expected.getMessage());
         yield codeFor(expected.code());
       }
       case IOException failure -> {
-        command.getErr().println("abreast: " + describe(failure));
+        tell(command, describe(failure));
         yield FAILED;
       }
       case JacksonException unreadable -> {
-        command
-            .getErr()
-            .println("abreast: unexpected JSON: " + Table.plain(unreadable.getOriginalMessage()));
+        tell(command, "unexpected JSON: " + unreadable.getOriginalMessage());
         yield FAILED;
       }
       case IllegalArgumentException badValue -> {
-        command.getErr().println("abreast: " + badValue.getMessage());
+        tell(command, String.valueOf(badValue.getMessage()));
         yield BAD_INPUT;
       }
       default -> throw thrown;
     };
+  }
+
+  /** A problem may quote stored text, or a file's. */
+  private static void tell(CommandLine command, String problem) {
+    command.getErr().println("abreast: " + Table.plainLines(problem));
   }
 
   private static String describe(IOException failure) {

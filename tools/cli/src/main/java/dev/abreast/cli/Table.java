@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Columns of text for a terminal. */
@@ -33,6 +34,13 @@ final class Table {
         .matcher(text)
         .replaceAll(
             match -> Matcher.quoteReplacement("\\u%04x".formatted((int) match.group().charAt(0))));
+  }
+
+  /** The same for a message. Its later lines are indented, so none can pass for another message. */
+  static String plainLines(String text) {
+    return Arrays.stream(text.split("\n"))
+        .map(line -> plain(line.replaceFirst("^(\t|  )", "").replace("\t", "  ")))
+        .collect(Collectors.joining("\n  "));
   }
 
   @Override
