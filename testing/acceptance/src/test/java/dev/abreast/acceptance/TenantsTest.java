@@ -1,5 +1,6 @@
 package dev.abreast.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.Client;
@@ -7,6 +8,8 @@ import dev.abreast.client.CommitBuilder;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.Member;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +66,38 @@ class TenantsTest extends WithTenants {
       define(
           "{'weigh':{'console':true,'if':[{'some':'MATCH (l:Load {id:$id, carrier:$auth.carrier}) RETURN 1'}],'do':[]}}");
       assertThat(write(bolt, key)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void noPushHasACommitFromAfterTheTokenExpired() throws Exception {
+    start(0);
+    define("{'price':{'query':'MATCH (p:Price) RETURN p.n'}}");
+    String lasting = token("console", "ann");
+    List<Wire> consoles = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      consoles.add(connect(port, lasting));
+      send(consoles.getLast(), "{'op':'subscribe','id':1,'members':{'m':{'name':'price'}}}")
+          .expect("subscribed");
+    }
+    String brief =
+        shell
+            .abreast("token", "--secret-file", "secret", "--role", "console", "--seconds", 4)
+            .result()
+            .strip();
+    String claims = new String(Base64.getUrlDecoder().decode(brief.split("\\.", -1)[1]), UTF_8);
+    long expiresMillis = Wire.json(claims).get("exp").asLong() * 1000;
+    consoles.forEach(console -> send(console, "{'op':'auth','token':'" + brief + "'}"));
+
+    for (int n = 0; System.currentTimeMillis() < expiresMillis + 1000; n++) {
+      commit("{'put':['Price',1],'set':{'n':" + n + "}}");
+    }
+
+    for (Wire console : consoles) {
+      try (console) {
+        JsonNode end = console.next(m -> m.has("code") || m.path("time").asLong(0) > expiresMillis);
+        assertThat(code(end)).as(end.toString()).isEqualTo("unauthorized");
+      }
     }
   }
 

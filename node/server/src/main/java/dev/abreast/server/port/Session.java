@@ -65,6 +65,7 @@ final class Session {
 
   private final Socket socket;
   private final Outlet outlet;
+  private final ExpiringOutlet untilExpiry;
   private final String cluster;
   private final Backend backend;
   private final SessionThread thread;
@@ -92,8 +93,13 @@ final class Session {
     this.backend = backend;
     this.thread = thread;
     openedNanos = thread.nanoTime();
-    console = thread.lane().open(outlet);
-    feeds = new ChangeFeeds(outlet, backend, thread);
+    untilExpiry =
+        new ExpiringOutlet(
+            outlet,
+            thread::unixMillis,
+            () -> fail(Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION));
+    console = thread.lane().open(untilExpiry);
+    feeds = new ChangeFeeds(untilExpiry, backend, thread);
   }
 
   /** Any thread may call this, with a codec that no other is using. */
@@ -207,6 +213,7 @@ final class Session {
     }
     boolean greeted = grant != null;
     grant = accepted;
+    untilExpiry.expireAt(accepted.expiresMillis());
     console.setCaller(accepted.caller());
     if (!accepted.allows(Role.READ)) {
       feeds.endAll(
