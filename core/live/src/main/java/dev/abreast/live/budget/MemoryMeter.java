@@ -42,8 +42,7 @@ public final class MemoryMeter {
 
   /** As {@link #charge(long, long)}, for a holder that is one client's. */
   public long charge(Account client, long chargedBytes, long bytes) {
-    boolean isGreedy = client.bytes() > limitBytes / 4 && bytes() > limitBytes / 8 * 7;
-    if (isGreedy && bytes - chargedBytes >= STEP_BYTES) {
+    if (isGreedy(client) && bytes - chargedBytes >= STEP_BYTES) {
       throw new AbreastException(Refusals.outOfMemory());
     }
     long charged = charge(chargedBytes, bytes);
@@ -51,6 +50,30 @@ public final class MemoryMeter {
       client.addBytes(charged - chargedBytes);
     }
     return charged;
+  }
+
+  /** Whether the client could soon be stopped for what it holds. */
+  public boolean holdsMuch(Account client) {
+    return client.bytes() > limitBytes / 8;
+  }
+
+  private boolean isGreedy(Account client) {
+    return client.bytes() > limitBytes / 4 && bytes() > limitBytes / 8 * 7;
+  }
+
+  /**
+   * Moves a holder's charge from a greedy client to another of its users, if that one then has
+   * less.
+   *
+   * @return the one that is charged from now on
+   */
+  public Account relieve(Account client, Account other, long chargedBytes) {
+    if (!isGreedy(client) || other.bytes() + chargedBytes >= client.bytes()) {
+      return client;
+    }
+    client.addBytes(-chargedBytes);
+    other.addBytes(chargedBytes);
+    return other;
   }
 
   public void release(Account client, long chargedBytes) {

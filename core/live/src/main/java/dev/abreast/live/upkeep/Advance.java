@@ -98,6 +98,7 @@ public final class Advance {
     this.touches = touches;
     this.parts = parts;
     runner = shared.runner;
+    runner.chooseStandIn(shared.groups);
     checkedThrough = to.revision();
     partsBefore = shared.partResults;
     before = shared.version;

@@ -4,6 +4,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.cut.Group;
 import dev.abreast.live.cut.Version;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
@@ -33,7 +34,13 @@ final class Runner implements Watches {
   private final ViewKey key;
   private final Member member;
   private final int id;
-  private final Account client;
+
+  /** Who is charged for its memory: at first the client that opened it. */
+  private Account client;
+
+  /** Another of its users, who takes the charge over if that client turns greedy. */
+  private @Nullable Account standIn;
+
   private volatile @Nullable View view;
   private long memberBytes;
   private long watches;
@@ -132,6 +139,16 @@ final class Runner implements Watches {
     indexed = 0;
   }
 
+  /** The coordinator calls it before each advance, with the groups that use the view. */
+  void chooseStandIn(List<Group> groups) {
+    Account least = client;
+    for (int i = 0; i < groups.size() && context.memory.holdsMuch(least); i++) {
+      Account user = groups.get(i).mailbox.subscription.console.account;
+      least = user.bytes() < least.bytes() ? user : least;
+    }
+    standIn = least.equals(client) ? null : least;
+  }
+
   /**
    * Reports the view's size to the node, which throws if it has no room for it. It gives no room
    * back until its advance has ended, since one that starts over shrinks only to grow again.
@@ -144,6 +161,9 @@ final class Runner implements Watches {
             + memberBytes
             + watches * BYTES_A_WATCH
             + (long) sieves * BYTES_A_SIEVE;
+    if (standIn != null) {
+      client = context.memory.relieve(client, standIn, chargedBytes);
+    }
     try {
       chargedBytes =
           context.memory.charge(
