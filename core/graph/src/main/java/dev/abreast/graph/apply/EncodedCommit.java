@@ -50,6 +50,10 @@ final class EncodedCommit {
 
   int writerFrom;
   int writerTo;
+
+  /** See {@link Envelope#subjectOf}. */
+  long subject;
+
   long seq;
 
   /** As in {@link RetryKey}. */
@@ -110,6 +114,7 @@ final class EncodedCommit {
 
   void open(byte[] commit, FeatureLevel level) {
     awaitsLevel = Envelope.levelNeeded(commit) > level.number();
+    subject = Envelope.subjectOf(commit);
     in.wrap(commit).seek(awaitsLevel ? 0 : Envelope.commitStart(commit));
     int version = in.readByte();
     BrokenInvariant.check(

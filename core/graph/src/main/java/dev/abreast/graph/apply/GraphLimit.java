@@ -72,8 +72,8 @@ public final class GraphLimit {
   }
 
   /** Names have a cap of their own, so that a new client may still delete from a full graph. */
-  boolean hasRoomForName() {
-    return names.bytes() < bytes / NAMES_SHARE;
+  long freeBytesForNames() {
+    return bytes / NAMES_SHARE - names.bytes();
   }
 
   Failure refuseName() {

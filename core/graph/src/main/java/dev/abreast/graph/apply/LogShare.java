@@ -11,7 +11,7 @@ final class LogShare {
   /** What any commit may take. It costs about as much as a hundred plain changes. */
   static final long FREE_STEPS = 2000;
 
-  private static final long STEPS_PER_MILLI = 1000;
+  static final long STEPS_PER_MILLI = 1000;
 
   private final long mostDebt;
 

@@ -61,12 +61,14 @@ final class Queries {
   private final Editor editor;
   private final GraphLimit limit;
   private final LogShare share;
+  private final SubjectShares subjects;
   private final QueryIndexes indexes;
   private final QueryData data;
   private final CommitCodec oneChange = CommitCodec.inLog();
   private final EncodedCommit encoded = new EncodedCommit();
 
   private long revision;
+  private long subject;
   private long mostSteps;
   private long mostBytes;
   private boolean isHeldBack;
@@ -89,7 +91,8 @@ final class Queries {
   /** The index of the commit's change that is running. */
   private int index;
 
-  Queries(Store store, Finder finder, Editor editor, GraphLimit limit) {
+  Queries(Store store, Finder finder, Editor editor, GraphLimit limit, SubjectShares subjects) {
+    this.subjects = subjects;
     this.store = store;
     this.editor = editor;
     this.limit = limit;
@@ -114,7 +117,8 @@ final class Queries {
   void begin(EncodedCommit commit, long newest, long clockMillis, long ageMillis) {
     revision = newest;
     share.age(ageMillis);
-    isHeldBack = share.isUsedUp();
+    subject = commit.subject;
+    isHeldBack = share.isUsedUp() || subjects.waitMillis(subject, MOST_DEBT) > 0;
     // The trailer is left out, since it may differ from one attempt to the next.
     long bytes = (long) commit.contentEnd - commit.sizeAt;
     mostSteps =
@@ -147,11 +151,13 @@ final class Queries {
   /** Ends the commit, and returns its outcome. One that must wait says for how long. */
   Outcome end(Outcome outcome) {
     share.spend(budget.spent());
+    subjects.spend(subject, budget.spent());
     transaction = null;
     if (outcome instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
       return failure.message().equals(Verdicts.NEEDED.message())
           ? Verdicts.NEEDED
-          : new Failure(failure.code(), failure.message()).retryAfter(share.waitMillis());
+          : new Failure(failure.code(), failure.message())
+              .retryAfter(Math.max(share.waitMillis(), subjects.waitMillis(subject, MOST_DEBT)));
     }
     return outcome;
   }

@@ -40,7 +40,7 @@ public final class RetryTable {
   private static final long MAX_AGEING_MILLIS = 1000;
 
   /** A minute, and slack for a commit's way to the log and for clocks that jump. */
-  private static final long OUTCOME_MILLIS = 65_000;
+  static final long OUTCOME_MILLIS = 65_000;
 
   /** A longer step of the steady clock is a change of leader, each of which has its own. */
   private static final long MAX_STEADY_STEP_MILLIS = 30 * 24 * 3_600_000L;
@@ -97,6 +97,7 @@ public final class RetryTable {
   public final WriterNames names;
   public final Entities writers;
   public final PagedLog outcomes;
+  final SubjectShares subjects;
 
   private final Store store;
   private final UndoLog undo;
@@ -123,6 +124,7 @@ public final class RetryTable {
     undo = store.undo;
     memory = store.memory;
     names = new WriterNames(store, ageMillis);
+    subjects = new SubjectShares(store.registers);
     writers = names.entities;
     outcomes = new PagedLog(store.memory);
     index = new HashIndex(store.memory, 0);
@@ -158,6 +160,7 @@ public final class RetryTable {
     long passed = !isSteady || step <= MAX_STEADY_STEP_MILLIS ? Math.max(0, step) : 0;
     // A pause of the whole cluster must not use up the minute of those who wait to try again.
     long aged = isSteady && size == 0 ? passed : Math.min(passed, MAX_AGEING_MILLIS);
+    subjects.age(ageMillis, ageMillis + aged, passed);
     ageMillis += aged;
     undo.beginStep();
     while (isDue(tail)) {
@@ -186,10 +189,14 @@ public final class RetryTable {
    * the outcome is transient.
    */
   @Nullable Outcome lookUp(EncodedCommit commit, GraphLimit limit) {
-    currentWriter = names.activate(commit, limit.hasRoomForName());
+    long freeForNames = limit.freeBytesForNames();
+    currentWriter =
+        names.activate(
+            commit, freeForNames > 0 && subjects.hasRoomForName(commit.subject, freeForNames));
     if (currentWriter == 0) {
-      return limit.refuseName();
+      return freeForNames > 0 ? SubjectShares.TOO_MANY_NAMES : limit.refuseName();
     }
+    subjects.addName(commit.subject, names.bytesToCount());
     currentHash = KeyedHash.of(currentWriter, commit.seq);
     int found = find(currentHash, commit.seq);
     if (found != 0) {
@@ -202,10 +209,14 @@ public final class RetryTable {
           "seq %d is too old to look up: this writer's outcomes up to seq %d have been forgotten"
               .formatted(commit.seq, forgotten));
     }
-    if (outcomes.head() - tail > MAX_BYTES
-        || (commit.hasQueries && longBytes > Math.max(LEAST_LONG_BYTES, limit.bytes() / 8))) {
+    long freeBytes = Math.max(LEAST_LONG_BYTES, limit.bytes() / 8) - longBytes;
+    if (outcomes.head() - tail > MAX_BYTES || (commit.hasQueries && freeBytes < 0)) {
       return new Failure(ErrorCode.OVERLOADED, "the table of recent outcomes is full")
           .retryAfter(MAX_AGEING_MILLIS);
+    }
+    if (!subjects.hasRoomForOutcome(
+        commit.subject, Math.min(freeBytes, MAX_BYTES - (outcomes.head() - tail)))) {
+      return SubjectShares.TOO_MANY_OUTCOMES;
     }
     return commit.follows == RetryKey.UNORDERED ? null : checkOrder(commit);
   }
@@ -242,6 +253,7 @@ public final class RetryTable {
       names.setDecidedSeq(commit.seq);
     }
     long position = outcomes.head();
+    long longBytesBefore = longBytes;
     // Release 0.2.0 indexes a checkpoint's outcomes by this hash.
     int keyHash = store.level == FeatureLevel.ONE ? commit.keyHash() : 0;
     outcomes.append(TreeNode.key(keyHash, currentWriter));
@@ -273,6 +285,7 @@ public final class RetryTable {
     if (commit.request != null) {
       rememberRequest(commit, commit.request);
     }
+    subjects.addOutcome(commit.subject, longBytes - longBytesBefore);
   }
 
   private void rememberRequest(EncodedCommit commit, NamedRequest request) {
@@ -312,9 +325,10 @@ public final class RetryTable {
     return outcomes.get(position + REVISION_AND_LENGTH_AT) >> LENGTH_BITS;
   }
 
-  /** After loading: indexes the outcomes that were appended to the log, and counts the names. */
+  /** After loading: indexes the outcomes that were appended to the log, and counts the rest. */
   public void indexOutcomes() {
     names.recount();
+    subjects.load();
     for (long position = tail; position < outcomes.head(); position = after(position)) {
       addToIndex(position, hashAt(position));
     }

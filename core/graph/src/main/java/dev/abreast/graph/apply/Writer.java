@@ -79,7 +79,7 @@ public final class Writer {
     prefetcher = new Prefetcher(store);
     refusedWork = new RefusedWork(store);
     editor = new Editor(store, finder, prefetcher, refusedWork);
-    queries = new Queries(store, finder, editor, limit);
+    queries = new Queries(store, finder, editor, limit, retries.subjects);
     guards = new Guards(store, finder, queries, refusedWork);
     stages = new Stages(store.registers, limit);
     emptyCommit.open(CommitCodec.encode(Commit.of()), store.level);
@@ -112,6 +112,9 @@ public final class Writer {
       queries.saveRegisters();
       refusedWork.saveRegister();
       stages.save(isForVoter);
+    }
+    if (store.level.atLeast(FeatureLevel.FOUR)) {
+      retries.subjects.save(isForVoter);
     }
   }
 

@@ -24,7 +24,7 @@ public final class WriterNames {
   /** A name's last activity is updated only this often. */
   private static final long ACTIVITY_MILLIS = 60_000;
 
-  private static final long LIFE_MILLIS = 24 * 3_600_000L + 2 * ACTIVITY_MILLIS;
+  static final long LIFE_MILLIS = 24 * 3_600_000L + 2 * ACTIVITY_MILLIS;
   private static final int SWEPT_PER_COMMIT = 2;
 
   /** What a name counts as in the graph's size, beside its own bytes. */
@@ -48,6 +48,9 @@ public final class WriterNames {
   private final Entity record = new Entity();
 
   private int cell;
+
+  /** Whether the last {@link #activate} was the name's first in this span of a name's life. */
+  private boolean isFirstUse;
 
   /** The cell of {@link #identity} while {@link #record} is a copy of it, or else 0. */
   private int found;
@@ -122,6 +125,7 @@ public final class WriterNames {
    */
   int activate(EncodedCommit commit, boolean mayAdd) {
     cell = find(commit, commit.writerGuess);
+    isFirstUse = cell == 0 || get(ACTIVE_AT) / LIFE_MILLIS != ageMillis / LIFE_MILLIS;
     if (cell == 0 || idleMillis() > LIFE_MILLIS) {
       if (!mayAdd) {
         return 0;
@@ -131,11 +135,21 @@ public final class WriterNames {
       tally(-1);
       set(ACTIVE_AT, ageMillis);
     } else {
+      isFirstUse = false;
       return cell;
     }
     tally(1);
     save();
     return cell;
+  }
+
+  /** The size of the name that was just activated, or 0 if it has been counted for this day. */
+  long bytesToCount() {
+    return isFirstUse ? size() : 0;
+  }
+
+  private long size() {
+    return (long) OVERHEAD_BYTES + record.body().at;
   }
 
   /** The highest seq whose outcome has been forgotten, or {@link #NOTHING_FORGOTTEN}. */
@@ -187,7 +201,7 @@ public final class WriterNames {
   private void tally(int count) {
     long period = get(ACTIVE_AT) / ACTIVITY_MILLIS;
     if (isCounted(period)) {
-      long bytes = (long) count * (OVERHEAD_BYTES + record.body().at);
+      long bytes = count * size();
       periods.computeIfAbsent(period, _ -> new Tally()).add(count, bytes);
       total.add(count, bytes);
     }

@@ -43,7 +43,10 @@ public final class Registers {
     HEAP,
 
     /** The steps that guards' searches have taken, from feature level 3. It is as REFUSAL_DEBT. */
-    SEARCH_DEBT
+    SEARCH_DEBT,
+
+    /** What consoles' subjects have used, from feature level 4. It is set only for a checkpoint. */
+    SUBJECTS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -24,6 +24,12 @@ public final class Account {
   /** What their queries and parameters take. */
   public final AtomicLong readBytes = new AtomicLong();
 
+  /** Its open groups. */
+  public final AtomicInteger groups = new AtomicInteger();
+
+  /** What their queries and parameters take. */
+  public final AtomicLong groupBytes = new AtomicLong();
+
   /** The coordinator's own: recent work, which halves as time passes. */
   private long work;
 

@@ -69,6 +69,11 @@ public final class RequestMemory {
     return true;
   }
 
+  /** Whether a console's subject that holds so much may take more. */
+  public boolean isWithinShare(long heldBytes) {
+    return Shares.allows(heldBytes, Math.max(0, limitBytes - bytes()));
+  }
+
   public void release(long bytes) {
     totalBytes.addAndGet(-bytes);
   }

@@ -8,7 +8,9 @@ import dev.abreast.live.Console;
 import dev.abreast.live.Context;
 import dev.abreast.live.Lane;
 import dev.abreast.live.Refusals;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.budget.Shares;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.read.Call;
@@ -35,6 +37,7 @@ public final class Subscription {
 
   public final long id;
   public final Console console;
+  private final Account account;
   private final Lane lane;
   private final Context context;
   private final Coordinator coordinator;
@@ -76,12 +79,19 @@ public final class Subscription {
     this.lane = lane;
     context = lane.engine.context;
     coordinator = lane.engine.coordinator;
+    account = console.account;
+    account.groups.incrementAndGet();
     context.counters.groups.incrementAndGet();
     context.counters.groupsStarting.incrementAndGet();
     pushedMillis = context.nowMillis();
   }
 
   public void open(Request.Subscribe request) {
+    long freeBefore = context.options.maxGroups() - context.counters.groups.get() + 1L;
+    if (console.caller().isConfined() && !Shares.allows(account.groups.get() - 1L, freeBefore)) {
+      fail(Refusals.overloaded("this token's subject has its share of this node's groups"));
+      return;
+    }
     if (!reserve(RequestMemory.weigh(request.members()))) {
       fail(Refusals.outOfMemory());
       return;
@@ -401,6 +411,7 @@ public final class Subscription {
     }
     ended = true;
     console.forget(this);
+    account.groups.decrementAndGet();
     context.counters.groups.decrementAndGet();
     context.counters.groupsStarting.addAndGet(starting ? -1 : 0);
     noteBehind(false);
@@ -430,13 +441,19 @@ public final class Subscription {
 
   /** Takes room for the members of a request, if there is some. The group's end gives it back. */
   boolean reserve(long bytes) {
-    boolean fits = context.requests.reserve(bytes);
-    reservedBytes += fits ? bytes : 0;
+    boolean fits =
+        (!console.caller().isConfined() || context.requests.isWithinShare(account.groupBytes.get()))
+            && context.requests.reserve(bytes);
+    if (fits) {
+      reservedBytes += bytes;
+      account.groupBytes.addAndGet(bytes);
+    }
     return fits;
   }
 
   void release(long bytes) {
     reservedBytes -= bytes;
+    account.groupBytes.addAndGet(-bytes);
     context.requests.release(bytes);
   }
 

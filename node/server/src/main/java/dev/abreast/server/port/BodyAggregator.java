@@ -5,6 +5,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.server.access.AccessCheck;
+import dev.abreast.server.access.Grant;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +65,12 @@ final class BodyAggregator extends HttpObjectAggregator {
     context.fireChannelRead(failed);
   }
 
+  /** It also tells whose the body is, before that needs a share of the node's memory. */
   private boolean isAdmitted(HttpMessage start) {
     try {
-      return gate.admit(start.headers()).isPresent();
+      Optional<Grant> grant = gate.admit(start.headers());
+      grant.ifPresent(granted -> MessageMemory.assign(ctx().channel(), granted));
+      return grant.isPresent();
     } catch (AbreastException refused) {
       return false;
     }

@@ -8,6 +8,7 @@ import dev.abreast.graph.ClaimHashes;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.NamedRequest;
 import dev.abreast.live.Caller;
@@ -110,6 +111,9 @@ public final class CommitEncoder {
       }
       refusal = refused.failure();
       request.ifPresent(hash -> bytes = lookUp(requireNonNull(rest.retryKey()), hash));
+    }
+    if (caller.isConfined() && bytes.length > 0 && level.atLeast(FeatureLevel.FOUR)) {
+      bytes = Envelope.withSubject(bytes, grant.subject());
     }
     // A waiting commit is counted by its bytes, so it must keep nothing else of the request.
     call = null;

@@ -81,6 +81,7 @@ final class ConnectionCounts {
       share.connections++;
     }
     strangers.remove(channel);
+    MessageMemory.assign(channel, grant);
     return share == null ? null : share.account;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.Caller;
@@ -121,6 +122,23 @@ class CommitEncoderTest {
       assertThat(encodeGuard(test, FeatureLevel.THREE)).isNotEmpty();
     }
     assertThat(encodeGuard("a <> b AND a.n < b.n", FeatureLevel.TWO)).isNotEmpty();
+  }
+
+  @Test
+  void onlyAConsolesCommitNamesItsSubjectAndOnlyFromLevelFour() {
+    assertThat(subjectInLog(Role.CONSOLE, "ann", FeatureLevel.FOUR))
+        .isEqualTo(subjectInLog(Role.CONSOLE, "ann", FeatureLevel.FOUR))
+        .isNotIn(Envelope.NO_SUBJECT, subjectInLog(Role.CONSOLE, "bob", FeatureLevel.FOUR));
+    assertThat(subjectInLog(Role.CONSOLE, "ann", FeatureLevel.THREE))
+        .isEqualTo(Envelope.NO_SUBJECT);
+    assertThat(subjectInLog(Role.WRITE, "ann", FeatureLevel.FOUR)).isEqualTo(Envelope.NO_SUBJECT);
+  }
+
+  private static long subjectInLog(Role role, String subject, FeatureLevel level) {
+    var grant = new Grant(role, subject, new Caller(Map.of(), role == Role.CONSOLE), 0);
+    var encoder = new CommitEncoder(new CommitCodec(), grant, NAMES, level);
+    encoder.add(new Change.Cypher(Member.named("write", Map.of())));
+    return Envelope.subjectOf(encoder.finish(Commit.of()).bytes());
   }
 
   private static byte[] encodeGuard(String test, FeatureLevel level) {

@@ -1,0 +1,131 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** One console's subject that takes all it can of what a node has for everyone. */
+final class SharesTest {
+  private static final Member SMALL = Member.named("echo", Map.of("text", ""));
+  private static final Member LONG = Member.named("echo", Map.of("text", "x".repeat(2000)));
+
+  @Test
+  void itLeavesGroupsForOthersAndGetsItsShareBackAsItsOwnEnd() {
+    try (var node = defined(TestNode.OPTIONS.withMaxGroups(90))) {
+      var ann = new Page(node, true);
+      assertThat(ann.open(100, SMALL)).isBetween(60, 61);
+      assertThat(new Page(node, true).open(10, SMALL)).isEqualTo(10);
+
+      for (long id = 0; id < 30; id++) {
+        ann.console.handle(new Request.Unsubscribe(id));
+      }
+      assertThat(ann.open(20, SMALL)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void itLeavesMemoryForOthersRequests() {
+    try (var node = defined(LiveOptions.forHeap(16 << 20))) {
+      var ann = new Page(node, true);
+      int served = ann.open(1000, LONG);
+      assertThat(served).isBetween(200, 999);
+      assertThat(new Page(node, true).open(20, LONG)).isEqualTo(20);
+
+      ann.console.close();
+      assertThat(ann.console.account.groupBytes).hasValue(0);
+      assertThat(ann.console.account.groups).hasValue(0);
+    }
+  }
+
+  @Test
+  void aBackEndMayHaveEveryGroup() {
+    try (var node = defined(TestNode.OPTIONS.withMaxGroups(90))) {
+      assertThat(new Page(node, false).open(100, SMALL)).isEqualTo(90);
+    }
+  }
+
+  @Test
+  void aSharedViewOutlastsTheGreedOfItsFirstUser() {
+    long limit = 32 << 20;
+    var options = new LiveOptions(9999, limit, limit, 1 << 20, TestNode.OPTIONS.pacing());
+    try (var node = new TestNode(options)) {
+      var board = Map.of("m", new Member("MATCH (n:Notice) RETURN n.text"));
+      Screen ann = node.connect();
+      Screen bob = node.connect();
+      ann.subscribe(0, board);
+      node.settle();
+      bob.subscribe(0, board);
+      for (long id = 1; id < 2800; id++) {
+        var member = new Member("MATCH (n:Note) RETURN n.text + $n", Map.of("n", "" + id));
+        ann.subscribe(id, Map.of("m", member));
+      }
+      node.settle();
+
+      for (int i = 0; i < 10; i++) {
+        String put = "{'put':['%s',%d],'set':{'text':'%s'}}";
+        node.commit(put.formatted("Note", i, ("" + i).repeat(1000)));
+        node.commit(put.formatted("Notice", i, ("" + i).repeat(20_000)));
+        node.commit(put.formatted("Notice", 100 + i, ("" + i).repeat(2000)));
+      }
+
+      assertThat(ann.read()).hasAtLeastOneElementOfType(Response.Refused.class);
+      assertThat(bob.read()).doesNotHaveAnyElementsOfTypes(Response.Refused.class);
+      assertThat(bob.rows(0, "m")).hasSize(20);
+    }
+  }
+
+  private static TestNode defined(LiveOptions options) {
+    var node = new TestNode(options);
+    var echo = new Definition.Query(new Member("RETURN size($text)"), true);
+    node.engine.context.graph.apply(
+        TestNode.START_MILLIS, List.of(CommitCodec.defining(Map.of("echo", echo), false)));
+    node.engine.onRevision();
+    return node;
+  }
+
+  /** A connection with a subject of its own, which counts its snapshots. */
+  private static final class Page implements Outlet {
+    final Console console;
+    private final TestNode node;
+    private long nextId;
+    private int snapshots;
+
+    Page(TestNode node, boolean isConsole) {
+      this.node = node;
+      console = node.engine.lane(Runnable::run).open(this);
+      console.setCaller(new Caller(Map.of(), isConsole));
+    }
+
+    /** How many of them are served. */
+    int open(int groups, Member member) {
+      snapshots = 0;
+      for (int i = 0; i < groups; i++) {
+        console.handle(new Request.Subscribe(nextId++, Map.of("m", member)));
+      }
+      node.settle();
+      return snapshots;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+      String message = new String(bytes, offset, length, StandardCharsets.UTF_8);
+      snapshots += message.contains("\"snapshot\"") ? 1 : 0;
+    }
+
+    @Override
+    public void flush() {}
+  }
+}

@@ -1,0 +1,53 @@
+package dev.abreast.server.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.live.Caller;
+import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MessageMemoryTest {
+  private static final long BYTES = 1000;
+
+  private final ConnectionCounts counts = new ConnectionCounts(1000, 1000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 32})
+  void theConnectionsOfOneSubjectLeaveRoomForAnother(int places) {
+    var memory = new MessageMemory(places * BYTES);
+    List<MessageMemory.Share> taken = takeAll(memory, Role.CONSOLE);
+
+    assertThat(taken).hasSizeBetween(places / 2, places - 1);
+    var other = Objects.requireNonNull(memory.tryTake(connect(Role.CONSOLE, "bob"), BYTES));
+
+    other.release();
+    taken.forEach(MessageMemory.Share::release);
+    assertThat(takeAll(memory, Role.CONSOLE)).hasSameSizeAs(taken);
+  }
+
+  @Test
+  void aBackEndMayUseItAll() {
+    assertThat(takeAll(new MessageMemory(4 * BYTES), Role.WRITE)).hasSize(4);
+  }
+
+  private List<MessageMemory.Share> takeAll(MessageMemory memory, Role role) {
+    return Stream.generate(() -> connect(role, "ann"))
+        .limit(100)
+        .flatMap(channel -> Stream.ofNullable(memory.tryTake(channel, BYTES)))
+        .toList();
+  }
+
+  private Channel connect(Role role, String subject) {
+    var channel = new EmbeddedChannel();
+    counts.admit(channel, new Grant(role, subject, Caller.ANONYMOUS, Long.MAX_VALUE));
+    return channel;
+  }
+}
