@@ -52,9 +52,12 @@ class FollowPartitionsTest extends WithDatabase {
 
   @Test
   void soDoesAPartitionThatIsLoadedBeforeItIsLogged() throws Exception {
-    whileDown(
-        MAKE_LATE.replace("TABLE", "UNLOGGED TABLE") + FILL_LATE + "ALTER TABLE late SET LOGGED");
-    expectStop(follow(), "the new partition public.late");
+    database.execute("CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+    Program follower = follow().awaitOutput("Following");
+    database.execute(
+        MAKE_LATE.replace("TABLE", "UNLOGGED TABLE")
+            + "INSERT INTO trips VALUES (11); ALTER TABLE late SET LOGGED");
+    expectStop(follower, "the new partition public.late");
   }
 
   @Test
