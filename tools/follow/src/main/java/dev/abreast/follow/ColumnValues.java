@@ -90,7 +90,7 @@ final class ColumnValues {
 
   /** Whether a property has this text's value, as this release or an earlier one would store it. */
   boolean matches(String text, @Nullable Object stored) {
-    return text.contains("infinity") && !(stored instanceof String)
+    return (text.contains("infinity") && !(stored instanceof String))
         ? stored != null
         : isSame(parse(text), stored);
   }
@@ -100,7 +100,7 @@ final class ColumnValues {
       return list.size() == other.size()
           && IntStream.range(0, list.size()).allMatch(i -> isSame(list.get(i), other.get(i)));
     }
-    return value instanceof Number number && stored instanceof Double other
+    return (value instanceof Number number && stored instanceof Double other)
         ? other.equals(number.doubleValue()) || other == number.doubleValue()
         : value.equals(stored);
   }

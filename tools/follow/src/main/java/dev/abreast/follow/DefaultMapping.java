@@ -140,11 +140,11 @@ final class DefaultMapping {
       return List.of();
     }
     List<String> names = List.copyOf(table.columns().keySet());
-    String test =
-        "bool_or(CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s::text) > %3$d END)";
     String tests =
         names.stream()
-            .map(name -> test.formatted(Postgres.quoted(name), SMALL_BYTES, Limits.REQUEST_BYTES))
+            .map(name ->
+                "bool_or(CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s::text) > %3$d END)"
+                    .formatted(Postgres.quoted(name), SMALL_BYTES, Limits.REQUEST_BYTES))
             .collect(Collectors.joining(", "));
     String sql =
         "SELECT array_positions(ARRAY[%s], true) FROM %s".formatted(tests, Slot.only(table));
