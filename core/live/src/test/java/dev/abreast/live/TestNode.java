@@ -35,6 +35,11 @@ final class TestNode implements AutoCloseable {
   private Graph graph;
   long wallMillis = START_MILLIS;
 
+  /** How far the monotonic clock moves each time that it is read, as if all work took long. */
+  long millisAReading;
+
+  private long spentMillis;
+
   TestNode() {
     this(OPTIONS);
   }
@@ -57,11 +62,16 @@ final class TestNode implements AutoCloseable {
             3,
             slowLane,
             2,
-            () -> wallMillis - START_MILLIS,
+            this::readClock,
             () -> wallMillis - cluster.slowMillis);
     engine = new LiveEngine(graph, options, host, cluster);
     laneThreads = List.of(threads.pool(1), threads.pool(1));
     laneThreads.forEach(thread -> lanes.add(engine.lane(thread)));
+  }
+
+  private long readClock() {
+    spentMillis += millisAReading;
+    return wallMillis - START_MILLIS + spentMillis;
   }
 
   long revision() {

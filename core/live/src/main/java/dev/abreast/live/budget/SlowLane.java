@@ -12,6 +12,9 @@ import java.util.function.BooleanSupplier;
  * waits for about one slice.
  */
 public final class SlowLane implements Executor {
+  /** How long a slice may last, if it is of work that counts no units. */
+  public static final long SLICE_MILLIS = 20;
+
   private final Executor pool;
   private final int threads;
   private final ArrayDeque<BooleanSupplier> longJobs = new ArrayDeque<>();

@@ -4,6 +4,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -78,9 +79,12 @@ public final class Evaluation {
 
   private void proceed() {
     long budget = context.options.pacing().sliceWork();
+    // A member may have to be planned again, which counts no units of work.
+    long endMillis = context.nowMillis() + SlowLane.SLICE_MILLIS;
     try {
       while (slot < results.length && budget > 0) {
         budget -= proceedWithMember(budget);
+        budget = context.nowMillis() > endMillis ? 0 : budget;
       }
     } catch (RuntimeException e) {
       Failure failure = Refusals.of(e);

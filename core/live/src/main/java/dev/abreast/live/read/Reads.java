@@ -10,6 +10,7 @@ import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.Turns;
+import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.console.Panel;
 import dev.abreast.live.console.Roster;
 import dev.abreast.model.AbreastException;
@@ -19,14 +20,16 @@ import dev.abreast.model.Freshness;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
-import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.Result;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -94,13 +97,10 @@ public final class Reads {
         && usesNames(query.members())
         && !asker.isConfined()) {
       Runnable resolveThen =
-          () ->
-              prepare.accept(
-                  Roster.of(
-                      context.planner,
-                      query.members(),
-                      asker,
-                      context.readableGraph().definitionsAt(at)));
+          () -> {
+            Definitions then = context.readableGraph().definitionsAt(at);
+            resolve(query.members(), asker, then, call, prepare, call::fail);
+          };
       waits.until(at, query.waitMillis(), call, () -> onSlowLane(call, resolveThen));
     } else {
       onSlowLane(call, () -> resolveOrCatchUp(query.members(), asker, call, prepare));
@@ -117,35 +117,37 @@ public final class Reads {
     Turns<Account>.Turn turn = turns.newTurn(client);
     Call call =
         start(explain.id(), explain.members(), new Freshness.Latest(), client, turn, answer);
-    Runnable describe =
-        () -> {
-          Roster roster = resolve(explain.members(), caller);
-          var plans = context.work.charged(charge -> describe(roster, charge));
+    Consumer<Map<String, @Nullable Object>> send =
+        plans -> {
           if (call.end()) {
             answer.accept(new Response.Explained(explain.id(), plans));
           }
         };
+    Consumer<Roster> next = roster -> describe(roster, call, send);
+    Runnable describe = () -> resolve(explain.members(), caller, call, next, call::fail);
     call.step(() -> runInTurn(gate, turn, () -> call.step(describe)));
     return call;
   }
 
   /** A plan shows its parameters, so a short request for named queries can have a vast answer. */
-  private Map<String, @Nullable Object> describe(Roster roster, MemoryCharge charge) {
+  private void describe(Roster roster, Call call, Consumer<Map<String, @Nullable Object>> next) {
     var plans = new LinkedHashMap<String, @Nullable Object>();
-    long chars = 0;
-    for (Panel panel : roster.panels()) {
-      String plan = context.planner.explain(panel.key(), context.readableGraph().pinNewest());
-      chars += plan.length();
-      if (chars > Limits.PUSH_BYTES) {
-        throw new AbreastException(
-            ErrorCode.TOO_LARGE,
-            "the plans are past %d MiB; explain fewer members at once"
-                .formatted(Limits.PUSH_BYTES >> 20));
-      }
-      charge.add(plan.length());
-      plans.put(panel.name(), plan);
-    }
-    return plans;
+    WorkMemory.Charge charge = context.work.newCharge();
+    Predicate<Panel> describeOne =
+        panel -> {
+          String plan = context.planner.explain(panel.key(), context.readableGraph().pinNewest());
+          if (charge.bytes() + plan.length() > Limits.PUSH_BYTES) {
+            throw new AbreastException(
+                ErrorCode.TOO_LARGE,
+                "the plans are past %d MiB; explain fewer members at once"
+                    .formatted(Limits.PUSH_BYTES >> 20));
+          }
+          charge.add(plan.length());
+          plans.put(panel.name(), plan);
+          return true;
+        };
+    new Slices<>(context, call, roster.panels(), describeOne)
+        .start(() -> next.accept(plans), charge::release);
   }
 
   private void runInTurn(Executor gate, Turns<Account>.Turn turn, Runnable work) {
@@ -160,39 +162,64 @@ public final class Reads {
 
   private void index(
       Roster roster, Predicate<IndexDefinition> isWorthIt, Call call, Consumer<Roster> next) {
-    Snapshot newest = context.readableGraph().pinNewest();
-    List<IndexDefinition> wanted =
-        roster.panels().stream()
-            .flatMap(panel -> context.planner.indexes(panel.key(), newest).stream())
-            .filter(isWorthIt)
-            .distinct()
-            .toList();
-    indexes.ensure(wanted, call, () -> next.accept(roster));
+    Set<IndexDefinition> wanted = new LinkedHashSet<>();
+    Predicate<Panel> planOne =
+        panel -> {
+          Snapshot newest = context.readableGraph().pinNewest();
+          context.planner.indexes(panel.key(), newest).stream()
+              .filter(isWorthIt)
+              .forEach(wanted::add);
+          return true;
+        };
+    new Slices<>(context, call, roster.panels(), planOne)
+        .start(() -> indexes.ensure(List.copyOf(wanted), call, () -> next.accept(roster)));
   }
 
   /** A name is refused only by a node that has seen every definition acknowledged so far. */
   private void resolveOrCatchUp(
       Map<String, Member> members, Caller caller, Call call, Consumer<Roster> next) {
-    Roster roster;
-    try {
-      roster = resolve(members, caller);
-    } catch (AbreastException refused) {
-      if (!usesNames(members)) {
-        throw refused;
-      }
-      Runnable again = () -> onSlowLane(call, () -> next.accept(resolve(members, caller)));
-      awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again);
-      return;
-    }
-    next.accept(roster);
+    Runnable again = () -> onSlowLane(call, () -> resolve(members, caller, call, next, call::fail));
+    Consumer<Failure> refuse =
+        usesNames(members)
+            ? _ -> awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again)
+            : call::fail;
+    resolve(members, caller, call, next, refuse);
   }
 
   private static boolean usesNames(Map<String, Member> members) {
     return members.values().stream().anyMatch(member -> member.name() != null);
   }
 
-  private Roster resolve(Map<String, Member> members, Caller caller) {
-    return Roster.of(context.planner, members, caller, context.graph.definitions());
+  private void resolve(
+      Map<String, Member> members,
+      Caller caller,
+      Call call,
+      Consumer<Roster> next,
+      Consumer<Failure> refuse) {
+    resolve(members, caller, context.graph.definitions(), call, next, refuse);
+  }
+
+  private void resolve(
+      Map<String, Member> members,
+      Caller caller,
+      Definitions definitions,
+      Call call,
+      Consumer<Roster> next,
+      Consumer<Failure> refuse) {
+    List<Panel> panels = new ArrayList<>(members.size());
+    Predicate<Map.Entry<String, Member>> resolveOne =
+        member -> {
+          try {
+            Map<String, Member> alone = Map.of(member.getKey(), member.getValue());
+            panels.addAll(Roster.of(context.planner, alone, caller, definitions).panels());
+            return true;
+          } catch (AbreastException refused) {
+            refuse.accept(refused.failure());
+            return false;
+          }
+        };
+    new Slices<>(context, call, members.entrySet(), resolveOne)
+        .start(() -> next.accept(new Roster(List.copyOf(panels))));
   }
 
   private void onSlowLane(Call call, Runnable step) {

@@ -3,6 +3,7 @@ package dev.abreast.live.upkeep;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.live.Context;
 import dev.abreast.live.LiveOptions;
+import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.IndexBuilder;
 import java.util.ArrayList;
@@ -86,13 +87,18 @@ final class Offloader {
   private void run(List<Advance> advances) {
     var ended = new ArrayList<Advance>(advances.size());
     long work = 0;
+    boolean isSlow = false;
     for (Advance advance : advances) {
       if (work >= pacing.sliceWork() && !ended.isEmpty()) {
         finish(ended);
         ended = new ArrayList<>();
         work = 0;
       }
-      boolean done = advance.run(pacing.sliceWork());
+      // Planning counts no units of work. Once it has taken long, the rest of the chunk takes
+      // turns.
+      long startMillis = advance.from == null ? context.nowMillis() : 0;
+      boolean done = !isSlow && advance.run(pacing.sliceWork());
+      isSlow |= advance.from == null && context.nowMillis() - startMillis > SlowLane.SLICE_MILLIS;
       work += advance.work;
       if (done) {
         ended.add(advance);
